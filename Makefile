@@ -124,3 +124,4 @@ test-tools:
 		target/python/bin/pip install --quiet 'psycopg>=3.1.8' 'sqlalchemy==2.*' alembic asyncpg 'django==5.*'; }
 	@scripts/require.sh systemd systemd-analyze --version
 	@scripts/promtool.sh target/tools
+	@scripts/weed.sh target/tools

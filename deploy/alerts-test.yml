@@ -292,3 +292,47 @@ tests:
         exp_alerts:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "A certificate expires within 30 days."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_last_backup_timestamp_seconds{job="conclave",instance="db1"}', values: -171600x40}
+    alert_rule_test:
+      - {alertname: ConclaveBackupOverdue, eval_time: 19m}
+      - alertname: ConclaveBackupOverdue
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "No backup has finished for two days."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_archive_lag_seconds{job="conclave",instance="db1"}', values: 1x19 61+60x20}
+    alert_rule_test:
+      - {alertname: ConclaveArchiveBehind, eval_time: 19m}
+      - alertname: ConclaveArchiveBehind
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "An archive is over a minute behind."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_last_archive_break_timestamp_seconds{job="conclave",instance="db1"}', values: 0x19 1200x20}
+    alert_rule_test:
+      - {alertname: ConclaveArchiveBroken, eval_time: 19m}
+      - alertname: ConclaveArchiveBroken
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "An archive has a gap."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_archives_unusable{job="conclave",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: ConclaveArchiveUnusable, eval_time: 19m}
+      - alertname: ConclaveArchiveUnusable
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: ticket}
+            exp_annotations: {summary: "An archive has no backup to build on."}

@@ -149,3 +149,25 @@ groups:
         expr: max by (job) (conclave_cluster_scrub_unrepairable_blocks) > 0
         labels: {severity: page}
         annotations: {summary: "Some data has no sound copy."}
+
+      - alert: ConclaveBackupOverdue
+        expr: time() - max by (job) (conclave_cluster_last_backup_timestamp_seconds) > 2 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "No backup has finished for two days."}
+
+      - alert: ConclaveArchiveBehind
+        expr: max by (job) (conclave_cluster_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "An archive is over a minute behind."}
+
+      - alert: ConclaveArchiveBroken
+        expr: time() - max by (job) (conclave_cluster_last_archive_break_timestamp_seconds > 0) < 3600
+        labels: {severity: page}
+        annotations: {summary: "An archive has a gap."}
+
+      - alert: ConclaveArchiveUnusable
+        expr: max by (job) (conclave_cluster_archives_unusable) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "An archive has no backup to build on."}

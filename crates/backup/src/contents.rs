@@ -9,7 +9,7 @@ use conclave_tree::{LeafCopy, TreeId};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::{Error, Manifest, Rebuild, Result, Settings, Store};
+use crate::{Error, Manifest, Rebuild, Result, Route, Settings, Store};
 
 /// Pages in order, leaving out the blank ones.
 pub type PageStream<'a> = BoxStream<'a, Result<PageCopy>>;
@@ -28,15 +28,22 @@ pub struct Contents<'a> {
     pub store: &'a Arc<dyn Store>,
     pub manifest: &'a Manifest,
     pub conversion: Option<&'a dyn Conversion>,
+    /// What is to be applied to the backup.
+    pub route: Option<&'a Route>,
 }
 
 impl<'a> From<(&'a Arc<dyn Store>, &'a Manifest)> for Contents<'a> {
     fn from((store, manifest): (&'a Arc<dyn Store>, &'a Manifest)) -> Self {
-        Self { store, manifest, conversion: None }
+        Self { store, manifest, conversion: None, route: None }
     }
 }
 
 impl<'a> Contents<'a> {
+    /// Tells one restore from another.
+    pub fn id(self) -> u64 {
+        self.manifest.id ^ self.route.map_or(0, Route::id)
+    }
+
     pub fn page_count(self) -> u64 {
         self.conversion.map_or(self.manifest.page_count, Conversion::page_count)
     }

@@ -56,7 +56,9 @@ pub async fn unlock(store: Arc<dyn Store>, key: Option<Key>) -> Result<Arc<dyn S
 
 /// Makes `store` an encrypted one, if it is empty.
 pub async fn encrypt_if_empty(store: Arc<dyn Store>, key: Key) -> Result<()> {
-    if store.list().await?.keys().all(|name| name.strip_suffix(".new") == Some(MARKER)) {
+    if store.list().await?.keys().all(|name| name.strip_suffix(".new") == Some(MARKER))
+        && store.list_in(crate::archive::FOLDER).await?.is_empty()
+    {
         Encrypted { store, key }.put(MARKER.into(), SCHEME.into()).await?;
     }
     Ok(())
@@ -130,9 +132,9 @@ impl Encrypted {
 }
 
 impl Store for Encrypted {
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
-        let list = async {
-            let mut files = self.store.list().await?;
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        let list = async move {
+            let mut files = self.store.list_in(folder).await?;
             files.remove(MARKER);
             files.values_mut().for_each(|length| *length = length_of_contents(*length));
             Ok(files)

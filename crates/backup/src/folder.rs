@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::Store;
+use crate::archive::FOLDER;
+use crate::location::in_use;
+use crate::{Access, Store};
 
 /// One large flush would hold up whatever shares the device, such as a log.
 const FLUSH_BYTES: usize = 4 << 20;
@@ -21,8 +23,8 @@ const LOCK_FILE: &str = "lock";
 /// It uses the machine directly, so it is not for simulations.
 pub struct Folder {
     path: PathBuf,
-    /// Locked for as long as the folder is open.
-    _directory: File,
+    /// A directory that is locked for as long as the folder is open.
+    _locked: Option<File>,
     _writer: Option<WriterLock>,
 }
 
@@ -34,22 +36,26 @@ struct WriterLock {
 }
 
 impl WriterLock {
-    fn take(directory: &Path) -> io::Result<Self> {
+    fn take(directory: &Path, access: Access) -> io::Result<Self> {
         let path = directory.join(LOCK_FILE);
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         match file.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(in_use()),
+            Err(TryLockError::WouldBlock) => {
+                return Err(in_use(&fs::read(&path).unwrap_or_default()));
+            }
             Err(TryLockError::Error(error)) => {
                 let why = "it cannot be locked, so two commands could destroy each other's backups";
                 return Err(io::Error::other(format!("{why} ({error})")));
             }
             Ok(()) => {}
         }
+        // A full device must not keep backups from being removed.
+        drop(file.write_all_at(access.label(), 0));
         // Its last holder may have removed it after it was opened here.
         let inode = file.metadata()?.ino();
         let is_named = fs::metadata(&path).is_ok_and(|named| named.ino() == inode);
-        if is_named { Ok(Self { path, _file: file }) } else { Err(in_use()) }
+        if is_named { Ok(Self { path, _file: file }) } else { Err(in_use(&[])) }
     }
 }
 
@@ -60,39 +66,49 @@ impl Drop for WriterLock {
     }
 }
 
-fn in_use() -> io::Error {
-    io::Error::other("another command is using it")
+fn make(path: &Path) -> io::Result<&Path> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    if let Some(parent) = path.canonicalize()?.parent() {
+        // A parent that cannot be read cannot be flushed, and is not ours to mend.
+        File::open(parent).map_or(Ok(()), |parent| parent.sync_all())?;
+    }
+    Ok(path)
+}
+
+/// Without this lock, a reader or an archiver at worst fails.
+fn lock(path: &Path, how: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
+    let directory = File::open(path)?;
+    match how(&directory) {
+        Err(TryLockError::WouldBlock) => Err(in_use(&[])),
+        _ => Ok(directory),
+    }
 }
 
 impl Folder {
-    /// Opens a directory for writing, making it if need be. Nobody else may have it open.
-    pub fn create(path: &Path) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        if let Some(parent) = path.canonicalize()?.parent() {
-            // A parent that cannot be read cannot be flushed, and is not ours to mend.
-            File::open(parent).map_or(Ok(()), |parent| parent.sync_all())?;
-        }
-        Self::change(path)
+    pub(crate) fn with_access(path: &Path, access: Access) -> io::Result<Self> {
+        let (locked, writer) = match access {
+            Access::Read => (Some(lock(path, File::try_lock_shared)?), None),
+            Access::Change => {
+                (Some(lock(path, File::try_lock)?), Some(WriterLock::take(path, access)?))
+            }
+            Access::Create => return Self::with_access(make(path)?, Access::Change),
+            // It removes nothing that a reader needs, and must not be in the way of a restore.
+            Access::Base => (None, Some(WriterLock::take(path, access)?)),
+            Access::Archive => {
+                (Some(lock(make(&make(path)?.join(FOLDER))?, File::try_lock)?), None)
+            }
+        };
+        Ok(Self { path: path.to_owned(), _locked: locked, _writer: writer })
     }
 
-    /// The same for a directory that must exist.
-    pub fn change(path: &Path) -> io::Result<Self> {
-        let folder = Self::locked(path, File::try_lock)?;
-        Ok(Self { _writer: Some(WriterLock::take(path)?), ..folder })
+    /// Opens a directory for writing, making it if need be. Nobody else may have it open.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        Self::with_access(path, Access::Create)
     }
 
     /// Opens a directory for reading. Nobody may be writing it.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::locked(path, File::try_lock_shared)
-    }
-
-    fn locked(path: &Path, lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<Self> {
-        let directory = File::open(path)?;
-        // This only keeps readers and writers apart, and without it a reader at worst fails.
-        if let Err(TryLockError::WouldBlock) = lock(&directory) {
-            return Err(in_use());
-        }
-        Ok(Self { path: path.to_owned(), _directory: directory, _writer: None })
+        Self::with_access(path, Access::Read)
     }
 
     fn with<T: Send + 'static>(
@@ -109,15 +125,22 @@ impl Folder {
 }
 
 impl Store for Folder {
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
-        self.with("", |path| {
-            let describe = |entry: io::Result<fs::DirEntry>| {
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.with(folder, move |path| {
+            let mut files = BTreeMap::new();
+            if !folder.is_empty() && !path.try_exists()? {
+                return Ok(files);
+            }
+            for entry in fs::read_dir(path)? {
                 let entry = entry?;
-                let length = fs::metadata(entry.path())?.len();
-                Ok((entry.file_name().to_string_lossy().into_owned(), length))
-            };
-            let mut files: BTreeMap<_, _> =
-                fs::read_dir(path)?.map(describe).collect::<io::Result<_>>()?;
+                let name = format!("{folder}{}", entry.file_name().display());
+                match fs::metadata(entry.path()) {
+                    // An archiver has renamed or removed it meanwhile.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    Ok(found) if found.is_dir() && FOLDER.strip_suffix('/') == Some(&name) => {}
+                    found => drop(files.insert(name, found?.len())),
+                }
+            }
             // The top of an otherwise empty file system is a natural place for a backup.
             files.remove("lost+found");
             files.remove(LOCK_FILE);
@@ -168,9 +191,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let elsewhere = File::create(directory.path().join("lock")).unwrap();
         elsewhere.lock().unwrap();
-        assert!(Folder::change(directory.path()).is_err());
+        assert!(Folder::with_access(directory.path(), Access::Change).is_err());
         drop(elsewhere);
-        drop(Folder::change(directory.path()).unwrap());
+        drop(Folder::with_access(directory.path(), Access::Change).unwrap());
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
     }
 }

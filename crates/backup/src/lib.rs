@@ -10,7 +10,7 @@
 //!
 //! 1. **No change is missed.** Each log is followed from where it had been cut before the first page
 //!    was read, and what is cut is in the pages on disk. A node's logs continue one another, so a
-//!    break is noticed, and then the backup starts over. (`cursors`)
+//!    break is noticed, and then the backup starts over. (`take`)
 //! 2. **A backup is one instant of history,** after the last page was read. Every member reported
 //!    the same end of its log twice, each second report was asked for after all the first had come,
 //!    and nobody joined or left. So between the two, all logs had just those ends. A commit appends
@@ -39,13 +39,18 @@
 //! 9. **A backup's own pages and redo are of one history.** The disks can have been put back only
 //!    before a cold start, so after any cold start they begin again. (`take`)
 //! 10. **A backup goes only once the latest has been read in full,** the runs that it shares included,
-//!     and only one command changes a directory at a time. (`series`, `folder`)
+//!     and only one command changes a directory at a time. (`series`, `folder`, `bucket`)
+//! 11. **A restore to a time applies each commit up to then that its backup lacks, or fails.** The backup notes where
+//!     the logs ended at its instant, and between which two segments of the stream that lies. Both must be in
+//!     one unbroken chain with all that is applied. (`archive`)
 
+mod archive;
 mod base;
+mod bucket;
 mod contents;
-mod cursors;
 mod encrypted;
 mod folder;
+mod location;
 mod manifest;
 mod part;
 mod rebuild;
@@ -63,12 +68,15 @@ use conclave_pages::PageId;
 use conclave_runs::RunId;
 use conclave_runtime::{Runtime, Task};
 
+pub use archive::{Archiver, Goal, Route, Standing, end_archive};
+pub use conclave_stream::Time;
 pub use contents::{Contents, Conversion, PageStream};
 pub use encrypted::{Key, encrypt_if_empty, unlock};
 pub use folder::Folder;
+pub use location::{Access, Location};
 pub use manifest::Manifest;
 pub use rebuild::{Rebuild, verify, verify_contents};
-pub use restore::{Bookmark, restore};
+pub use restore::{Bookmark, Restoration, restore};
 pub use series::Series;
 pub use service::{LargeWork, Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
@@ -134,6 +142,20 @@ pub enum Error {
         needed >> 20, free >> 20
     )]
     NoRoom { needed: u64, free: u64 },
+    #[error("the archive is broken, as {0}; it begins again with a new backup")]
+    Broken(conclave_stream::Break),
+    #[error("the cluster refuses the archive, as {0}")]
+    Refused(String),
+    #[error(
+        "segment {segment} of stream {stream:016x} is missing from the archive, which is whole only up to {reach}"
+    )]
+    Gap { stream: u64, segment: u64, reach: Time },
+    #[error("from backup {base}, the archive reaches only up to {reach}")]
+    BeyondArchive { base: u64, reach: Time },
+    #[error("that is too early: the first moment that can be restored is {0}")]
+    BeforeBackups(Time),
+    #[error("the archive cannot be applied: {0}")]
+    Applying(#[from] conclave_transaction::Error),
     #[error(transparent)]
     Storage(#[from] conclave_storage::Error),
     #[error(transparent)]
@@ -145,6 +167,20 @@ impl From<io::Error> for Error {
         match error.kind() {
             io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
             _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Overtaken => Self::Overtaken,
+            Refusal::CorruptPage(page) => Self::CorruptPage(page),
+            Refusal::CorruptRun(run) => Self::CorruptRun(run),
+            Refusal::RunDeleted(run) => Self::RunDeleted(run),
+            Refusal::ForNow(why) => Self::Unavailable(why),
+            Refusal::Broken(why) => Self::Broken(why),
+            Refusal::ForGood(why) => Self::Refused(why),
         }
     }
 }
@@ -183,6 +219,8 @@ pub struct Settings {
     pub patience_with_administrators: Duration,
     /// How often one run starts over because its redo is gone.
     pub restarts: u32,
+    /// How often an archiver that has caught up writes a file.
+    pub archive_period: Duration,
 }
 
 impl Default for Settings {
@@ -203,6 +241,7 @@ impl Default for Settings {
             patience_with_roles: Duration::from_secs(60),
             patience_with_administrators: Duration::from_secs(3600),
             restarts: 2,
+            archive_period: Duration::from_secs(1),
         }
     }
 }
@@ -223,6 +262,8 @@ pub struct Progress {
     pub restarts: u32,
     /// Once a backup has everything: how many pages it has read back, and of how many.
     pub read_back: Option<(u64, u64)>,
+    /// Once the archive is being read: up to which time.
+    pub replayed: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

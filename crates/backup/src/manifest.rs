@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use conclave_stream::{Cursors, Link};
 use conclave_types::{Incarnation, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::cursors::Cursors;
 use crate::part::Part;
 use crate::run::{self, BLOCK, Run};
 use crate::series::name_of_earlier;
@@ -27,10 +27,13 @@ pub(crate) const DRAFT: &str = "draft";
 /// One of the two kinds of file.
 pub(crate) trait Description: Serialize + DeserializeOwned {
     const FORMAT: u32;
+    /// An earlier format that only lacks the last field, which is an option.
+    const SHORTER_FORMAT: Option<u32> = None;
 }
 
 impl Description for Manifest {
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 5;
+    const SHORTER_FORMAT: Option<u32> = Some(3);
 }
 
 impl Description for Draft {
@@ -82,6 +85,18 @@ pub struct Manifest {
     /// Those of each layer of pages are in order.
     pub(crate) parts: Vec<Part>,
     pub(crate) runs: Vec<Run>,
+    /// Absent if its release had no change stream.
+    pub(crate) cut: Option<Cut>,
+}
+
+/// Where a backup's instant lies among the commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    pub founding_id: u64,
+    /// Where the logs ended.
+    pub cursors: Cursors,
+    /// If there was a stream: one of its segments from before the instant, and one from after.
+    pub anchor: Option<(Link, Link)>,
 }
 
 impl Manifest {
@@ -111,6 +126,13 @@ impl Manifest {
         require_parts(&manifest.parts, &files)?;
         manifest.runs.iter().try_for_each(|run| run.require_whole(&files))?;
         Ok(manifest)
+    }
+
+    /// The segment after which a stream has all that this backup lacks, and one that shows the stream to be of the
+    /// backup's history. A stream that is begun later, but from this very instant, has the backup's id.
+    pub(crate) fn anchor(&self) -> Option<(Link, Link)> {
+        let start = Link::start_of(self.id);
+        Some(self.cut.as_ref()?.anchor.unwrap_or((start, start)))
     }
 
     /// The size of its data, including what it shares with other backups.
@@ -188,6 +210,10 @@ fn decode<T: Description>(name: &str, bytes: &[u8]) -> Result<T> {
             }
         });
     }
+    if Some(format) == T::SHORTER_FORMAT {
+        return codec::decode(&[value, &codec::encode(&None::<()>)].concat())
+            .map_err(|_| damaged());
+    }
     require("files", format, T::FORMAT)?;
     codec::decode(value).map_err(|_| damaged())
 }
@@ -207,6 +233,11 @@ mod tests {
             latest_lives: [(NodeId(1), Incarnation(2))].into(),
             parts: Vec::new(),
             runs: Vec::new(),
+            cut: Some(Cut {
+                founding_id: 9,
+                cursors: Cursors::default(),
+                anchor: Some((Link::start_of(8), Link::start_of(8))),
+            }),
         }
     }
 

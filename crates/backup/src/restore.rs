@@ -1,20 +1,22 @@
 //! Writing a backup's runs, and then its pages, into a disk group that is being formatted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_pages::PageId;
 use conclave_pages::export::Import;
-use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
-use conclave_types::{BLOCK_SIZE, codec};
+use conclave_stream::{Applier, Link};
+use conclave_types::{BLOCK_SIZE, Incarnation, NodeId, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::rebuild::next_batch;
 use crate::run::{BLOCK, Piece, Run, batches};
-use crate::{Contents, Error, Progress, Result, Settings, Tally, outcome_of};
+use crate::{Contents, Error, Progress, Result, Settings, Tally, archive, outcome_of};
 
 /// Exists from before the first page is restored until after the last.
 const BOOKMARK_FILE: &str = "db/restore";
@@ -25,11 +27,13 @@ const RUNS_AT_ONCE: usize = 4;
 /// How far a restore has come. On disk it is one block: a CRC-32C of the rest, and this.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
-    /// The id of the backup, if it is known.
+    /// The id of what is being restored, if it is known.
     pub backup: Option<u64>,
     /// An index into the backup's runs.
     next_run: usize,
     next_page: PageId,
+    /// Once all pages are there: the segment of the archive up to which all has been applied.
+    pub(crate) applied: Option<Link>,
 }
 
 impl Bookmark {
@@ -45,32 +49,23 @@ impl Bookmark {
         let bookmark = codec::decode_prefix(rest).ok().filter(|_| is_sound);
         Ok(Some(bookmark.map_or_else(Self::default, |(bookmark, _)| bookmark)))
     }
-
-    async fn write(self, group: &DiskGroup, file: &File) -> Result<()> {
-        // A disk that comes back without the pages before it must be recognised.
-        group.raise_stamp().await?;
-        let mut rest = codec::encode(&self);
-        rest.resize(BLOCK_SIZE - size_of::<u32>(), 0);
-        let block = [&crc32c::crc32c(&rest).to_le_bytes()[..], &rest].concat();
-        Ok(file.write(0, block.into(), Priority::Read).await?)
-    }
 }
 
 /// Makes the database's files in `group`, which must have only logs, or this backup's [`Bookmark`]. It is
 /// refused unless `spare_bytes` of the disks remain free. It may be dropped at any point.
-pub async fn restore(
+pub async fn restore<'a>(
     runtime: &Runtime,
-    contents: Contents<'_>,
+    contents: Contents<'a>,
     (group, spare_bytes): (&DiskGroup, u64),
     settings: &Settings,
-    progress: &Watched<Progress>,
-) -> Result<()> {
+    progress: &'a Watched<Progress>,
+) -> Result<Restoration<'a>> {
     let manifest = contents.manifest;
     let (bookmark, file) = match Bookmark::find(group).await? {
         Some(bookmark) => {
             assert_eq!(
                 bookmark.backup,
-                Some(manifest.id),
+                Some(contents.id()),
                 "the disks hold a part of another backup"
             );
             runtime.probe("backup: a restore went on from an earlier run");
@@ -80,11 +75,20 @@ pub async fn restore(
             require_room(group, contents, spare_bytes).await?;
             let size = size_of_file(group, contents.page_count());
             Import::create(group, size).await?;
-            let bookmark = Bookmark { backup: Some(manifest.id), ..Bookmark::default() };
+            let bookmark = Bookmark { backup: Some(contents.id()), ..Bookmark::default() };
             (bookmark, group.create(BOOKMARK_FILE, BLOCK, Options::database()).await?)
         }
     };
-    bookmark.write(group, &file).await?;
+    let (saved_at, save_period) = (runtime.now(), settings.save_period);
+    let mut place = Place {
+        runtime: runtime.clone(),
+        group: group.clone(),
+        bookmark,
+        file,
+        saved_at,
+        save_period,
+    };
+    place.save().await?;
     let found = manifest.runs[..bookmark.next_run].iter().map(|run| run.blocks).sum();
     progress.set(Progress {
         done_pages: bookmark.next_page.0,
@@ -94,13 +98,46 @@ pub async fn restore(
         ..Progress::default()
     });
     let restore = Restore { runtime, contents, group, settings, progress };
-    let mut place = Place { bookmark, file, saved_at: runtime.now() };
-    restore.write_runs(&mut place).await?;
-    restore.write_pages(&mut place).await?;
-    group.raise_stamp().await?;
-    group.delete(BOOKMARK_FILE).await?;
-    progress.update(|progress| progress.done_pages = contents.page_count());
-    Ok(())
+    if bookmark.applied.is_none() {
+        restore.write_runs(&mut place).await?;
+        restore.write_pages(&mut place).await?;
+        if let Some(route) = contents.route {
+            // From here on the pages change, and none may be written again.
+            place.bookmark.applied = Some(route.anchor.0);
+            place.save().await?;
+        }
+    }
+    Ok(Restoration { contents, place, progress, lives: manifest.latest_lives.clone() })
+}
+
+/// A restore that has written its backup.
+pub struct Restoration<'a> {
+    contents: Contents<'a>,
+    place: Place,
+    progress: &'a Watched<Progress>,
+    lives: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Restoration<'_> {
+    /// Applies the route of its contents, through an applier on the restored database.
+    pub async fn roll_forward(&mut self, applier: Applier) -> Result<()> {
+        let (runtime, Contents { store, route, .. }) = (self.place.runtime.clone(), self.contents);
+        let (source, target) =
+            ((store, route.expect("it has a route")), (applier, &mut self.place));
+        let lives = archive::roll_forward(&runtime, source, target, self.progress).await?;
+        if !runtime.planted(Bug::RestoreRepeatsMembers) {
+            self.lives.extend(lives);
+        }
+        Ok(())
+    }
+
+    /// Returns the last members that the data may name.
+    pub async fn finish(self) -> Result<BTreeMap<NodeId, Incarnation>> {
+        self.place.group.raise_stamp().await?;
+        self.progress.update(|progress| progress.done_pages = self.contents.page_count());
+        self.place.group.delete(BOOKMARK_FILE).await?;
+        Ok(self.lives)
+    }
 }
 
 struct Restore<'a> {
@@ -112,21 +149,39 @@ struct Restore<'a> {
 }
 
 /// The bookmark, which may be ahead of its file.
-struct Place {
-    bookmark: Bookmark,
+pub(crate) struct Place {
+    runtime: Runtime,
+    group: DiskGroup,
+    pub bookmark: Bookmark,
     file: File,
     saved_at: Instant,
+    save_period: Duration,
 }
 
-impl Restore<'_> {
-    async fn save_if_due(&self, place: &mut Place) -> Result<()> {
-        if self.runtime.now() - place.saved_at >= self.settings.save_period {
-            place.bookmark.write(self.group, &place.file).await?;
-            place.saved_at = self.runtime.now();
+impl Place {
+    async fn save(&mut self) -> Result<()> {
+        // A disk that comes back without the pages before it must be recognised.
+        self.group.raise_stamp().await?;
+        let mut rest = codec::encode(&self.bookmark);
+        rest.resize(BLOCK_SIZE - size_of::<u32>(), 0);
+        let block = [&crc32c::crc32c(&rest).to_le_bytes()[..], &rest].concat();
+        self.file.write(0, block.into(), Priority::Read).await?;
+        self.saved_at = self.runtime.now();
+        if self.bookmark.applied.is_some() {
+            self.runtime.probe("archive: a restore noted how far it had applied");
         }
         Ok(())
     }
 
+    pub async fn save_if_due(&mut self) -> Result<()> {
+        if self.runtime.now() - self.saved_at >= self.save_period {
+            self.save().await?;
+        }
+        Ok(())
+    }
+}
+
+impl Restore<'_> {
     async fn write_runs(&self, place: &mut Place) -> Result<()> {
         let files = self.contents.store.list().await?;
         let runs = self.contents.manifest.runs[place.bookmark.next_run..].to_vec();
@@ -134,7 +189,7 @@ impl Restore<'_> {
         let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
         while writes.try_next().await?.is_some() {
             place.bookmark.next_run += 1;
-            self.save_if_due(place).await?;
+            place.save_if_due().await?;
         }
         Ok(())
     }
@@ -183,7 +238,7 @@ impl Restore<'_> {
             outcome_of(write).await?;
             self.progress.update(|progress| progress.done_pages = next_page.0);
             place.bookmark.next_page = next_page;
-            self.save_if_due(place).await?;
+            place.save_if_due().await?;
         }
     }
 }

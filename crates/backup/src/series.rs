@@ -10,7 +10,7 @@ use conclave_runtime::{Bug, Runtime, Watched};
 
 use crate::manifest::{self, DRAFT, MANIFEST, Manifest};
 use crate::part::Part;
-use crate::{Error, Result, Settings, Store, run, verify};
+use crate::{Error, Result, Settings, Store, archive, run, verify};
 
 /// By their numbers, which rise.
 #[derive(Default)]
@@ -126,7 +126,11 @@ impl Series {
         let removed = self.sound.remove(&number);
         let (needed, needs) = (Needs::of(&removed), Needs::of(self.backups()));
         let is_needless = |name: &str| needed.includes(name) && !needs.includes(name);
-        remove_where(&**store, |name| self.may_go(name) && is_needless(name)).await
+        remove_where(&**store, |name| self.may_go(name) && is_needless(name)).await?;
+        if self.damaged.is_empty() {
+            archive::prune(&**store, self.backups().collect()).await?;
+        }
+        Ok(())
     }
 
     /// Removes all but the latest `count`, which must be at least one. Damaged ones do not count.

@@ -10,16 +10,16 @@ use conclave_cluster::View;
 use conclave_mesh::Channel;
 use conclave_pages::export::changes;
 use conclave_pages::{PageId, Pages};
-use conclave_redo::{Chunk, Life, LogSpan};
+use conclave_redo::{Chunk, LogSpan};
 use conclave_runs::RunId;
 use conclave_runtime::{Bug, Task};
+use conclave_stream::{Break, Rings, Stream, rings_of};
 use conclave_transaction::Database;
 use conclave_types::{Incarnation, Member, NodeId, codec};
 use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::cursors::{Log, Ring, Rings};
 use crate::manifest::Formats;
 use crate::run::Run;
 
@@ -37,9 +37,13 @@ const PEER_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Where the logs are. With a time for which commits may be held: where they were at one instant.
-    Survey { hold_limit: Option<Duration> },
+    Survey {
+        hold_limit: Option<Duration>,
+    },
     /// The same at one instant, for which roles' large work gives up its place in history.
-    UrgentSurvey { hold_limit: Duration },
+    UrgentSurvey {
+        hold_limit: Duration,
+    },
     /// Images of these pages.
     Pages(Range<u64>),
     /// The changes in this part of a log.
@@ -47,9 +51,13 @@ pub enum Request {
     /// The runs that are listed now, those that will last longest first.
     Runs,
     /// These blocks of a run.
-    Run { run: RunId, blocks: Range<u64> },
+    Run {
+        run: RunId,
+        blocks: Range<u64>,
+    },
     /// That the members keep these runs for a while yet.
     Pin(Vec<RunId>),
+    Stream(conclave_stream::Request),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +69,19 @@ pub enum Refusal {
     RunDeleted(RunId),
     /// Asking again, perhaps elsewhere, may succeed.
     ForNow(String),
+    /// The archive cannot go on from where it was.
+    Broken(Break),
+    ForGood(String),
+}
+
+impl From<conclave_stream::Error> for Refusal {
+    fn from(error: conclave_stream::Error) -> Self {
+        match error {
+            conclave_stream::Error::Broken(why) => Self::Broken(why),
+            conclave_stream::Error::Refused(why) => Self::ForGood(why),
+            conclave_stream::Error::ForNow(why) => Self::ForNow(why),
+        }
+    }
 }
 
 impl From<conclave_pages::Error> for Refusal {
@@ -149,6 +170,7 @@ enum Call {
 pub struct Service {
     pages: Pages,
     database: Database,
+    stream: Stream,
     large_work: Arc<dyn LargeWork>,
     /// Keeps a hold until its time is up.
     holding: Arc<Mutex<Option<Task<()>>>>,
@@ -156,11 +178,12 @@ pub struct Service {
 
 impl Service {
     /// Every member must start one, since each is asked about its log.
-    pub fn start(database: &Database, large_work: Arc<dyn LargeWork>) -> Self {
+    pub fn start(database: &Database, stream: &Stream, large_work: Arc<dyn LargeWork>) -> Self {
         let pages = database.forest().pages();
         let service = Self {
             pages: pages.clone(),
             database: database.clone(),
+            stream: stream.clone(),
             large_work,
             holding: Arc::default(),
         };
@@ -197,6 +220,7 @@ impl Service {
                 require_batch(&blocks)?;
                 return Ok(self.database.runs().export(run, blocks).await?);
             }
+            Request::Stream(request) => return Ok(self.stream.answer(request).await?),
             Request::Pin(runs) => {
                 self.call_all(&self.pages.membership().view(), Call::Pin(runs)).await;
                 Vec::new()
@@ -326,24 +350,7 @@ impl Service {
     }
 
     async fn describe(&self, view: &View, live: &[LogSpan]) -> Result<Survey, Refusal> {
-        let ring = |(&node, &latest): (&NodeId, &Incarnation)| {
-            let ended = Incarnation(latest.0 - u64::from(view.member_on(node).is_some()));
-            (node, Ring { logs: Vec::new(), ended })
-        };
-        let (mut rings, mut is_complete) =
-            (Rings::from_iter(view.latest_lives.iter().map(ring)), true);
-        for Life { member, start, end, kept_from } in self.pages.logs().lives().await? {
-            let (reported, is_sealed) =
-                (live.iter().find(|log| log.member == member), end.is_some());
-            is_complete &= is_sealed || reported.is_some();
-            let (needed_from, end) = match (end, reported) {
-                (Some(end), _) => (kept_from.unwrap_or(end), end),
-                (None, Some(reported)) => (reported.start, reported.end),
-                (None, None) => (start, start),
-            };
-            let log = Log { span: LogSpan { member, start, end }, needed_from, is_sealed };
-            rings.entry(member.node).or_default().logs.push(log);
-        }
+        let (rings, is_complete) = rings_of(view, self.pages.logs().lives().await?, live);
         Ok(Survey {
             formats: Formats::KNOWN,
             database: self.pages.group().identity(),

@@ -11,8 +11,13 @@ use parking_lot::Mutex;
 
 /// Named files that are written whole.
 pub trait Store: Send + Sync {
-    /// Each file's name and length.
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>>;
+    /// The whole name and the length of each file right in `folder`, which is empty or ends with a slash.
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>>;
+
+    /// The files that are in no folder.
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.list_in("")
+    }
 
     /// Makes or replaces a file, durably, and entirely or not at all.
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>>;
@@ -29,10 +34,11 @@ pub struct MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
         let files = self.files.lock();
         let lengths = files.iter().map(|(name, file)| (name.clone(), file.len() as u64));
-        ready(Ok(lengths.collect())).boxed()
+        let is_inside = |name: &str| name.strip_prefix(folder).is_some_and(|it| !it.contains('/'));
+        ready(Ok(lengths.filter(|(name, _)| is_inside(name)).collect())).boxed()
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {

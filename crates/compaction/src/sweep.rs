@@ -1,5 +1,6 @@
 //! Deleting the runs that nothing lists. It also keeps this member's copies of the manifests fresh.
 
+use conclave_cluster::FORMATTER;
 use conclave_runs::RunId;
 use conclave_runtime::Bug;
 use conclave_transaction::Result;
@@ -31,7 +32,8 @@ impl Compactor {
         let is_control = self.membership().view().control == database.me();
         let is_beyond_listing = |run: &RunId| match run.maker == database.me() {
             true => !store.may_yet_list(*run) || self.runtime().planted(Bug::SweepUnpublishedRuns),
-            false => is_control && database.has_evicted(run.maker),
+            // A restore makes runs too, and has ended before any instance joins.
+            false => is_control && (database.has_evicted(run.maker) || run.maker.node == FORMATTER),
         };
         let mut files = if is_control { store.files().await? } else { store.own_files().await? };
         files.retain(is_beyond_listing);

@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use conclave_backup::{
-    Folder, Key, Manifest, Progress, Series, Settings, encrypt_if_empty, unlock,
+    Access, Contents, Error, Goal, Key, Location, Manifest, Progress, Route, Series, Settings,
+    Store, Time, encrypt_if_empty, unlock,
 };
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
@@ -19,42 +20,28 @@ use conclave_types::{BLOCK_SIZE, NodeId};
 use conclave_upgrade::Backup;
 use serde::Serialize;
 use serde_json::json;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::serve::stop_requested;
 use crate::{ERASE_LINE, WrongUsage, local, print, print_json};
 
 /// Enough to keep receiving while a file is sorted and checksummed.
-const THREADS: usize = 4;
+pub const THREADS: usize = 4;
 
 #[derive(clap::Args)]
-struct Place {
-    /// The backup's directory, on this machine.
-    #[arg(value_parser = PathBufValueParser::new().try_map(refuse_url))]
-    path: PathBuf,
+pub struct Place {
+    /// The backups' directory, on this machine, or s3://BUCKET/PREFIX.
+    #[arg(value_parser = PathBufValueParser::new().try_map(Location::parse))]
+    pub path: Location,
     /// Encrypt, or decrypt, with the key in this file: 64 hexadecimal digits, such as
     /// `openssl rand -hex 32` prints.
     #[arg(long, value_name = "FILE", env = "CONCLAVE_BACKUP_KEY_FILE")]
     key_file: Option<PathBuf>,
     /// Print the result as JSON.
     #[arg(long)]
-    json: bool,
-}
-
-/// As a path it would name a directory here, and the backup would be lost with this machine.
-fn refuse_url(path: PathBuf) -> Result<PathBuf, String> {
-    let text = path.to_string_lossy();
-    // A colon before a digit is rather that of a time of day.
-    let names_a_place = text.split_once(':').is_some_and(|(before, after)| {
-        !before.contains('/') && !after.starts_with(|it: char| it.is_ascii_digit())
-    });
-    match names_a_place || text.contains("://") {
-        true => Err(format!(
-            "backups are kept only in directories, and this looks like a URL or another host; mount \
-             that storage, or copy the directory there. If a local name has a colon, write ./{}",
-            path.components().collect::<PathBuf>().display()
-        )),
-        false => Ok(path),
-    }
+    pub json: bool,
 }
 
 #[derive(clap::Args)]
@@ -64,6 +51,9 @@ pub struct Choice {
     /// Which of the directory's backups, as `conclave backups` lists them. The default is the latest.
     #[arg(long)]
     number: Option<u64>,
+    /// Go on through the archive up to this moment, such as 2027-01-08T13:05:00Z, or `latest`.
+    #[arg(long, value_name = "TIME")]
+    to_time: Option<Goal>,
 }
 
 #[derive(clap::Args)]
@@ -78,42 +68,52 @@ pub struct Listing {
     remove: Option<u64>,
 }
 
+/// How the cluster is read.
 #[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    place: Place,
+pub struct Reading {
     /// The most to read of the database each second. Redo is read as fast as it is written.
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Settings::default().bytes_per_second))]
     rate: ByteSize,
     /// The instance that reads for the backup, for as long as it serves. The default is not the hub.
     #[arg(long, value_name = "ID")]
     instance: Option<u16>,
+}
+
+impl Reading {
+    pub fn settings(&self) -> Result<Settings> {
+        ensure!(self.rate.0 >= 1 << 10, WrongUsage("--rate must be at least 1KiB".into()));
+        Ok(Settings { bytes_per_second: self.rate.0, ..Settings::default() })
+    }
+
+    pub async fn reach(&self, runtime: &Runtime, directory: &Directory) -> Result<Arc<Cluster>> {
+        let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+        Ok(Cluster::reach(runtime, &deployment, self.instance.map(NodeId)).await?.into())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    place: Place,
+    #[command(flatten)]
+    reading: Reading,
     /// Once it is finished, remove all but the latest COUNT backups.
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
 }
 
-pub fn back_up(
-    directory: &Directory,
-    Arguments { place, rate, instance, keep }: Arguments,
-) -> Result<()> {
-    ensure!(rate.0 >= 1 << 10, WrongUsage("--rate must be at least 1KiB".into()));
-    let settings = Settings { bytes_per_second: rate.0, ..Settings::default() };
+pub fn back_up(directory: &Directory, Arguments { place, reading, keep }: Arguments) -> Result<()> {
+    let settings = reading.settings()?;
     place.run(("back up to", "Backed up"), async |runtime, progress| {
-        let deployment = crate::secrets::load_and_follow(runtime, directory)?;
-        let cluster = Arc::new(Cluster::reach(runtime, &deployment, instance.map(NodeId)).await?);
-        let (key, folder) = (place.key()?, Arc::new(Folder::create(&place.path)?));
-        if let Some(key) = key {
-            encrypt_if_empty(folder.clone(), key).await?;
-        }
-        let store = unlock(folder, key).await?;
+        let cluster = reading.reach(runtime, directory).await?;
+        let store = place.open(runtime, Access::Create).await?;
         let manifest =
             conclave_backup::take(runtime, cluster, store.clone(), &settings, progress).await?;
         conclave_instance::backup::require_catalog((&store, &manifest).into(), &settings).await?;
         if let Some(count) = keep {
             Series::read_after(&*store, &manifest).await?.keep_latest(&store, count.get()).await?;
         }
-        Ok(manifest)
+        Ok((manifest, None))
     })
 }
 
@@ -127,10 +127,10 @@ struct Listed {
 }
 
 pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
-    let outcome = Runtime::run(1, async |_| {
+    let outcome = Runtime::run(1, async |runtime| {
         let is_change = keep.is_some() || remove.is_some();
-        let folder = if is_change { Folder::change } else { Folder::open }(&place.path)?;
-        let store = &unlock(Arc::new(folder), place.key()?).await?;
+        let store =
+            &place.open(&runtime, if is_change { Access::Change } else { Access::Read }).await?;
         let mut series = Series::read(&**store).await?;
         if let Some(count) = keep {
             series.keep_latest(store, count.get()).await?;
@@ -139,7 +139,7 @@ pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
         }
         anyhow::Ok((series, store.list().await?.values().sum::<u64>()))
     })?;
-    let (series, total) = outcome.with_context(|| format!("in {}", place.path.display()))?;
+    let (series, total) = outcome.with_context(|| format!("in {}", place.path))?;
     let backups = Vec::from_iter(series.backups().map(Listed::of));
     if place.json {
         let damaged = series.damaged();
@@ -168,22 +168,42 @@ impl Listed {
 }
 
 impl Choice {
-    async fn open(&self) -> Result<Backup> {
-        let store = unlock(Arc::new(Folder::open(&self.place.path)?), self.place.key()?).await?;
-        let backup = Backup::open(store, self.number).await?;
+    async fn open(&self, runtime: &Runtime) -> Result<(Backup, Option<Route>)> {
+        let store = self.place.open(runtime, Access::Read).await?;
+        let route = match self.to_time {
+            Some(goal) => Some(Route::plan(&*store, self.number, goal).await?),
+            None => None,
+        };
+        let backup = Backup::open(store, route.as_ref().map(|it| it.base).or(self.number)).await?;
         backup
             .warnings
             .iter()
             .for_each(|warning| eprintln!("conclave: after a restore, {warning}"));
-        Ok(backup)
+        Ok((backup, route))
     }
 }
 
+/// All that the archive has after `backup`, if it has anything.
+async fn route_onwards(backup: &Backup) -> Result<Option<Route>, Error> {
+    let Contents { store, manifest, conversion: None, .. } = backup.contents() else {
+        return Ok(None);
+    };
+    let route = Route::plan(&**store, Some(manifest.number), Goal::Latest).await?;
+    Ok((route.time > manifest.instant.into()).then_some(route))
+}
+
 pub fn verify(choice: &Choice) -> Result<()> {
-    choice.place.run(("verify", "Verified"), async |_, progress| {
-        let backup = choice.open().await?;
+    choice.place.run(("verify", "Verified"), async |runtime, progress| {
+        let (backup, mut route) = choice.open(runtime).await?;
         conclave_instance::backup::verify(backup.contents(), progress).await?;
-        Ok(backup.manifest)
+        let unsound = "the backup is sound, but not the archive after it";
+        if route.is_none() {
+            route = route_onwards(&backup).await.context(unsound)?;
+        }
+        if let Some(route) = &route {
+            route.verify(runtime, backup.contents().store, progress).await.context(unsound)?;
+        }
+        Ok((backup.manifest, route.map(|it| it.time)))
     })
 }
 
@@ -193,12 +213,17 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
         let deployment = crate::secrets::load_and_follow(runtime, directory)?;
         let config = &deployment.config;
         let settings = conclave_instance::Settings::of(config, &config.instances[0]);
-        let backup = choice.open().await?;
+        let (backup, route) = choice.open(runtime).await?;
+        if route.is_none()
+            && let Ok(Some(Route { time, .. })) = route_onwards(&backup).await
+        {
+            eprintln!("conclave: this leaves out the archive, which reaches {time}; see --to-time");
+        }
         let _disks = local::borrow_disks(runtime, directory, &deployment, |_| true).await?;
-        let contents = backup.contents();
+        let contents = Contents { route: route.as_ref(), ..backup.contents() };
         conclave_instance::backup::restore(runtime, &deployment, &settings, contents, progress)
             .await?;
-        Ok(backup.manifest)
+        Ok((backup.manifest, route.map(|it| it.time)))
     })?;
     if !place.json {
         print("Start it with `conclave up`, or with `conclave instance ID` on each machine.\n")?;
@@ -214,11 +239,22 @@ struct Report {
     /// Of the database's bytes, those that an earlier backup, or an interrupted command, had done.
     resumed_bytes: u64,
     restarts: u32,
+    /// The moment to which the archive has brought it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to_time: Option<String>,
     seconds: f64,
 }
 
 impl Place {
-    fn key(&self) -> Result<Option<Key>> {
+    pub async fn open(&self, runtime: &Runtime, access: Access) -> Result<Arc<dyn Store>> {
+        let (key, store) = (self.key()?, self.path.open(runtime, access).await?);
+        if let (Some(key), Access::Create | Access::Archive) = (key, access) {
+            encrypt_if_empty(store.clone(), key).await?;
+        }
+        Ok(unlock(store, key).await?)
+    }
+
+    pub fn key(&self) -> Result<Option<Key>> {
         let Some(path) = &self.key_file else { return Ok(None) };
         let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
         let mut key = Key::default();
@@ -231,8 +267,9 @@ impl Place {
     fn run(
         &self,
         (verb, done): (&str, &str),
-        work: impl AsyncFnOnce(&Runtime, &Watched<Progress>) -> Result<Manifest>,
+        work: impl AsyncFnOnce(&Runtime, &Watched<Progress>) -> Result<(Manifest, Option<Time>)>,
     ) -> Result<()> {
+        show_log(Level::WARN);
         let progress = Watched::default();
         let outcome = Runtime::run(THREADS, async |runtime| {
             let (started, stop) = (runtime.now(), stop_requested()?);
@@ -246,13 +283,15 @@ impl Place {
         if stderr().is_terminal() {
             eprint!("{ERASE_LINE}");
         }
-        let (manifest, elapsed) =
-            outcome.with_context(|| format!("cannot {verb} {}", self.path.display()))?;
+        let ((manifest, to_time), elapsed) =
+            outcome.with_context(|| format!("cannot {verb} {}", self.path))?;
         let Progress { resumed_pages, shared_pages, run_blocks, restarts, .. } = progress.get();
+        let to_time = to_time.filter(|&time| time > manifest.instant.into());
         let report = Report {
             backup: Listed::of(&manifest),
             resumed_bytes: bytes_of(resumed_pages + shared_pages + run_blocks.found),
             restarts,
+            to_time: to_time.map(|time| time.to_string()),
             seconds: elapsed.as_secs_f64(),
         };
         if self.json {
@@ -271,8 +310,21 @@ impl Place {
             backup.number,
             amount(backup.backup_bytes),
             backup.instant,
-        ))
+        ))?;
+        to_time.map_or(Ok(()), |time| {
+            print(format_args!("{done} the archive from there up to {time}.\n"))
+        })
     }
+}
+
+/// Shows what backups and archives have to say, but nothing of the layers below them.
+pub fn show_log(level: Level) {
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(stderr).with_target(false).with_ansi(false);
+    tracing_subscriber::registry()
+        .with(lines)
+        .with(Targets::new().with_target("conclave_backup", level))
+        .init();
 }
 
 /// Keeps one line up to date on a terminal, and otherwise adds a line now and then.
@@ -303,7 +355,9 @@ async fn show(runtime: &Runtime, progress: &Watched<Progress>) {
 }
 
 fn describe(progress: &Progress, elapsed: Duration) -> String {
-    if let Some((done, total)) = progress.read_back {
+    if let Some(time) = progress.replayed {
+        return format!("The archive has been read up to {time}");
+    } else if let Some((done, total)) = progress.read_back {
         return format!("Copied. Reading it back: {}%", 100 * done / total);
     }
     let done = bytes_of(progress.done_pages + progress.run_blocks.done);

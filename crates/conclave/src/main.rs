@@ -1,6 +1,7 @@
 //! The `conclave` command.
 
 mod allocator;
+mod archive;
 mod backup;
 mod check;
 mod disks;
@@ -101,15 +102,20 @@ enum Command {
     /// This also happens in the background, more slowly. If this command is interrupted the scrub
     /// goes on, and running it again follows the same one.
     Scrub(scrub::Arguments),
-    /// Copy the running database, as it is at one instant, into a directory.
+    /// Copy the running database, as it is at one instant, into a directory or to S3.
     ///
     /// A directory that holds backups gets one more, which stores only what is new. If it
     /// is interrupted, run it again: it goes on from where it was, but copies the pages anew if the
     /// redo since then has left the logs.
     Backup(backup::Arguments),
+    /// Keep copying every commit to where the backups are, so that any moment can be restored.
+    ///
+    /// It runs until it is stopped, and takes a backup itself whenever it has none to build on. Run
+    /// again, it goes on from where it was.
+    Archive(archive::Arguments),
     /// List the backups in a directory, or remove old ones. This needs no cluster.
     Backups(backup::Listing),
-    /// Read all of a backup, and say whether it can be restored. This needs no cluster.
+    /// Read all of a backup and its archive, and say whether it can be restored. This needs no cluster.
     VerifyBackup(backup::Choice),
     /// Put a backup on a new cluster's blank disks, in place of `format`.
     ///
@@ -189,6 +195,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
             block_on(async |it| check::run(it, directory, arguments).await)
         }
         Command::Backup(arguments) => backup::back_up(directory, arguments),
+        Command::Archive(arguments) => archive::run(directory, &arguments),
         Command::Backups(listing) => backup::list(&listing),
         Command::VerifyBackup(choice) => backup::verify(&choice),
         Command::Restore(choice) => backup::restore(directory, &choice),

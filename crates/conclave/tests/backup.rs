@@ -55,8 +55,8 @@ fn a_url_is_never_taken_for_a_directory() {
     let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
     let place = tempfile::tempdir().unwrap();
     let run = |arguments| cluster.command(arguments).current_dir(&place).output().unwrap();
-    for command in ["backup", "backups", "verify-backup", "restore"] {
-        for url in ["s3://ledger/daily", "s3:/ledger", "file:///backups", "me@vault:ledger"] {
+    for command in ["archive", "backup", "backups", "verify-backup", "restore"] {
+        for url in ["gs://ledger/daily", "s3:/ledger", "file:///backups", "me@vault:ledger"] {
             let output = run([command, url]);
             let said = String::from_utf8_lossy(&output.stderr);
             assert!(output.status.code() == Some(2) && said.contains("URL"), "{url}: {said}");

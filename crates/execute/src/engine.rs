@@ -277,10 +277,7 @@ impl Engine {
 
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
     pub async fn prefixer(&self, tree: TreeId) -> Option<Prefixer> {
-        let catalog = self.current_catalog().await.ok()?;
-        let mut paths = catalog.tables().flat_map(|it| it.paths().map(move |path| (it, path)));
-        let (table, path) = paths.find(|&(table, path)| table.tree_of(path) == tree)?;
-        table.prefixer(path)
+        self.current_catalog().await.ok()?.prefixer(tree)
     }
 
     pub fn runtime(&self) -> &Runtime {

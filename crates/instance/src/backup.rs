@@ -112,10 +112,10 @@ pub async fn restore<'a>(
     contents: impl Into<Contents<'a>>,
     progress: &Watched<Progress>,
 ) -> Result<()> {
-    let contents @ Contents { manifest, .. } = contents.into();
+    let contents = contents.into();
     require_catalog(contents, &settings.backup).await?;
-    let aim = Aim::Restore { backup: manifest.id };
-    let Formatting { scope, membership, group } =
+    let aim = Aim::Restore { backup: contents.id() };
+    let formatting =
         Formatting::begin(runtime, deployment, settings, aim).await.map_err(|error| match error
             .downcast_ref()
         {
@@ -126,14 +126,27 @@ pub async fn restore<'a>(
             ),
             _ => error,
         })?;
+    let Formatting { scope, membership, group } = &formatting;
     // An instance that found no room for its log could not start, and then no disk could be added.
-    for instance in &deployment.config.instances {
-        let ring = conclave_pages::provide_ring(&group, instance.id, instance.redo.0).await;
-        ring.context("cannot make the redo logs; if they lack room, use more or larger disks")?;
+    let provide_ring = async |node, bytes| {
+        let ring = conclave_pages::provide_ring(group, node, bytes).await;
+        ring.context("cannot make the redo logs; if they lack room, use more or larger disks")
+    };
+    // While the archive is applied, the formatter's log has the room of the first instance's.
+    let (first, others) = deployment.config.instances.split_first().expect("there is an instance");
+    let rolls_forward = contents.route.is_some_and(|route| !route.is_empty());
+    provide_ring(if rolls_forward { membership.me().node } else { first.id }, first.redo.0).await?;
+    for instance in others {
+        provide_ring(instance.id, instance.redo.0).await?;
     }
-    let target = (&group, SPARE_EXTENTS * group.extent_size());
-    conclave_backup::restore(&scope.runtime(), contents, target, &settings.backup, progress)
-        .await?;
-    membership.finish_format_after(manifest.latest_lives.clone()).await?;
+    let target = (group, SPARE_EXTENTS * group.extent_size());
+    let mut restoration =
+        conclave_backup::restore(&scope.runtime(), contents, target, &settings.backup, progress)
+            .await?;
+    if rolls_forward {
+        crate::roll_forward::run(&formatting, &mut restoration, settings.clone()).await?;
+        provide_ring(first.id, first.redo.0).await?;
+    }
+    membership.finish_format_after(restoration.finish().await?).await?;
     Ok(())
 }

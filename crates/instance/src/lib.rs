@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `life`, `stack`, `departure` | joining, opening the layers, serving, and draining |
 //! | `config`, `directory`, `deployment`, `settings` | `cluster.toml` and the secrets |
-//! | `formatting`, `backup` | making a database, copying it, and putting a copy back |
+//! | `formatting`, `backup`, `roll_forward` | making a database, copying it, and putting a copy back |
 //! | `admin`, `status`, `monitor` | how commands and Prometheus reach a running instance |
 //! | `check`, `scrub` | finding and mending damage |
 //!
@@ -35,6 +35,7 @@ mod life;
 pub mod monitor;
 mod remembered;
 mod role;
+mod roll_forward;
 pub mod scrub;
 mod settings;
 mod stack;

@@ -17,6 +17,7 @@ pub(crate) enum Role {
     Redo(NodeId),
     Run(RunId),
     ScrubBookmark,
+    Stream,
 }
 
 impl Role {
@@ -29,6 +30,9 @@ impl Role {
             (Kind::Database, WITNESS_FILE) => Some(Self::Witness),
             (Kind::Database, BOOKMARK_FILE) => Some(Self::ScrubBookmark),
             (Kind::Database, _) if name.starts_with(STRANDED_PREFIX) => Some(Self::StrandedRedo),
+            (Kind::Database, _) if name.starts_with(conclave_stream::FILE_PREFIX) => {
+                Some(Self::Stream)
+            }
             (Kind::Database, _) => {
                 ring_of_file(name).map(Self::Redo).or(RunId::of_file(name).map(Self::Run))
             }

@@ -12,6 +12,7 @@ use conclave_routing::Router;
 use conclave_runtime::{Runtime, Watched};
 use conclave_session::Engine;
 use conclave_storage::DiskGroup;
+use conclave_stream::Stream;
 use conclave_transaction::Database;
 use conclave_tree::Forest;
 use futures::future::BoxFuture;
@@ -35,6 +36,7 @@ pub struct Stack {
     pub router: Router,
     pub engine: Engine,
     pub compactor: Compactor,
+    pub stream: Stream,
     pub backups: conclave_backup::Service,
     pub scrubber: Scrubber,
     pub(crate) catalog: Watched<CatalogState>,
@@ -58,10 +60,12 @@ impl Stack {
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
+        let stream = Stream::start(&database, settings.stream);
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = conclave_session::start(runtime.clone(), router.clone(), settings.sql);
-        let backups = conclave_backup::Service::start(&database, Arc::new(Drafts(engine.clone())));
+        let backups =
+            conclave_backup::Service::start(&database, &stream, Arc::new(Drafts(engine.clone())));
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
@@ -77,6 +81,7 @@ impl Stack {
             router,
             engine,
             compactor,
+            stream,
             backups,
             scrubber,
             catalog,

@@ -64,6 +64,9 @@ pub struct Status {
     pub rebalancing: Option<Rebalancing>,
     /// Absent unless the control node answered.
     pub scrub: Option<Scrub>,
+    /// The archives and the last backup. Likewise.
+    #[serde(default)]
+    pub stream: Option<conclave_stream::Status>,
     /// Absent unless a serving instance answered.
     pub runs: Option<Runs>,
     /// Over the last second, if anything was committed in it.
@@ -273,6 +276,7 @@ impl Status {
             disks_have_changed: seen.view.as_ref().is_some_and(|it| !config.has_the_disks_of(it)),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             scrub: reports.values().flatten().find_map(|report| report.scrub.clone()),
+            stream: reports.values().flatten().find_map(|report| report.stream.clone()),
             certificates_expire_unix_ms: deployment.credentials.expiry().map(unix_ms),
             history: seen.history.iter().map(epoch_status).collect(),
         })

@@ -31,7 +31,16 @@ impl Settings {
         let (tree, transaction) =
             (conclave_tree::Settings::small(), conclave_transaction::Settings::small());
         let routing = conclave_routing::Settings::small();
-        Self { storage, pages, tree, transaction, routing, ..Self::default() }
+        let bytes = [100, 8 << 10, 256 << 10][world.seed() as usize % 3];
+        let (chunk_bytes, segment_bytes, batch_bytes) =
+            (bytes.max(16 << 10), bytes.max(4 << 10), bytes);
+        let stream = conclave_stream::Settings {
+            chunk_bytes,
+            segment_bytes,
+            batch_bytes,
+            ..Default::default()
+        };
+        Self { storage, pages, tree, transaction, routing, stream, ..Self::default() }
     }
 }
 

@@ -321,6 +321,8 @@ bugs! {
     StreamForgetsAttachments,
     /// A reader does not look whether a segment follows the one before.
     ReaderIgnoresLinks,
+    /// An archiver tells the cluster that it has segments before they are durable.
+    ArchiveConfirmsEarly,
     /// A restore notes how far it has come before those rows are written.
     AppliedBeforeWritten,
     /// A restore gives out again the names of members that joined after its backup.

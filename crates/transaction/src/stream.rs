@@ -1,6 +1,6 @@
 //! Commits as the logs tell of them.
 //!
-//! Sort the commits of all logs by their positions, and apply each one's attachments and then its rows.
+//! Merge the logs by their commits' positions, as the `stream` crate does, and apply each one's attachments and then its rows.
 //! That gives the contents of every tree, as they are stored. Trees come and go as rows too: the registry's say that
 //! one exists, and the root tree's that it is kept (`fresh`). So a fresh tree's rows precede the commit that keeps it.
 //! Manifests, flushes, compactions, retrievals and scratch trees change no row, and are not told of.

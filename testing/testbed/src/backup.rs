@@ -30,6 +30,11 @@ impl Testbed {
         signal(command.id(), Signal::CONT);
     }
 
+    /// Asks a command that has been started to end.
+    pub fn terminate_command(&self, command: &Child) {
+        signal(command.id(), Signal::TERM);
+    }
+
     /// Runs `verify-backup`, which needs no cluster. An error is the reason that it gave.
     pub fn verify_backup(&self, path: &Path) -> Result<(), String> {
         self.outcome_of("verify-backup", path)

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Instant, Runtime, Task, Watched};
+use conclave_stream::{Cursors, Link, Order};
 use conclave_types::{BLOCK_SIZE, codec};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
@@ -17,8 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::base::{self, Base};
-use crate::cursors::Cursors;
-use crate::manifest::{self, DRAFT, Draft, Manifest, require_parts};
+use crate::manifest::{self, Cut, DRAFT, Draft, Manifest, require_parts};
 use crate::part::{Kind, Part};
 use crate::rebuild::read_through;
 use crate::run::batches;
@@ -31,6 +31,9 @@ const LOST_INSTANTS_MAX: usize = 8;
 
 /// How many cold starts one run of the command rides out.
 const COLD_STARTS_MAX: usize = 8;
+
+/// Nobody follows the logs while a backup waits for its first mark.
+const MARK_PATIENCE: Duration = Duration::from_secs(15);
 
 /// The way to a cluster.
 pub trait Source: Send + Sync {
@@ -87,16 +90,17 @@ pub async fn take(
 }
 
 #[derive(Clone)]
-struct Job {
-    runtime: Runtime,
-    source: Arc<dyn Source>,
-    store: Arc<dyn Store>,
-    settings: Settings,
-    progress: Watched<Progress>,
+pub(crate) struct Job {
+    pub runtime: Runtime,
+    pub source: Arc<dyn Source>,
+    pub store: Arc<dyn Store>,
+    pub settings: Settings,
+    pub progress: Watched<Progress>,
 }
 
 impl Job {
-    async fn earlier_draft(&self) -> Result<Option<Draft>> {
+    /// It fails if the store holds anything but this database's backups.
+    pub async fn earlier_draft(&self) -> Result<Option<Draft>> {
         let files = self.store.list().await?;
         if let Some(foreign) = files.keys().find(|name| !is_ours(name)) {
             return Err(Error::Occupied(foreign.clone()));
@@ -188,19 +192,29 @@ impl Job {
         decode(&self.insist(Request::Survey { hold_limit: None }).await?)
     }
 
+    pub async fn ask_stream<T: DeserializeOwned>(
+        &self,
+        request: conclave_stream::Request,
+    ) -> Result<T> {
+        decode(&self.insist(Request::Stream(request)).await?)
+    }
+
+    /// A new segment of the stream, if there is one. A stream that is stuck must not prevent a backup.
+    async fn mark(&self) -> Option<Link> {
+        let marking = self.ask_stream(conclave_stream::Request::Order(Order::Mark));
+        self.runtime.timeout(MARK_PATIENCE, marking).await.ok()?.ok()?
+    }
+
     /// Asks until some instance answers.
-    async fn insist(&self, request: Request) -> Result<Bytes> {
+    pub async fn insist(&self, request: Request) -> Result<Bytes> {
         let deadline = self.runtime.now() + self.settings.patience;
         let mut patience = self.settings.request_patience;
         loop {
             let asked = self.runtime.now();
             let why = match self.source.ask(request.clone(), patience).await {
                 Ok(answer) => return Ok(answer),
-                Err(Refusal::Overtaken) => return Err(Error::Overtaken),
-                Err(Refusal::CorruptPage(page)) => return Err(Error::CorruptPage(page)),
-                Err(Refusal::CorruptRun(run)) => return Err(Error::CorruptRun(run)),
-                Err(Refusal::RunDeleted(run)) => return Err(Error::RunDeleted(run)),
                 Err(Refusal::ForNow(why)) => why,
+                Err(refusal) => return Err(refusal.into()),
             };
             tracing::debug!(?request, why, "a request of a backup was not answered");
             self.runtime.probe("backup: a request was repeated");
@@ -223,7 +237,7 @@ impl Job {
     }
 }
 
-fn decode<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
     codec::decode(answer).map_err(|error| Error::Unavailable(error.to_string()))
 }
 
@@ -301,10 +315,18 @@ impl Attempt {
             runtime.probe("backup: it went on from an earlier run");
         }
 
+        let before = self.job.mark().await;
         let copying = outcome_of(runtime.spawn_owned(self.clone().copy_pages()));
         let following = outcome_of(runtime.spawn_owned(self.clone().follow_logs()));
         let ((), instant) = tokio::try_join!(biased; copying, following)?;
-        self.job.complete_runs(&instant.runs).await?;
+        let marking = async { Ok(self.job.mark().await) };
+        let ((), after) = tokio::try_join!(biased; self.job.complete_runs(&instant.runs), marking)?;
+        let anchor = before.zip(after).filter(|(before, after)| before.stream == after.stream);
+        if anchor.is_some() {
+            // After a cold start, the second segment may be of another history.
+            self.require_same_database(&self.job.survey().await?)?;
+        }
+        let cursors = Cursors::at_end(&instant.rings);
         let series = Series::read(&**store).await?;
         let manifest = Manifest {
             formats: instant.formats,
@@ -316,9 +338,13 @@ impl Attempt {
             latest_lives: instant.latest_lives,
             parts: self.draft.lock().parts.clone(),
             runs: instant.runs,
+            cut: Some(Cut { founding_id: instant.founding_id, cursors, anchor }),
         };
         self.job.read_back(&manifest).await?;
         series.append(&self.job.runtime, &**store, &manifest).await?;
+        // Only the metrics depend on this.
+        let note = conclave_stream::Request::Order(Order::NoteBackup(manifest.instant.into()));
+        drop(self.job.source.ask(Request::Stream(note), self.job.settings.request_patience).await);
         Ok(manifest)
     }
 
@@ -391,7 +417,8 @@ impl Attempt {
                 let task = self.job.spawn_request(Request::Redo(chunk), runtime.now());
                 async move { (chunk, outcome_of(task).await) }
             };
-            let chunks = cursors.ahead(&survey.rings, settings.chunk_bytes)?;
+            let chunks =
+                cursors.ahead(&survey.rings, settings.chunk_bytes).ok_or(Error::Overtaken)?;
             let mut answers = stream::iter(chunks).map(request).buffered(settings.requests);
             loop {
                 let answer = answers.next().await;

@@ -55,6 +55,9 @@ pub fn headline(status: &Status) -> String {
         _ if serving + online + unknown < instances + disks => "Degraded",
         _ if status.instances.iter().any(|it| it.slow.is_some()) => "Degraded",
         _ if unknown > 0 => "Not known",
+        _ if status.stream.iter().flat_map(|it| it.readers.values()).any(|it| it.is_broken) => {
+            "Needs attention"
+        }
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
     };
@@ -83,6 +86,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
+    lines.extend(status.stream.iter().flat_map(|it| crate::archive::advice(it, now)));
     lines.extend(about_upgrade(status));
     lines.extend(about_certificates(status, now));
     lines.extend(about_engines(status));

@@ -90,6 +90,8 @@ pub(crate) struct Report {
     pub storage: Option<conclave_storage::Status>,
     /// Likewise.
     pub scrub: Option<Scrub>,
+    /// Likewise.
+    pub stream: Option<conclave_stream::Status>,
     pub disk_waits: Vec<conclave_cluster::DiskWait>,
 }
 

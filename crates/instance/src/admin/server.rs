@@ -111,7 +111,7 @@ impl Service {
             }
             Phase::Serving(stack) | Phase::Draining(stack) => {
                 let activity = Some(Activity::of(&stack));
-                let Stack { membership, group, scrubber, catalog, .. } = stack;
+                let Stack { membership, group, scrubber, stream, catalog, .. } = stack;
                 let (me, mut storage) = (membership.me(), None);
                 if membership.view().control == me {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
@@ -134,6 +134,7 @@ impl Service {
                     activity,
                     storage,
                     scrub,
+                    stream: stream.status(),
                     disk_waits,
                 }
             }
@@ -170,7 +171,10 @@ impl Attachment {
             Request::ProvideRing { node, bytes } => {
                 done(self.stack.pages.provide_ring(node, bytes).await?)
             }
-            Request::DiscardRing(node) => done(self.stack.pages.discard_ring(node).await?),
+            Request::DiscardRing(node) => {
+                self.stack.stream.catch_up().await;
+                done(self.stack.pages.discard_ring(node).await?)
+            }
             Request::Backup(request) => done(self.stack.backups.answer(request).await),
             Request::Reshape(request) => done(group.reshape(request).await?),
             Request::Rebalancing => done(group.status().await?.rebalancing),

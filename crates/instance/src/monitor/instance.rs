@@ -48,6 +48,10 @@ impl Subject for Vitals {
             cluster(&mut page, &view);
             last_eviction(&mut page, &stack.membership.history());
             stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut page, state));
+            stack
+                .stream
+                .status()
+                .inspect(|it| backups(&mut page, it, self.runtime.wall_clock().into()));
             if let Ok(Ok(usage)) = self.runtime.timeout(USAGE_PATIENCE, stack.group.status()).await
             {
                 space(&mut page, &usage);
@@ -174,6 +178,18 @@ fn scrub(page: &mut Exposition, scrub: &Scrub) {
     if let Some(ended) = scrub.last.as_ref().and_then(|pass| pass.ended_unix_ms) {
         page.one("conclave_cluster_last_scrub_timestamp_seconds", "When a scrub last finished.", ended / 1000);
     }
+}
+
+#[rustfmt::skip]
+fn backups(page: &mut Exposition, status: &conclave_stream::Status, now: conclave_stream::Time) {
+    let (archives, seconds) = (|| status.readers.values(), |time: Option<conclave_stream::Time>| time.unwrap_or_default().0 / 1_000_000);
+    let lag = archives().map(|it| now.since(it.through)).max().unwrap_or_default();
+    let last_break = archives().filter_map(|it| Some(it.last_break?.0)).max();
+    page.one("conclave_cluster_last_backup_timestamp_seconds", "The instant of the last backup that was finished, or 0.", seconds(status.last_backup));
+    page.one("conclave_cluster_archives", "Archives that the change stream is kept for.", archives().len());
+    page.one("conclave_cluster_archives_unusable", "Those that are broken, or have no backup to build on.", archives().filter(|it| !it.has_base).count());
+    page.one("conclave_cluster_archive_lag_seconds", "How far the hindmost archive is behind.", lag.as_secs_f64());
+    page.one("conclave_cluster_last_archive_break_timestamp_seconds", "When an archive was last broken, or 0.", seconds(last_break));
 }
 
 #[rustfmt::skip]

@@ -75,6 +75,8 @@ impl Worker {
             Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
             Ok(Role::ScrubBookmark) => Ok(Findings::default()),
+            // It is soon read, from whichever copy passes its checksum, and then deleted.
+            Ok(Role::Stream) => Ok(Findings::default()),
             Err(problem) if bytes.start == 0 => Ok(Findings::problem(problem)),
             Err(_) => Ok(Findings::default()),
         }

@@ -221,8 +221,8 @@ struct BadSectors {
 }
 
 impl Store for BadSectors {
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
-        self.files.list()
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list_in(folder)
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {

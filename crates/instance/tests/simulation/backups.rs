@@ -133,7 +133,8 @@ pub async fn keep_backing_up(ledger: Ledger, chronicle: Chronicle) {
         let versions = versions_in(&store, &manifest, &settings).await;
         if restores < RESTORES_MAX && run.world.chance(0.5) {
             restores += 1;
-            let saw = restore_elsewhere(run.runtime.random(), (store.clone(), manifest.clone()));
+            let backup = (store.clone(), manifest.clone());
+            let saw = elsewhere(run.runtime.random(), |world| restore_and_look(world, backup));
             ledger.history.lock().end(operation, Outcome::Committed, saw);
         }
         chronicle.verify(run, &versions, earliest).await;
@@ -146,7 +147,7 @@ fn has_runs(shape: &Shape) -> bool {
     shape.settings.compaction.delta_bytes < 1 << 20
 }
 
-fn with_runs(mut shape: Shape) -> Shape {
+pub fn with_runs(mut shape: Shape) -> Shape {
     if !has_runs(&shape) {
         shape.settings.compaction = conclave_compaction::Settings::small();
         shape.settings.transaction.runs = conclave_runs::Settings::small();
@@ -169,7 +170,7 @@ async fn thin_out(run: &Run, store: &Arc<dyn Store>, kept: &mut BTreeMap<u64, Ma
     }
 }
 
-fn draw_settings(world: &World) -> Settings {
+pub fn draw_settings(world: &World) -> Settings {
     Settings {
         bytes_per_second: *world.choose(&[1, 4, 256]) << 20,
         batch_pages: *world.choose(&[7, 64, 256]),
@@ -220,8 +221,8 @@ struct SlowStore {
 }
 
 impl Store for SlowStore {
-    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
-        self.files.list()
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list_in(folder)
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
@@ -252,12 +253,15 @@ async fn versions_in(
     pages.expect("a sound backup").iter().map(|it| (it.page(), it.version())).collect()
 }
 
-/// No time passes in the caller's world meanwhile. Returns what the accounts were found at.
-fn restore_elsewhere(seed: u64, backup: Backup) -> Vec<Sighting> {
+/// Does `work` in a world of its own. No time passes in the caller's meanwhile.
+pub fn elsewhere<T: Send, F: Future<Output = T>>(
+    seed: u64,
+    work: impl FnOnce(World) -> F + Send,
+) -> T {
     let simulate = || {
         let simulation = Simulation::new(seed);
         let _log = simulation.print_log();
-        simulation.block_on(restore_and_look(simulation.world(), backup))
+        simulation.block_on(work(simulation.world()))
     };
     let thread = std::thread::Builder::new().stack_size(64 << 20);
     std::thread::scope(|scope| thread.spawn_scoped(scope, simulate).expect("a thread").join())
@@ -277,14 +281,19 @@ async fn restore_and_look(world: World, backup: Backup) -> Vec<Sighting> {
     world.within(4 * PATIENCE, restore_with_interruptions(&run, &backup)).await;
     run.cluster.start_instances().await;
     world.heal();
+    look_at_books(&run).await
+}
 
+/// Returns what the accounts of a restored cluster are at.
+pub async fn look_at_books(run: &Run) -> Vec<Sighting> {
+    let world = &run.world;
     let statements = [
         "SELECT id, entries, balance FROM accounts WHERE id < $1 ORDER BY id",
         "SELECT account, count(*), 1000 + sum(amount) FROM entries WHERE bank < $1 GROUP BY 1 ORDER BY 1",
         "SELECT 2 * count(*) FROM transfers WHERE bank < $1",
     ];
     let statements = statements.map(|text| Statement::new(text, &[UNUSED_ACCOUNTS]));
-    let mut client = Client::new(&run, None, &[]).patient();
+    let mut client = Client::new(run, None, &[]).patient();
     let results = world.within(PATIENCE, client.insist(&statements)).await;
     let [accounts, by_entries, postings] = results.try_into().expect("three results");
     assert!(accounts.iter().filter(|row| row[1] > 0).eq(&by_entries), "restored tables disagree");
@@ -297,7 +306,7 @@ async fn restore_and_look(world: World, backup: Backup) -> Vec<Sighting> {
     world.within(PATIENCE, client.insist(&[writes.to_owned().into()])).await;
     world.within(PATIENCE, run.check(false)).await;
     if has_runs(&run.shape) {
-        world.within(PATIENCE, demand_that_old_makers_runs_are_freed(&run)).await;
+        world.within(PATIENCE, demand_that_old_makers_runs_are_freed(run)).await;
     }
     let sighting =
         |row: &Vec<i64>| Sighting::Account { account: row[0], entries: row[1], balance: row[2] };

@@ -9,6 +9,8 @@
 //! watches every disk write, lock and extent.
 
 mod age;
+mod archive_rules;
+mod archives;
 mod backlog;
 mod backup_damage;
 mod backups;

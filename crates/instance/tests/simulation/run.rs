@@ -14,6 +14,7 @@ use conclave_simulator::World;
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 
+use crate::archives::Keeper;
 use crate::backups::{Chronicle, keep_backing_up};
 use crate::faults::Faults;
 use crate::lamps::Lamps;
@@ -45,6 +46,7 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
         SimulatedCluster::start_with(&world, shape.layout.clone(), shape.settings.clone()).await;
     let run = Run::new(cluster, shape);
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
+    let keeper = if run.shape.archives { Some(Keeper::start(&ledger).await) } else { None };
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
     let lamps = world.within(PATIENCE, Lamps::install(&run)).await;
@@ -64,6 +66,9 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
         world.heal_and_demand(PATIENCE, run.settle_down()).await;
     }
 
+    if let Some(keeper) = keeper {
+        keeper.verify(&ledger).await;
+    }
     world.within(PATIENCE, ledger.verify()).await;
     world.within(PATIENCE, join_all(shelves.iter().map(Shelf::verify))).await;
     world.within(PATIENCE, board.verify()).await;

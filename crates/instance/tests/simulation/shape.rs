@@ -33,6 +33,7 @@ pub struct Shape {
     /// The same between flushes and compactions that are not due.
     pub meddling_pause: Duration,
     pub backs_up: bool,
+    pub archives: bool,
 }
 
 impl Shape {
@@ -67,6 +68,7 @@ impl Shape {
             press_pause: millis(world, &[200, 1000]),
             meddling_pause: millis(world, &[1000, 4000, 1_000_000]),
             backs_up: world.seed() % 5 == 4,
+            archives: false,
         }
     }
 

@@ -23,6 +23,7 @@ use std::sync::Arc;
 pub use absences::{ABSENCES_MAX, Absence};
 use arc_swap::{ArcSwapOption, Guard};
 pub use basis::Basis;
+use conclave_transaction::{Prefixer, TreeId};
 use conclave_types::number_type;
 use conclave_value::Result;
 pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
@@ -480,6 +481,13 @@ impl Catalog {
         let entries =
             self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
         entries.filter_map(|(_, dependent)| self.object(dependent))
+    }
+
+    /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
+    pub fn prefixer(&self, tree: TreeId) -> Option<Prefixer> {
+        let mut paths = self.tables().flat_map(|it| it.paths().map(move |path| (it, path)));
+        let (table, path) = paths.find(|&(table, path)| table.tree_of(path) == tree)?;
+        table.prefixer(path)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {

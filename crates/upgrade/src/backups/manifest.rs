@@ -27,7 +27,7 @@ struct Old {
 /// The id, the instant, the number of pages and the nodes' latest lives.
 type Head = (u64, SystemTime, u64, BTreeMap<u16, u64>);
 
-/// Of a part, in format 3.
+/// Of a part, in format 5.
 #[derive(Serialize)]
 enum Kind {
     Pages { layer: u32 },
@@ -50,6 +50,7 @@ pub async fn of_bd4fd95(store: &dyn Store, number: Option<u64>) -> Result<Option
     let kind = |is_redo| if is_redo { Kind::Redo } else { Kind::Pages { layer: 0 } };
     let parts = Vec::from_iter(parts.into_iter().map(|(is_redo, rest)| (kind(is_redo), rest)));
     let (format_of_runs, database, number, runs) = (1_u32, 0_u32, 1_u64, Vec::<()>::new());
-    let new = codec::encode(&(FORMATS, format_of_runs, database, number, head, parts, runs));
+    let new =
+        codec::encode(&(FORMATS, format_of_runs, database, number, head, parts, runs, None::<()>));
     codec::decode(&new).map(Some).map_err(damaged)
 }

@@ -63,7 +63,7 @@ impl Backup {
 
     pub fn contents(&self) -> Contents<'_> {
         let conversion = self.pages.as_ref().map(|pages| pages as _);
-        Contents { store: &self.store, manifest: &self.manifest, conversion }
+        Contents { store: &self.store, manifest: &self.manifest, conversion, route: None }
     }
 }
 

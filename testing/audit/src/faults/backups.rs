@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Testbed};
@@ -33,8 +33,14 @@ const LARGE_RUN: u64 = 8 * MIB;
 /// Where a backup is, and when its command ran.
 pub struct Taken {
     pub(super) path: PathBuf,
-    pub(super) number: u64,
+    pub(super) choice: Choice,
     pub(super) span: Range<Moment>,
+}
+
+/// What is to be restored from there.
+pub(super) enum Choice {
+    Number(u64),
+    Time(SystemTime),
 }
 
 fn next_path(stage: &Stage) -> PathBuf {
@@ -51,7 +57,7 @@ pub fn back_up(stage: &mut Stage) {
     stage.plan(&[]);
     stage.cluster.back_up(&path);
     stage.repair();
-    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
+    stage.backups.push(Taken { path, choice: Choice::Number(1), span: began..stage.crowd.now() });
 }
 
 fn large_runs(stage: &Stage) -> BTreeSet<String> {
@@ -103,7 +109,7 @@ pub fn back_up_and_fall_silent(stage: &mut Stage) {
     });
     let output = command.wait_with_output().expect("a child can be waited for");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
+    stage.backups.push(Taken { path, choice: Choice::Number(1), span: began..stage.crowd.now() });
 }
 
 /// The hub is asked for the end of its log long after the others, and commits go on meanwhile.
@@ -116,7 +122,7 @@ pub fn back_up_over_slow_link(stage: &mut Stage, hub: u16) {
     cluster.succeed([OsStr::new("backup"), path.as_os_str(), through.as_ref()]);
     stage.repair();
     cluster.heal();
-    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
+    stage.backups.push(Taken { path, choice: Choice::Number(1), span: began..stage.crowd.now() });
 }
 
 pub fn back_up_through_failures(stage: &mut Stage, hub: u16, disk: u16) {
@@ -134,7 +140,7 @@ pub fn back_up_through_failures(stage: &mut Stage, hub: u16, disk: u16) {
     instances::kill(stage, &[hub]);
     let output = command.wait_with_output().expect("a child can be waited for");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
+    stage.backups.push(Taken { path, choice: Choice::Number(1), span: began..stage.crowd.now() });
 }
 
 /// Each builds on the one before, once runs have been replaced and redo has been cut. The second is
@@ -162,7 +168,7 @@ pub fn back_up_incrementally(stage: &mut Stage) {
         if number != 2 {
             stage.backups.push(Taken {
                 path: path.clone(),
-                number,
+                choice: Choice::Number(number),
                 span: began..stage.crowd.now(),
             });
         }
@@ -170,13 +176,84 @@ pub fn back_up_incrementally(stage: &mut Stage) {
     cluster.succeed([OsStr::new("backups"), path.as_os_str(), "--remove=2".as_ref()]);
 }
 
+/// A running `conclave archive`. It is killed when dropped.
+struct Archiver(Child);
+
+impl Drop for Archiver {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+impl Archiver {
+    fn start(cluster: &Testbed, path: &Path) -> Self {
+        let mut command = cluster.command([OsStr::new("archive"), path.as_os_str()]);
+        Self(
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("the program can be run"),
+        )
+    }
+
+    fn catch_up(&self, stage: &Stage) {
+        let now = SystemTime::now().into();
+        let status = stage.cluster.await_status("the archive has caught up", |status| {
+            status
+                .stream
+                .iter()
+                .flat_map(|it| it.readers.values())
+                .any(|it| it.has_base && it.through > now)
+        });
+        if let Some((_, why)) =
+            status.stream.iter().flat_map(|it| it.readers.values()).find_map(|it| it.last_break)
+        {
+            stage.crowd.object(Claim::Backup, format!("the archive was broken, as {why}"));
+        }
+    }
+}
+
+/// A moment just before the hub's death is restored, and one after all the failures.
+pub fn archive_through_failures(stage: &mut Stage) {
+    let (cluster, path) = (stage.cluster, next_path(stage));
+    let note_moment = |stage: &mut Stage| {
+        let (began, choice) = (stage.crowd.now(), Choice::Time(SystemTime::now()));
+        stage.backups.push(Taken { path: path.clone(), choice, span: began..stage.crowd.now() });
+    };
+    let recover = |stage: &mut Stage| {
+        stage.await_whole();
+        std::thread::sleep(LINGER);
+        stage.repeat();
+    };
+    let first = Archiver::start(cluster, &path);
+    first.catch_up(stage);
+    note_moment(stage);
+    instances::kill_with_redo_unwritten(stage, stage.hub());
+    recover(stage);
+    drop(first);
+    instances::kill(stage, &[stage.control()]);
+    let second = Archiver::start(cluster, &path);
+    recover(stage);
+    instances::kill_everything(stage, 1);
+    stage.await_whole();
+    std::thread::sleep(LINGER);
+    note_moment(stage);
+    second.catch_up(stage);
+    drop(second);
+    cluster.succeed([OsStr::new("archive"), path.as_os_str(), "--forget".as_ref()]);
+}
+
 impl Taken {
     /// Restores into a cluster of another shape, at the second attempt, and reads all of it.
     pub fn restore(&self, program: &Path, maker: &Crowd) -> Backup {
         let cluster =
             Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
-        let number = format!("--number={}", self.number);
-        let arguments = |command| [OsStr::new(command), self.path.as_os_str(), number.as_ref()];
+        let choice = match self.choice {
+            Choice::Number(number) => format!("--number={number}"),
+            Choice::Time(time) => format!("--to-time={}", humantime::format_rfc3339_micros(time)),
+        };
+        let arguments = |command| [OsStr::new(command), self.path.as_os_str(), choice.as_ref()];
         cluster.succeed(arguments("verify-backup"));
         cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
         let mut command = cluster.command(arguments("restore"));

@@ -255,6 +255,8 @@ pub enum Fault {
     BackUpIncrementally,
     /// A backup is timed, and another falls silent once it has its instant
     BackUpAndFallSilent,
+    /// An archive is kept while its command, the hub, the control node and everything die, and two moments are restored
+    ArchiveThroughFailures,
     /// Clients hold rows, silently or busily, and others wait for them
     HoldRows,
     /// Callers fall silent in a handshake, a login, a result and a load. This takes five minutes
@@ -477,6 +479,7 @@ impl Fault {
             }
             Self::ReplaceBesideRot => damage::replace_beside_rot(stage, plain_disk),
             Self::BackUpOverSlowLink => backups::back_up_over_slow_link(stage, hub),
+            Self::ArchiveThroughFailures => backups::archive_through_failures(stage),
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
             Self::BackUpIncrementally => backups::back_up_incrementally(stage),

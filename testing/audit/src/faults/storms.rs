@@ -13,7 +13,7 @@ use std::time::Duration;
 use conclave_instance::status::DiskState;
 use conclave_testbed::{Drain, Lane, Process, Reshaping};
 
-use super::backups::Taken;
+use super::backups::{Choice, Taken};
 use super::disks::{Return, swap, take_image};
 use super::{damage, reshaping, sleep_up_to};
 use crate::draws::{chance, random_range};
@@ -121,7 +121,11 @@ pub fn in_backup(stage: &mut Stage) {
         cluster.back_up(&path);
     }
     cluster.succeed([OsStr::new("verify-backup"), path.as_os_str()]);
-    stage.backups.push(Taken { path, number, span: began..stage.crowd.now() });
+    stage.backups.push(Taken {
+        path,
+        choice: Choice::Number(number),
+        span: began..stage.crowd.now(),
+    });
 }
 
 /// A disk is added, replaced or removed, and the command is interrupted at the start.

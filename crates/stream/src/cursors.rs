@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use conclave_redo::{Chunk, LogSpan, Lsn};
-use conclave_types::{Incarnation, Member, NodeId};
+use conclave_cluster::View;
+use conclave_redo::{Chunk, Life, LogSpan, Lsn};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
-
-use crate::{Error, Result};
 
 /// One log, as far as it is known to be durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Log {
+pub struct Log {
     pub span: LogSpan,
     /// What lies before this is in the pages on disk.
     pub needed_from: Lsn,
@@ -19,14 +18,36 @@ pub(crate) struct Log {
 
 /// What there is to follow of one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ring {
+pub struct Ring {
     /// Its latest logs, each of which continues the last. There are none if the node was removed.
     pub logs: Vec<Log>,
     /// The node's lives up to this one had ended before the logs were listed.
     pub ended: Incarnation,
 }
 
-pub(crate) type Rings = BTreeMap<NodeId, Ring>;
+pub type Rings = BTreeMap<NodeId, Ring>;
+
+/// The rings of every node that was ever a member, from the `live` logs that their writers have reported. Also
+/// whether each open log is among those. One that is not is given as empty.
+pub fn rings_of(view: &View, lives: Vec<Life>, live: &[LogSpan]) -> (Rings, bool) {
+    let ring = |(&node, &latest): (&NodeId, &Incarnation)| {
+        let ended = Incarnation(latest.0 - u64::from(view.member_on(node).is_some()));
+        (node, Ring { logs: Vec::new(), ended })
+    };
+    let (mut rings, mut is_complete) = (Rings::from_iter(view.latest_lives.iter().map(ring)), true);
+    for Life { member, start, end, kept_from } in lives {
+        let (reported, is_sealed) = (live.iter().find(|log| log.member == member), end.is_some());
+        is_complete &= is_sealed || reported.is_some();
+        let (needed_from, end) = match (end, reported) {
+            (Some(end), _) => (kept_from.unwrap_or(end), end),
+            (None, Some(reported)) => (reported.start, reported.end),
+            (None, None) => (start, start),
+        };
+        let log = Log { span: LogSpan { member, start, end }, needed_from, is_sealed };
+        rings.entry(member.node).or_default().logs.push(log);
+    }
+    (rings, is_complete)
+}
 
 /// All records of earlier lives, and those of this one that begin before the position, are
 /// accounted for. The default comes before a node's first life.
@@ -55,7 +76,7 @@ impl Cursor {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cursors(BTreeMap<NodeId, Cursor>);
+pub struct Cursors(BTreeMap<NodeId, Cursor>);
 
 impl Cursors {
     /// Before all that the pages on disk may lack.
@@ -73,22 +94,49 @@ impl Cursors {
         Self(rings.iter().map(|(&node, ring)| (node, cursor(ring))).collect())
     }
 
-    /// All that lies beyond the cursors, in an order in which they can advance.
-    pub fn ahead(&self, rings: &Rings, chunk_bytes: usize) -> Result<Vec<Chunk>> {
-        let mut chunks = Vec::new();
+    /// After all that `rings` hold.
+    pub fn at_end(rings: &Rings) -> Self {
+        let mut cursors = Self::at_start(rings);
+        cursors.pass(rings);
+        cursors
+    }
+
+    /// Whether they have passed the record that ends at `end` in the log of `member`.
+    pub fn covers(&self, member: Member, end: Lsn) -> bool {
+        let cursor = self.0.get(&member.node);
+        cursor.is_some_and(|it| (member.incarnation, end) <= (it.life, it.position))
+    }
+
+    /// All that lies beyond the cursors, in an order in which they can advance. `None` if some is lost.
+    pub fn ahead(&self, rings: &Rings, chunk_bytes: usize) -> Option<Vec<Chunk>> {
+        Some(self.spans_ahead(rings)?.iter().flat_map(|span| span.chunks(chunk_bytes)).collect())
+    }
+
+    /// Of the same, only the start of each log's part.
+    pub(crate) fn first_ahead(&self, rings: &Rings) -> Option<Vec<Chunk>> {
+        Some(
+            self.spans_ahead(rings)?
+                .iter()
+                .filter_map(|span| span.chunks(BLOCK_SIZE).next())
+                .collect(),
+        )
+    }
+
+    fn spans_ahead(&self, rings: &Rings) -> Option<Vec<LogSpan>> {
+        let mut ahead = Vec::new();
         for (node, ring) in rings {
             let cursor = self.0.get(node).copied().unwrap_or_default();
-            let mut at = cursor.place_in(ring).ok_or(Error::Overtaken)?;
+            let mut at = cursor.place_in(ring)?;
             let spans = ring.logs.iter().map(|log| log.span);
             for span in spans.filter(|span| span.member.incarnation >= cursor.life) {
                 if span.start > at {
-                    return Err(Error::Overtaken);
+                    return None;
                 }
-                chunks.extend(LogSpan { start: at, ..span }.chunks(chunk_bytes));
+                ahead.push(LogSpan { start: at, ..span });
                 at = at.max(span.end);
             }
         }
-        Ok(chunks)
+        Some(ahead)
     }
 
     pub fn advance(&mut self, chunk: &Chunk) {
@@ -97,12 +145,16 @@ impl Cursors {
 
     /// Notes that all of [`Cursors::ahead`] has been read, which also passes logs that are empty.
     pub fn pass(&mut self, rings: &Rings) {
-        for log in rings.values().flat_map(|ring| &ring.logs) {
+        rings.values().for_each(|ring| self.pass_ring(ring));
+    }
+
+    pub(crate) fn pass_ring(&mut self, ring: &Ring) {
+        for log in &ring.logs {
             self.raise(log.span.member, log.span.end, log.is_sealed);
         }
     }
 
-    fn raise(&mut self, member: Member, position: Lsn, is_at_end: bool) {
+    pub(crate) fn raise(&mut self, member: Member, position: Lsn, is_at_end: bool) {
         let cursor = self.0.entry(member.node).or_default();
         *cursor = Cursor { life: member.incarnation, position, is_at_end }.max(*cursor);
     }
@@ -124,7 +176,7 @@ mod tests {
     }
 
     fn ends(cursors: &Cursors, rings: &Rings) -> Option<Vec<(u64, u64)>> {
-        let chunks = cursors.ahead(rings, 1 << 30).ok()?;
+        let chunks = cursors.ahead(rings, 1 << 30)?;
         Some(chunks.iter().map(|it| (it.member().incarnation.0, it.end().0 >> 12)).collect())
     }
 

@@ -1,0 +1,175 @@
+//! The archive's files. Their names alone say what can be restored.
+//!
+//! ```text
+//! stream/STREAM-FIRST-LAST-CLOSED      a volume: the segments with these numbers, one after the other
+//! stream/STREAM-SEGMENT-run-RUN-INDEX  a slice of a run that this segment attaches
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+
+use bytes::Bytes;
+use conclave_runs::RunId;
+use conclave_stream::{Link, Segment, Time};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{Error, Manifest, Result, Store};
+
+pub(crate) const FOLDER: &str = "stream/";
+
+const REMOVALS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Volume {
+    pub stream: u64,
+    pub first: u64,
+    pub last: u64,
+    /// No later segment has a commit of this time, or an earlier one.
+    pub closed: Time,
+}
+
+impl Volume {
+    pub fn name(self) -> String {
+        let Self { stream, first, last, closed: Time(closed) } = self;
+        format!("{FOLDER}{stream:016x}-{first:012}-{last:012}-{closed}")
+    }
+
+    fn of(name: &str) -> Option<Self> {
+        let ((stream, first), mut rest) = (place_of(name)?, name.split('-').skip(2));
+        let (last, closed) = (rest.next()?.parse().ok()?, Time(rest.next()?.parse().ok()?));
+        Some(Self { stream, first, last, closed }).filter(|it| it.name() == name && last < u64::MAX)
+    }
+
+    /// Such a one says only that nothing has happened.
+    pub fn is_empty(&self) -> bool {
+        self.first > self.last
+    }
+}
+
+pub(super) fn slice_name(segment: Link, run: RunId, index: u64) -> String {
+    format!("{FOLDER}{:016x}-{:012}-run-{run}-{index}", segment.stream, segment.number)
+}
+
+/// The stream and the first segment that any of its files is about.
+fn place_of(name: &str) -> Option<(u64, u64)> {
+    let mut parts = name.strip_prefix(FOLDER)?.split('-');
+    let stream = parts.next().filter(|it| it.len() == 16)?;
+    Some((u64::from_str_radix(stream, 16).ok()?, parts.next()?.parse().ok()?))
+}
+
+/// The files that were there at one time.
+#[derive(Default)]
+pub(super) struct Shelf {
+    files: BTreeMap<String, u64>,
+    volumes: BTreeSet<Volume>,
+}
+
+impl Shelf {
+    pub async fn list(store: &dyn Store) -> Result<Self> {
+        let files = store.list_in(FOLDER).await?;
+        Ok(Self { volumes: files.keys().filter_map(|name| Volume::of(name)).collect(), files })
+    }
+
+    /// The same while an archiver may be at work. One listing could show a new file, and miss an earlier one.
+    pub async fn list_steadily(store: &dyn Store) -> Result<Self> {
+        let mut ends = BTreeMap::new();
+        for volume in Self::list(store).await?.volumes {
+            let end = ends.entry(volume.stream).or_default();
+            *end = volume.last.max(*end);
+        }
+        let mut shelf = Self::list(store).await?;
+        shelf.volumes.retain(|volume| ends.get(&volume.stream) >= Some(&volume.last));
+        Ok(shelf)
+    }
+
+    fn filled(&self) -> impl Iterator<Item = Volume> {
+        self.volumes.iter().copied().filter(|volume| !volume.is_empty())
+    }
+
+    pub fn newest(&self) -> Option<Volume> {
+        self.filled().max_by_key(|volume| (volume.closed, volume.last))
+    }
+
+    pub fn last_of(&self, stream: u64) -> Option<Volume> {
+        self.filled().filter(|volume| volume.stream == stream).max_by_key(|volume| volume.last)
+    }
+
+    /// The volumes that lead on from `start`, which may overlap. If a gap ends them, also its first segment.
+    pub fn chain(&self, start: Link) -> (Vec<Volume>, Option<u64>) {
+        let (mut chain, mut reached) = (Vec::new(), start.number);
+        for &volume in self.volumes.iter().filter(|volume| volume.stream == start.stream) {
+            if volume.first > reached + 1 {
+                return (chain, Some(reached + 1));
+            } else if volume.last >= reached {
+                reached = volume.last;
+                chain.push(volume);
+            }
+        }
+        (chain, None)
+    }
+
+    pub async fn read(&self, store: &dyn Store, name: &str) -> Result<Bytes> {
+        let length =
+            self.files.get(name).ok_or_else(|| Error::Damaged(format!("{name} is missing")))?;
+        Ok(store.read(name.to_owned(), 0..*length).await?)
+    }
+
+    /// They have passed their checksums, and are as many as its name says.
+    pub async fn segments(&self, store: &dyn Store, volume: Volume) -> Result<Vec<Segment>> {
+        let name = volume.name();
+        let mut bytes = self.read(store, &name).await?;
+        let take = |number| {
+            Segment::take(&mut bytes)
+                .map_err(|flaw| Error::Damaged(format!("segment {number} in {name} {flaw}")))
+        };
+        (volume.first..=volume.last).map(take).collect()
+    }
+}
+
+/// Removes what comes before all of `backups`, and the streams that none of them leads into.
+pub(crate) async fn prune(store: &dyn Store, backups: Vec<&Manifest>) -> Result<()> {
+    let starts = Vec::from_iter(backups.into_iter().filter_map(|it| Some(it.anchor()?.0)));
+    let mut files = store.list_in(FOLDER).await?;
+    files.retain(|name, _| {
+        let place = Volume::of(name).map(|it| (it.stream, it.last)).or(place_of(name));
+        place.is_some_and(|(stream, last)| {
+            starts.iter().all(|it| it.stream != stream || it.number > last)
+        })
+    });
+    let remove = |name| async move {
+        match store.remove(name).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    };
+    Ok(stream::iter(files.into_keys())
+        .map(remove)
+        .buffer_unordered(REMOVALS_AT_ONCE)
+        .try_collect()
+        .await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_names_of_the_archive() {
+        let volume = Volume { stream: 77, first: 3, last: 12, closed: Time(1008) };
+        assert_eq!(volume.name(), "stream/000000000000004d-000000000003-000000000012-1008");
+        assert_eq!(Volume::of(&volume.name()), Some(volume));
+        assert_eq!(Volume::of(&(volume.name() + ".new")), None);
+        let slice =
+            slice_name(Link::start_of(77), conclave_types::codec::decode(&[2, 3, 4]).unwrap(), 5);
+        assert_eq!(slice, "stream/000000000000004d-000000000000-run-2.3.0000000000000004-5");
+        assert_eq!((Volume::of(&slice), place_of(&slice)), (None, Some((77, 0))));
+    }
+
+    #[test]
+    fn volumes_may_overlap_and_a_gap_ends_them() {
+        let volume = |(first, last)| Volume { stream: 7, first, last, closed: Time(last) };
+        let volumes = [(1, 4), (2, 3), (3, 6), (7, 6), (9, 8)].map(volume).into();
+        let (chain, gap) = Shelf { volumes, ..Shelf::default() }.chain(Link::start_of(7));
+        assert_eq!((chain, gap), ([(1, 4), (3, 6), (7, 6)].map(volume).into(), Some(7)));
+    }
+}

@@ -1,0 +1,96 @@
+//! Backups under a prefix of a bucket of S3, or of a service like it.
+
+mod client;
+mod lease;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use conclave_runtime::Runtime;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rusty_s3::actions::ListObjectsV2;
+
+use self::client::{Call, Client};
+use self::lease::{LOCK_OBJECT, Lease};
+use crate::{Access, Store};
+
+/// It uses the machine directly, so it is not for simulations.
+pub(crate) struct Bucket {
+    client: Client,
+    lease: Option<Lease>,
+}
+
+impl Bucket {
+    pub async fn open(
+        runtime: &Runtime,
+        name: &str,
+        prefix: &str,
+        access: Access,
+    ) -> io::Result<Self> {
+        let client = Client::from_environment(runtime, name, prefix)?;
+        let lease = match access {
+            Access::Read | Access::Archive => None,
+            Access::Change | Access::Create | Access::Base => {
+                Some(Lease::take(&client, access).await?)
+            }
+        };
+        Ok(Self { client, lease })
+    }
+
+    async fn change(&self, name: String, call: Call) -> io::Result<()> {
+        let is_allowed = || self.lease.as_ref().map_or(Ok(()), Lease::require);
+        self.client.call_while(&name, call, is_allowed).await.map(drop)
+    }
+}
+
+impl Store for Bucket {
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        let list = async move {
+            let (mut files, mut after) = (BTreeMap::new(), None);
+            loop {
+                let page = self.client.call(folder, Call::List { after }).await?.body;
+                let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&page))
+                    .map_err(io::Error::other)?;
+                for object in page.contents {
+                    // A prefix may come back escaped, but our own names have nothing to escape.
+                    let key = object.key.replace("%2F", "/");
+                    let name = key.rsplit('/').next().filter(|it| !["", LOCK_OBJECT].contains(it));
+                    files.extend(
+                        name.map(|name| {
+                            (format!("{folder}{name}"), object.size.unwrap_or_default())
+                        }),
+                    );
+                }
+                after = page.next_continuation_token.filter(|token| !token.is_empty());
+                if after.is_none() {
+                    return Ok(files);
+                }
+            }
+        };
+        list.boxed()
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        self.change(name, Call::Put(contents, None)).boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        let read = async move {
+            if range.is_empty() {
+                return Ok(Bytes::new());
+            }
+            let bytes = self.client.call(&name, Call::Get(Some(range.clone()))).await?.body;
+            let short =
+                || io::Error::new(io::ErrorKind::UnexpectedEof, format!("{name} is too short"));
+            (bytes.len() as u64 == range.end - range.start).then_some(bytes).ok_or_else(short)
+        };
+        read.boxed()
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.change(name, Call::Delete).boxed()
+    }
+}

@@ -1,0 +1,230 @@
+//! Archives of real clusters under settlement load, in a directory and on a real server of S3.
+
+use std::fs;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+use conclave_testbed::{Options, Process, Testbed};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
+const WEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/weed");
+const BENCH: &str = "bench --quiet --accounts=2000 --connections=6";
+
+/// It is killed when dropped.
+struct Running(Child);
+
+impl Running {
+    fn start(command: &mut Command) -> Self {
+        Self(command.stdout(Stdio::null()).spawn().expect("run `make test-tools`"))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+/// Where the backups are kept, and what a command needs to get at them.
+struct Place {
+    path: String,
+    environment: Vec<(&'static str, String)>,
+    _server: Option<Running>,
+    scratch: tempfile::TempDir,
+}
+
+impl Place {
+    fn directory() -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        let inside = |name| scratch.path().join(name).display().to_string();
+        fs::write(inside("key"), "5a".repeat(32)).unwrap();
+        let environment = vec![("CONCLAVE_BACKUP_KEY_FILE", inside("key"))];
+        Self { path: inside("books"), environment, _server: None, scratch }
+    }
+
+    fn bucket() -> Self {
+        let mut place = Self::directory();
+        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = listeners.map(|it| it.local_addr().unwrap().port());
+        let mut server = Command::new(WEED);
+        server.args("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none".split(' '));
+        server.args(
+            "-s3 -s3.port.iceberg=0 -s3.localSocket=s3.sock -filer.localSocket=filer.sock"
+                .split(' '),
+        );
+        server
+            .args("-volume.max=100 -master.volumeSizeLimitMB=64 -volume.minFreeSpace=0".split(' '));
+        for (service, ports) in ["s3", "master", "volume", "filer"].iter().zip(ports.chunks(2)) {
+            server.args([
+                format!("-{service}.port={}", ports[0]),
+                format!("-{service}.port.grpc={}", ports[1]),
+            ]);
+        }
+        let credentials = [
+            ("AWS_ACCESS_KEY_ID", "clerk".to_owned()),
+            ("AWS_SECRET_ACCESS_KEY", "quill-and-ink".to_owned()),
+        ];
+        let server = Running::start(
+            server
+                .env_clear()
+                .envs(credentials.clone())
+                .current_dir(&place.scratch)
+                .stderr(Stdio::null()),
+        );
+        let mut shell = Command::new(WEED);
+        shell.args(["shell", &format!("-master=127.0.0.1:{}.{}", ports[2], ports[3])]).env_clear();
+        let waiter =
+            Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+        waiter.await_until("S3 listens", || TcpStream::connect(("127.0.0.1", ports[0])).ok());
+        let mut shell = Running::start(shell.current_dir(&place.scratch).stdin(Stdio::piped()));
+        shell.0.stdin.take().unwrap().write_all(b"s3.bucket.create -name ledger\n").unwrap();
+        assert!(shell.0.wait().unwrap().success());
+        place.environment.extend(credentials);
+        place.environment.push(("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", ports[0])));
+        // It holds its first writes for so long that one may land after it was given up, and leave a lock behind.
+        place.path = "s3://ledger/first".into();
+        drop(place.run(&waiter, "backups --keep=1"));
+        Self { path: "s3://ledger/the books".into(), _server: Some(server), ..place }
+    }
+
+    fn command(&self, cluster: &Testbed, words: &str) -> Command {
+        let mut command = cluster.command(words.split(' '));
+        command.arg(&self.path).env_remove("AWS_SESSION_TOKEN").envs(self.environment.clone());
+        command
+    }
+
+    fn run(&self, cluster: &Testbed, words: &str) -> Result<Value, String> {
+        let output = self.command(cluster, words).arg("--json").output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap()).ok_or(said)
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, cluster: &Testbed, words: &str, reason: &str) {
+        let outcome = self.run(cluster, words);
+        assert!(outcome.as_ref().is_err_and(|why| why.contains(reason)), "{outcome:?}");
+    }
+
+    fn restore(&self, time: &str) -> Testbed {
+        let cluster =
+            Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+        self.run(&cluster, &format!("restore --to-time={time}")).unwrap();
+        cluster.restart_everything();
+        cluster.succeed(["check"]);
+        cluster.succeed(format!("{BENCH} --steps=verify").split(' '));
+        cluster
+    }
+}
+
+fn query(cluster: &Testbed, sql: &str) -> String {
+    let output = cluster.client("psql", 1).args(["-XAtq", "--command", sql]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+fn transfers(cluster: &Testbed) -> u64 {
+    query(cluster, "SELECT count(*) FROM transfers").parse().unwrap()
+}
+
+/// Returns the cluster, and a time before the mistake.
+fn undo_a_wrong_delete(place: &Place) -> (Testbed, String) {
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    cluster.succeed(format!("{BENCH} --steps=load").split(' '));
+    let archive = || Running::start(&mut place.command(&cluster, "archive"));
+    let load = Running::start(
+        &mut cluster.command(format!("{BENCH} --steps=run --rate=300 --duration=10m").split(' ')),
+    );
+    let first = archive();
+    let status = cluster.await_status("the archive has a base", |it| {
+        it.stream.iter().flat_map(|it| it.readers.values()).any(|it| it.has_base)
+    });
+    drop(first);
+    query(&cluster, "CREATE TABLE notes (id serial PRIMARY KEY, text text)");
+    query(
+        &cluster,
+        "INSERT INTO notes (text) SELECT repeat(md5(i::text), i) FROM generate_series(1, 300) i",
+    );
+    let sum_up = |cluster: &Testbed| {
+        query(cluster, "SELECT count(*), md5(string_agg(text, '' ORDER BY id)) FROM notes")
+    };
+    cluster.restart(Process::Instance(status.control.unwrap().0));
+    let (mut second, control) = (archive(), cluster.await_all_serving().control.unwrap().0);
+
+    let (notes, paid_before) = (sum_up(&cluster), transfers(&cluster));
+    let time = query(&cluster, "SELECT clock_timestamp()").replace(' ', "T");
+    let paid_after = transfers(&cluster);
+    query(&cluster, "DELETE FROM notes");
+    cluster.await_until("payments go on", || (transfers(&cluster) > paid_after + 50).then_some(()));
+    drop(load);
+    let paid = transfers(&cluster);
+    cluster.terminate_command(&second.0);
+    assert!(second.0.wait().unwrap().success());
+    assert!(cluster.succeed(["status"]).contains("The last backup is"));
+    let (_, metrics) = cluster.get(Process::Instance(control), "/metrics").unwrap();
+    assert!(
+        metrics.contains("\nconclave_cluster_archives 1\n")
+            && metrics.contains("archives_unusable 0\n")
+    );
+
+    let then = place.restore(&time);
+    assert_eq!(sum_up(&then), notes);
+    assert!((paid_before..=paid_after).contains(&transfers(&then)));
+    query(&then, "INSERT INTO notes DEFAULT VALUES");
+    drop(then);
+    let latest = place.restore("latest");
+    assert!(sum_up(&latest) == "0|" && transfers(&latest) >= paid);
+
+    assert!(place.run(&cluster, "verify-backup").unwrap()["to_time"].is_string());
+    place.assert_refused(&cluster, "verify-backup --to-time=2001-01-01T00:00Z", "too early");
+    place.assert_refused(
+        &cluster,
+        "verify-backup --to-time=2201-01-01T00:00Z",
+        "reaches only up to",
+    );
+    (cluster, time)
+}
+
+#[test]
+fn a_wrong_delete_is_undone_from_a_directory_and_a_gap_is_named() {
+    let place = Place::directory();
+    let (cluster, _) = undo_a_wrong_delete(&place);
+    let files =
+        fs::read_dir(format!("{}/stream", place.path)).unwrap().map(|it| it.unwrap().path());
+    let mut volumes = Vec::from_iter(
+        files.filter(|it| it.metadata().unwrap().len() > 100 && it.extension().is_none()),
+    );
+    volumes.sort();
+    let name = volumes.last().unwrap().file_name().unwrap().to_str().unwrap();
+    fs::write(volumes.last().unwrap(), [0; 200]).unwrap();
+    place.assert_refused(&cluster, "verify-backup", name);
+    volumes[..volumes.len() - 1].iter().for_each(|it| fs::remove_file(it).unwrap());
+    place.assert_refused(&cluster, "verify-backup", "is missing from the archive");
+
+    place.run(&cluster, "archive --forget").unwrap();
+    place.assert_refused(&cluster, "archive --forget", "no such archive");
+    cluster.await_until("the spool is freed", || {
+        (!cluster.succeed(["fs", "ls"]).contains("spool")).then_some(())
+    });
+}
+
+#[test]
+fn a_wrong_delete_is_undone_from_s3_where_every_command_works() {
+    let mut place = Place::bucket();
+    let (cluster, time) = undo_a_wrong_delete(&place);
+    let bytes = || place.run(&cluster, "backups").unwrap()["directory_bytes"].as_u64();
+    let before = bytes();
+    let mut slow = Running::start(&mut place.command(&cluster, "backup --rate=1KiB"));
+    cluster.await_until("a backup has begun", || (bytes() != before).then_some(()));
+    place.assert_refused(&cluster, "backups --keep=1", "another command is using it");
+    cluster.terminate_command(&slow.0);
+    slow.0.wait().unwrap();
+
+    place.run(&cluster, "backup --keep=1").unwrap();
+    assert_eq!(place.run(&cluster, "backups").unwrap()["backups"].as_array().unwrap().len(), 1);
+    place.run(&cluster, "verify-backup").unwrap();
+    place.assert_refused(&cluster, &format!("verify-backup --to-time={time}"), "too early");
+    place.environment.push(("AWS_SECRET_ACCESS_KEY", "a slip of the pen".into()));
+    place.assert_refused(&cluster, "backups", "403 Forbidden (SignatureDoesNotMatch)");
+}

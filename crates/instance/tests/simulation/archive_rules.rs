@@ -1,0 +1,336 @@
+//! Each rule of the change stream and of the archive, where it matters most, and with its planted bug.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_backup::{Error, Goal, MemoryStore, Route, Series, Store, Time};
+use conclave_instance::Settings;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::{Bug, Watched};
+use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_stream::{Break, Commit, Delivery, Link, Order, Request, Segment, Start};
+use conclave_types::codec;
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+
+use crate::archives::Archive;
+use crate::drains::{self, ask, connect};
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+
+async fn run(cluster: &SimulatedCluster, instance: u16, sql: &str) {
+    assert_eq!(ask(&mut connect(cluster, instance).await.unwrap(), sql).await.error, None, "{sql}");
+}
+
+async fn start(
+    world: &World,
+    instances: u16,
+    change: impl FnOnce(&mut Settings),
+) -> SimulatedCluster {
+    let cluster = drains::start_with(world, instances, change).await;
+    world.heal();
+    cluster
+}
+
+async fn restart(cluster: &SimulatedCluster, instance: u16) {
+    cluster.node(instance).cut_power();
+    cluster.node(instance).revive();
+    cluster.world.sleep(3 * SECOND).await;
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+}
+
+/// Reads the stream as a feed would.
+struct Reader<'a> {
+    cluster: &'a SimulatedCluster,
+    link: Link,
+}
+
+impl<'a> Reader<'a> {
+    async fn subscribe(cluster: &'a SimulatedCluster) -> Self {
+        let order = Order::Subscribe { reader: "r".into(), start: Start::default() };
+        let link = Self { cluster, link: Link::default() }.ask(Request::Order(order)).await;
+        Self { cluster, link }
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, request: Request) -> T {
+        codec::decode(&self.cluster.stack(1).unwrap().stream.answer(request).await.unwrap())
+            .unwrap()
+    }
+
+    async fn read_on(&mut self) -> Vec<Segment> {
+        let (end, mut segments): (Option<Link>, _) =
+            (self.ask(Request::Order(Order::Mark)).await, Vec::new());
+        while self.link.number < end.unwrap().number {
+            let mut delivery: Delivery =
+                self.ask(Request::Read { reader: "r".into(), after: self.link, place: None }).await;
+            while !delivery.segments.is_empty() {
+                let segment = Segment::take(&mut delivery.segments).unwrap();
+                self.link = segment.link_after(self.link).unwrap();
+                segments.push(segment);
+            }
+        }
+        segments
+    }
+}
+
+/// Each instance commits for itself, by a clock of its own.
+async fn start_spread(world: &World) -> SimulatedCluster {
+    let cluster = drains::start_with(world, 3, |it| {
+        (it.routing.always_spread, it.stream.tick_period) = (true, 20 * MILLISECOND);
+    })
+    .await;
+    cluster.node(world.random_in(1..4) as u16).jump_wall_clock(-100);
+    cluster
+}
+
+async fn counters_rise_in_order(world: World) {
+    world.force_buggify("stream: a member is asked late", 0.5);
+    let cluster = &start_spread(&world).await;
+    run(cluster, 1, "CREATE TABLE chain (id int PRIMARY KEY, n text); INSERT INTO chain VALUES (0, '100000'), (1, '100000')").await;
+    let mut reader = Reader::subscribe(cluster).await;
+    let count = async |instance| {
+        let mut connection = connect(cluster, instance).await.ok()?;
+        for id in 0..40 {
+            let update = format!("UPDATE chain SET n = (n::int + 1)::text WHERE id = {}", id % 2);
+            world
+                .runtime()
+                .timeout(20 * SECOND, connection.query(&[update.into()]))
+                .await
+                .ok()?
+                .ok()?;
+        }
+        Some(())
+    };
+    let strike = async {
+        world.sleep(world.random_duration(MILLISECOND..300 * MILLISECOND)).await;
+        restart(cluster, world.random_in(1..4) as u16).await;
+    };
+    tokio::join!(biased; join_all([1, 2, 3].map(&count)), strike);
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+
+    let (mut counters, mut closed) = (BTreeMap::new(), Time(0));
+    for segment in reader.read_on().await {
+        for commit in Commit::all_of(&segment.unpack().unwrap()).map(Result::unwrap) {
+            assert!(commit.time() > closed, "a commit came after its time was closed");
+            for row in commit.rows().unwrap() {
+                let Some(digits) = row.value.windows(6).find(|it| it.starts_with(b"100")) else {
+                    continue;
+                };
+                let (count, time) = counters.entry(row.key.to_vec()).or_insert((100_000, closed));
+                *count += 1;
+                assert_eq!(digits, count.to_string().as_bytes(), "a commit is out of order");
+                assert!(std::mem::replace(time, commit.time()) <= *time, "the times have fallen");
+            }
+        }
+        closed = segment.closed();
+    }
+    let stored =
+        ask(&mut connect(cluster, 1).await.unwrap(), "SELECT n::int FROM chain ORDER BY id").await;
+    assert_eq!(stored.results[0].concat(), Vec::from_iter(counters.values().map(|it| it.0)));
+}
+
+#[test]
+fn the_stream_has_each_commit_once_after_and_no_earlier_than_those_that_it_rests_on() {
+    simulate(0..8, counters_rise_in_order);
+    catch_bug_by(Bug::StreamIgnoresPositions, &["out of order"], 0..20, counters_rise_in_order);
+    catch_bug_by(Bug::TickEndsRaggedly, &["out of order"], 0..100, counters_rise_in_order);
+    catch_bug_by(Bug::CommitTimeIsLocal, &["have fallen"], 0..20, counters_rise_in_order);
+}
+
+async fn numbers_are_drawn_before_they_are_used(world: World) {
+    let cluster = &start_spread(&world).await;
+    world.heal();
+    let mut reader = Reader::subscribe(cluster).await;
+    for instance in 1..=3 {
+        run(cluster, instance, &format!("CREATE TABLE t{instance} (id serial PRIMARY KEY)")).await;
+        for start in [1, 1_000_000] {
+            run(
+                cluster,
+                instance % 3 + 1,
+                &format!("SELECT setval('t{instance}_id_seq', {start})"),
+            )
+            .await;
+            reader.read_on().await;
+            run(cluster, instance, &format!("INSERT INTO t{instance} DEFAULT VALUES")).await;
+            let bodies =
+                Vec::from_iter(reader.read_on().await.iter().map(|it| it.unpack().unwrap()));
+            let times =
+                bodies.iter().flat_map(|body| Commit::all_of(body)).map(|it| it.unwrap().time());
+            assert!(times.is_sorted(), "the times have fallen");
+        }
+    }
+}
+
+#[test]
+fn no_moment_has_a_row_whose_number_its_sequence_has_yet_to_give() {
+    simulate(0..2, numbers_are_drawn_before_they_are_used);
+    catch_bug_by(
+        Bug::DrawsWithoutClock,
+        &["have fallen"],
+        0..20,
+        numbers_are_drawn_before_they_are_used,
+    );
+}
+
+/// While no archiver runs, rows are loaded, their runs become needless, and the collector dies.
+async fn large_work_is_archived_late(world: World) {
+    let cluster = &start(&world, 1, |_| {}).await;
+    let archive = Archive::begin(cluster).await;
+    let first = archive.base().await;
+    run(cluster, 1, "CREATE TABLE gone (LIKE counts INCLUDING ALL)").await;
+    run(cluster, 1, "INSERT INTO gone SELECT * FROM counts").await;
+    for table in ["gone", "counts"] {
+        run(
+            cluster,
+            1,
+            &format!("INSERT INTO {table} SELECT -i, 0, '' FROM generate_series(1, 5000) i"),
+        )
+        .await;
+        run(cluster, 1, &format!("INSERT INTO {table} SELECT i, 0, repeat('y', 400) FROM generate_series(1001, 2200) i")).await;
+    }
+    for sql in
+        ["DELETE FROM counts WHERE id % 7 = 0", &drains::increment(1002), &drains::increment(1002)]
+    {
+        run(cluster, 1, sql).await;
+    }
+    cluster.stack(1).unwrap().stream.catch_up().await;
+    restart(cluster, 1).await;
+    run(cluster, 1, "DROP TABLE gone").await;
+    world.sleep(20 * SECOND).await;
+    archive.verify(first).await;
+    assert_eq!(archive.last_break(), None, "the archive was broken");
+}
+
+#[test]
+fn the_rows_of_large_work_are_kept_until_they_are_archived() {
+    let scenario = large_work_is_archived_late;
+    simulate(0..2, scenario)
+        .assert_reached(&["stream: a run was kept", "archive: a slice was copied"]);
+    catch_bug_by(Bug::StreamForgetsAttachments, &["was broken"], 0..10, scenario);
+}
+
+/// Returns the archive of some seconds of updates, and its backup's number.
+async fn archive_of_updates(world: &World) -> (SimulatedCluster, Archive, u64) {
+    let cluster = start(world, 1, |_| {}).await;
+    let archive = Archive::begin(&cluster).await;
+    let (first, keeping) = (archive.base().await, archive.keep());
+    for round in 0..30 {
+        run(&cluster, 1, &format!("UPDATE counts SET n = n + 1 WHERE id / 10 IN (0, {round})"))
+            .await;
+        world.sleep(300 * MILLISECOND).await;
+    }
+    drop(keeping);
+    (cluster, archive, first)
+}
+
+async fn updates_are_restored(world: World) {
+    let (cluster, archive, first) = archive_of_updates(&world).await;
+    restart(&cluster, 1).await;
+    archive.verify(first).await;
+}
+
+#[test]
+fn bugs_of_the_archiver_and_of_the_restore_are_caught() {
+    simulate(0..2, updates_are_restored);
+    catch_bug_by(Bug::ArchiveConfirmsEarly, &["unbroken archive"], 0..20, updates_are_restored);
+    catch_bug_by(Bug::ApplierKeepsFirstChange, &["other rows"], 0..20, updates_are_restored);
+    catch_bug_by(Bug::AppliedBeforeWritten, &["other rows"], 0..40, updates_are_restored);
+    catch_bug_by(Bug::RestoreRepeatsMembers, &["has lived before"], 0..20, updates_are_restored);
+}
+
+async fn flaws_are_named(world: World) {
+    let (_cluster, archive, _) = archive_of_updates(&world).await;
+    archive.catch_up().await;
+    let sound = archive.files.files.lock().clone();
+    let verify = async |name: &String, contents| {
+        let mut files = sound.clone();
+        files.remove(name);
+        files.extend(Option::map(contents, |it| (name.clone(), it)));
+        let store: Arc<dyn Store> = Arc::new(MemoryStore { files: files.into() });
+        Route::plan(&*store, None, Goal::Latest)
+            .await?
+            .verify(&world.runtime(), &store, &Watched::default())
+            .await
+    };
+    let volumes =
+        Vec::from_iter(sound.iter().filter(|(name, file)| name.contains('/') && !file.is_empty()));
+    let middle = volumes.len() / 2;
+    let (name, file) = volumes[middle];
+    let first: u64 = name.split('-').nth(1).unwrap().parse().unwrap();
+    assert!(
+        matches!(verify(name, None).await, Err(Error::Gap { segment, .. }) if segment == first)
+    );
+    let mut flipped = file.to_vec();
+    flipped[world.random_in(0..file.len() as u64) as usize] ^= 1;
+    for damaged in [flipped.into(), file.slice(..file.len() - 1), file.slice(..0)] {
+        assert!(
+            matches!(verify(name, Some(damaged)).await, Err(Error::Damaged(why)) if why.contains(name))
+        );
+    }
+    let others = volumes[middle + 1].1.repeat(1000);
+    assert!(
+        matches!(verify(name, Some(others.into())).await, Err(Error::Damaged(_))),
+        "other segments have passed"
+    );
+}
+
+#[test]
+fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
+    simulate(0..2, flaws_are_named);
+    catch_bug_by(Bug::ReaderIgnoresLinks, &["have passed"], 0..4, flaws_are_named);
+}
+
+/// Commits go on, the archive is broken for this reason, and it begins again.
+async fn outrun(world: World, why: Break, change: fn(&mut Settings)) {
+    let cluster = &start(&world, 1, change).await;
+    let (archive, stack) = (Archive::begin(cluster).await, cluster.stack(1).unwrap());
+    let mut connection = connect(cluster, 1).await.unwrap();
+    // However well they pack, each takes a block of a ring, and of the spool.
+    for round in 0..1500 {
+        assert_eq!(
+            ask(&mut connection, &format!("INSERT INTO counts VALUES (-{round})")).await.error,
+            None
+        );
+        if archive.last_break().is_some() {
+            break;
+        }
+    }
+    world.sleep(60 * SECOND).await;
+    assert_eq!(archive.last_break(), Some(why), "it was not told");
+    assert_eq!(stack.group.names("db/stream/spool").await.unwrap(), [""; 0]);
+    archive.verify(0).await;
+}
+
+#[test]
+fn an_archive_that_is_outrun_is_broken_and_holds_up_no_commit() {
+    let by_the_ring = |world| {
+        outrun(world, Break::RedoLost, |it| {
+            (it.pages.redo.capacity_bytes, it.stream.tick_period) = (512 << 10, 20 * SECOND);
+        })
+    };
+    simulate(0..1, by_the_ring);
+    catch_bug_by(Bug::StreamSkipsLostRedo, &["not told"], 0..4, by_the_ring);
+    simulate(0..1, |world| {
+        outrun(world, Break::TooFarBehind, |it| {
+            (it.stream.spool_bytes, it.stream.tick_period) = (0, MILLISECOND);
+        })
+    });
+}
+
+#[test]
+fn the_archive_goes_with_the_last_backup_that_leads_into_it() {
+    simulate(0..2, async |world: World| {
+        let (cluster, archive, _) = archive_of_updates(&world).await;
+        let earlier = Goal::At(world.runtime().wall_clock().into());
+        let second =
+            crate::backups::take_into(&cluster, &archive.files, &Watched::default()).await.unwrap();
+        run(&cluster, 1, &drains::increment(1)).await;
+        archive.catch_up().await;
+        let store: Arc<dyn Store> = archive.files.clone();
+        let before = store.list_in("stream/").await.unwrap().len();
+        assert!(Route::plan(&*store, None, earlier).await.unwrap().base < second.number);
+        Series::read(&*store).await.unwrap().keep_latest(&store, 1).await.unwrap();
+        assert!(store.list_in("stream/").await.unwrap().len() < before - 2);
+        assert!(matches!(Route::plan(&*store, None, earlier).await, Err(Error::BeforeBackups(_))));
+        archive.verify(second.number).await;
+    });
+}

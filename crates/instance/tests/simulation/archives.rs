@@ -1,0 +1,345 @@
+//! An archive that is kept beside the load and the faults, by a command that is killed too.
+//!
+//! It is restored twice, each time in a world of its own and with interruptions. At its end every tree must be
+//! as in the source. At some moment on the way the books must be those of a point in the ledger's history.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_backup::{
+    Archiver, Contents, Goal, Manifest, MemoryStore, Progress, Route, Series, Store, Time,
+};
+use conclave_instance::backup::{self, Cluster};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::{Bug, Task, Watched};
+use conclave_simulator::{Probe, World, simulate};
+use conclave_stream::Break;
+use conclave_transaction::{Cursor, Intent, TreeId};
+use conclave_types::{Direction, codec};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::backups::{draw_settings, elsewhere, look_at_books, with_runs};
+use crate::client::Outcome;
+use crate::ledger::Ledger;
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble, scenario_of};
+use crate::shape::Shape;
+
+type Trees = BTreeMap<TreeId, BTreeMap<Vec<u8>, Vec<u8>>>;
+
+const BUGS_OF_A_RESTORE: [Bug; 3] =
+    [Bug::ApplierKeepsFirstChange, Bug::AppliedBeforeWritten, Bug::RestoreRepeatsMembers];
+
+#[derive(Clone)]
+pub struct Archive {
+    cluster: SimulatedCluster,
+    pub files: Arc<MemoryStore>,
+}
+
+impl Archive {
+    /// Returns once it has a backup.
+    pub async fn begin(cluster: &SimulatedCluster) -> Self {
+        let archive = Self { cluster: cluster.clone(), files: Arc::default() };
+        if cluster.world.chance(0.5) {
+            drop(crate::backups::take_into(cluster, &archive.files, &Watched::default()).await);
+        }
+        archive.catch_up().await;
+        archive
+    }
+
+    /// Runs the command until it has all that was committed before, and a backup.
+    pub async fn catch_up(&self) {
+        let caught_up = async |archiver: Archiver| {
+            let mut through = Time(0);
+            // The clocks may be wrong. But the third tick has begun after the call.
+            for _ in 0..3 {
+                through = archiver
+                    .standing
+                    .wait_until(|it| it.has_base && it.through > through)
+                    .await
+                    .through;
+            }
+        };
+        self.cluster.world.within(4 * PATIENCE, self.run_until(caught_up)).await;
+    }
+
+    /// One run of the command, which is killed at the `end`.
+    async fn run_until<F: Future<Output = ()>>(&self, end: impl FnOnce(Archiver) -> F) {
+        let world = &self.cluster.world;
+        let (scope, mut settings) = (world.runtime().scope(), draw_settings(world));
+        settings.archive_period = *world.choose(&[100, 1000]) * MILLISECOND;
+        let (runtime, store, progress) =
+            (scope.runtime(), Arc::new(self.clone()), Watched::default());
+        let source = loop {
+            match Cluster::reach(&runtime, &self.cluster.deployment, None).await {
+                Ok(source) => break Arc::new(source),
+                Err(_) => runtime.sleep(SECOND).await,
+            }
+        };
+        let archiver =
+            Archiver::new(&runtime, source.clone(), (store.clone(), "a".into()), &settings);
+        let back_up =
+            || conclave_backup::take(&runtime, source.clone(), store.clone(), &settings, &progress);
+        tokio::select! {
+            biased;
+            () = end(archiver.clone()) => {}
+            Err(error) = archiver.run(back_up) => panic!("the archiver gave up: {error}"),
+        }
+    }
+
+    pub fn keep(&self) -> Task<()> {
+        let (archive, world) = (self.clone(), self.cluster.world.clone());
+        self.cluster.world.runtime().spawn_owned(async move {
+            let a_while =
+                |longest| world.runtime().sleep(world.random_duration(Duration::ZERO..longest));
+            loop {
+                archive.run_until(|_| a_while(8 * SECOND)).await;
+                a_while(3 * SECOND).await;
+            }
+        })
+    }
+
+    pub fn last_break(&self) -> Option<Break> {
+        let instances = &self.cluster.deployment.config.instances;
+        let status = instances.iter().find_map(|it| self.cluster.stack(it.id.0)?.stream.status());
+        Some(status.expect("a control node").readers.get("a")?.last_break?.1)
+    }
+
+    /// Demands that the archive of a cluster at rest leads to just its trees. Unless it has been broken, it must do
+    /// so from its first backup.
+    pub async fn verify(&self, first: u64) {
+        let trees = loop {
+            let before = trees_of(&self.cluster).await;
+            self.catch_up().await;
+            if trees_of(&self.cluster).await == before {
+                break before;
+            }
+        };
+        let base = self.last_break().is_none().then_some(first);
+        let route =
+            Route::plan(&*self.files, base, Goal::Latest).await.expect("an unbroken archive");
+        let lives = self.cluster.stack(1).unwrap().membership.view().latest_lives.clone();
+        let (files, runtime) = (self.files.clone(), self.cluster.world.runtime());
+        let bug = BUGS_OF_A_RESTORE.into_iter().find(|&bug| runtime.planted(bug));
+        elsewhere(runtime.random(), |world| async move {
+            bug.inspect(|&bug| world.plant(bug));
+            let run = restore(world, files, route).await;
+            let restored = trees_of(&run.cluster).await;
+            assert!(restored.keys().eq(trees.keys()), "the archive gives other trees");
+            let masterships =
+                trees[&TreeId::ROOT].get(&[11][..]).map(|it| codec::decode(it).unwrap());
+            for (tree, rows) in &trees {
+                if masterships == Some(*tree) {
+                    // The restored cluster has begun terms of its own.
+                    let term = |trees: &Trees| {
+                        trees[tree].get(&[0][..]).map(|it| codec::decode::<u64>(it).unwrap())
+                    };
+                    assert!(term(&restored) >= term(&trees));
+                    continue;
+                }
+                let odd = rows
+                    .iter()
+                    .chain(&restored[tree])
+                    .find(|it| rows.get(it.0) != restored[tree].get(it.0));
+                assert_eq!(odd, None, "the archive gives other rows of tree {tree}");
+            }
+            for member in &run.any_stack().await.membership.view().members {
+                assert!(
+                    lives.get(&member.node) < Some(&member.incarnation),
+                    "{member} has lived before"
+                );
+            }
+            run.world.within(PATIENCE, run.check(false)).await;
+        });
+    }
+
+    /// The number of the latest backup.
+    pub async fn base(&self) -> u64 {
+        Manifest::open(&*self.files).await.unwrap().number
+    }
+}
+
+/// Its writes take a while, and some to the archive fail, before or after they have taken effect.
+impl Store for Archive {
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list_in(folder)
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let (world, may_fail) = (&self.cluster.world, name.contains('/'));
+        let step = move || async move {
+            world.runtime().sleep(world.random_duration(Duration::ZERO..10 * MILLISECOND)).await;
+            if may_fail && world.chance(0.05) { Err(io::ErrorKind::TimedOut) } else { Ok(()) }
+        };
+        let written = async move {
+            step().await?;
+            self.files.put(name, contents).await?;
+            Ok(step().await?)
+        };
+        written.boxed()
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        self.files.read(name, range)
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.remove(name)
+    }
+}
+
+async fn trees_of(cluster: &SimulatedCluster) -> Trees {
+    let read = async || {
+        let (database, mut trees) = (cluster.stack(1)?.database, Trees::new());
+        let listed = database.forest().trees().await.ok()?;
+        for tree in listed.iter().map(|it| it.id).chain([TreeId::ROOT]) {
+            if tree != TreeId::ROOT && !database.is_kept(tree).await.ok()? {
+                continue;
+            }
+            let (mut cursor, all) = (
+                Cursor::prefix(tree, &[], Direction::Forward, Intent::Read),
+                trees.entry(tree).or_default(),
+            );
+            while let rows = database.scan_still(&mut cursor, None).await.ok()?
+                && !rows.is_empty()
+            {
+                all.extend(rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+            }
+        }
+        assert!(trees.len() > 1);
+        Some(trees)
+    };
+    let insist = async {
+        loop {
+            match cluster.world.runtime().timeout(PATIENCE / 3, read()).await {
+                Ok(Some(trees)) => return trees,
+                _ => cluster.world.sleep(SECOND).await,
+            }
+        }
+    };
+    cluster.world.within(PATIENCE, insist).await
+}
+
+/// Restores into a cluster of any shape, with interruptions and power cuts, and starts it.
+async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
+    let mut shape = with_runs(Shape::draw(&world));
+    shape.settings.backup = draw_settings(&world);
+    if world.chance(0.5) {
+        // An interruption then finds a batch under way.
+        (shape.settings.stream.batch_bytes, shape.settings.backup.save_period) =
+            (16 << 10, MILLISECOND);
+        world.force_buggify("applier: a batch is written late", 1.0);
+    }
+    // However small, each run takes an extent, and these may be larger than the source's.
+    shape.layout.disk_size.0 *= 8;
+    let run = Run::new(
+        SimulatedCluster::blank(&world, shape.layout.clone(), shape.settings.clone()),
+        shape,
+    );
+    let manifest = Manifest::open_number(&*store, Some(route.base)).await.unwrap();
+    let contents = Contents { route: Some(&route), ..(&store, &manifest).into() };
+    let notes = Watched::new(0);
+    let counted = notes.clone();
+    world.observe(move |_, Probe(name)| {
+        if *name == "archive: a restore noted how far it had applied" {
+            counted.update(|notes| *notes += 1);
+        }
+    });
+    for interruptions_left in (0..=run.below(4)).rev() {
+        let (last, progress) = (notes.get() + 1 + run.below(4), Watched::<Progress>::default());
+        let interruption = async {
+            notes.wait_until(|&notes| notes >= last).await;
+            run.sleep_up_to(*world.choose(&[MILLISECOND / 10, 30 * MILLISECOND, SECOND])).await;
+            if progress.read(|it| it.done_pages == it.total_pages) {
+                // From its last step it might start over, and the pages' checker would take that for a loss.
+                std::future::pending().await
+            }
+        };
+        let restoring = backup::restore(
+            &run.runtime,
+            &run.cluster.deployment,
+            &run.shape.settings,
+            contents,
+            &progress,
+        );
+        tokio::select! {
+            biased;
+            () = interruption, if interruptions_left > 0 => {}
+            outcome = world.within(8 * PATIENCE, restoring) => match outcome {
+                Err(error) if !error.to_string().contains("never overwrites") => panic!("a restore failed: {error:#}"),
+                _ => break,
+            }
+        }
+        for disk in run.cluster.disks().iter().filter(|_| world.chance(0.3)) {
+            disk.cut_power();
+            disk.revive();
+        }
+        run.sleep_up_to(SECOND).await;
+    }
+    run.cluster.start_instances().await;
+    world.heal();
+    run
+}
+
+/// Keeps an archive of a whole run.
+pub struct Keeper {
+    archive: Archive,
+    first: u64,
+    /// Stands in the ledger's history for the moment that will be restored.
+    report: usize,
+    keeping: Task<()>,
+}
+
+impl Keeper {
+    pub async fn start(ledger: &Ledger) -> Self {
+        let report = ledger.history.lock().begin(None);
+        let archive = Archive::begin(&ledger.run.cluster).await;
+        Self { first: archive.base().await, report, keeping: archive.keep(), archive }
+    }
+
+    pub async fn verify(self, ledger: &Ledger) {
+        let (Self { archive, first, report, keeping }, run) = (self, &ledger.run);
+        drop(keeping);
+        archive.verify(first).await;
+        let has_cause = match archive.last_break() {
+            Some(Break::Lost | Break::Forked) => run.expects(Trouble::Corruption),
+            _ => true,
+        };
+        assert!(has_cause, "the archive was broken: {:?}", archive.last_break());
+        if archive.last_break().is_none() {
+            run.runtime.probe("archive: it led through a whole run");
+        }
+
+        let series = Series::read(&*archive.files).await.unwrap();
+        let base = *run.world.choose(&Vec::from_iter(series.backups()));
+        let plan =
+            async |goal| Route::plan(&*archive.files, Some(base.number), goal).await.unwrap();
+        let times = Time::from(base.instant).0..plan(Goal::Latest).await.time.0 + 1;
+        let route = plan(Goal::At(Time(run.world.random_in(times)))).await;
+        let files = archive.files.clone();
+        let saw = elsewhere(run.runtime.random(), |world| async {
+            look_at_books(&restore(world, files, route).await).await
+        });
+        ledger.history.lock().end(report, Outcome::Committed, saw);
+    }
+}
+
+#[test]
+fn an_archive_gives_every_tree_and_any_moment_whatever_fails() {
+    simulate(0..8, async |world: World| {
+        let shape = Shape { archives: true, ..Shape::draw(&world) };
+        let shape = if world.chance(0.5) { with_runs(shape) } else { shape };
+        scenario_of(world, shape).await;
+    })
+    .assert_reached(&[
+        "archive: it led through a whole run",
+        "stream: a collector took over",
+        "stream: a file of the spool was deleted",
+        "stream: a tick had several segments",
+        "stream: it began at the instant of a backup",
+    ]);
+}

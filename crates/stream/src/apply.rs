@@ -1,0 +1,250 @@
+//! Writing the stream's rows into a copy of the database, which nobody else uses meanwhile.
+//!
+//! Rows are gathered in a large batch. Each tree's are sorted, and only the last change of each key is kept, so a
+//! busy account is written once and each leaf is visited once. Ranges of keys are then written side by side, without
+//! reading anything, while the next batch is gathered. The copy is whole only between batches.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::{Bug, Task};
+use conclave_transaction::{Database, Error, Result};
+use conclave_tree::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
+use conclave_types::codec;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+
+use crate::Settings;
+
+/// The most that one transaction writes.
+const ROWS_PER_COMMIT: usize = 256;
+
+/// A task writes so many transactions' rows.
+const COMMITS_PER_TASK: usize = 64;
+
+/// All transactions together want no more than one in so many of the cache's pages.
+const CACHE_PER_LEAF: usize = 8;
+
+/// One tree's part of a batch.
+#[derive(Default)]
+struct Changes {
+    /// Each key, followed by its value.
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The start of the key, padded with zeros, which decides most comparisons.
+    head: [u64; 2],
+    offset: u32,
+    key_bytes: u16,
+    /// [`DELETED`] if there is no value.
+    value_bytes: u16,
+}
+
+const DELETED: u16 = u16::MAX;
+
+impl Changes {
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (mut head, length) = ([0; 16], key.len().min(16));
+        head[..length].copy_from_slice(&key[..length]);
+        let head = u128::from_be_bytes(head);
+        self.entries.push(Entry {
+            head: [(head >> 64) as u64, head as u64],
+            offset: self.bytes.len().try_into().expect("a batch is far below 4 GiB"),
+            key_bytes: key.len() as u16,
+            value_bytes: value.map_or(DELETED, |value| value.len() as u16),
+        });
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// Leaves one entry for each key, in order.
+    fn sort(&mut self, keeps_first: bool) {
+        let mut entries = std::mem::take(&mut self.entries);
+        let age = |entry: &Entry| Reverse(if keeps_first { !entry.offset } else { entry.offset });
+        entries.sort_unstable_by(|a, b| {
+            a.head.cmp(&b.head).then_with(|| (self.row(a).0, age(a)).cmp(&(self.row(b).0, age(b))))
+        });
+        entries.dedup_by(|a, b| a.head == b.head && self.row(a).0 == self.row(b).0);
+        self.entries = entries;
+    }
+
+    fn row(&self, entry: &Entry) -> (&[u8], Option<&[u8]>) {
+        let (key, rest) = self.bytes[entry.offset as usize..].split_at(entry.key_bytes.into());
+        (key, (entry.value_bytes != DELETED).then(|| &rest[..entry.value_bytes.into()]))
+    }
+}
+
+pub struct Applier {
+    writer: Arc<Writer>,
+    batch: BTreeMap<TreeId, Changes>,
+    bytes: usize,
+    batch_bytes: usize,
+    /// Ends with the trees that exist once its batch is durable.
+    writing: Task<Result<BTreeSet<TreeId>>>,
+}
+
+impl Applier {
+    pub fn new(database: &Database, settings: &Settings) -> Self {
+        let (runtime, forest) = (database.runtime(), database.forest().clone());
+        let leaves = forest.pages().statistics().cache_capacity as usize / CACHE_PER_LEAF;
+        let tasks = (leaves / ROWS_PER_COMMIT).clamp(2, 2 * runtime.parallelism());
+        let rows_per_commit = (leaves / tasks).clamp(1, ROWS_PER_COMMIT);
+        let writer = Writer {
+            database: database.clone(),
+            tasks,
+            turns: Semaphore::new(tasks),
+            rows_per_commit,
+        };
+        let list = async move { Ok(forest.trees().await?.iter().map(|tree| tree.id).collect()) };
+        Self {
+            writer: writer.into(),
+            batch: BTreeMap::new(),
+            bytes: 0,
+            batch_bytes: settings.batch_bytes,
+            writing: runtime.spawn_owned(list),
+        }
+    }
+
+    /// Adds rows to the batch.
+    pub fn push(&mut self, rows: &[Row]) -> Result<()> {
+        for &Row { operation, tree, key, value, .. } in rows {
+            if key.len() > KEY_SIZE_MAX || key.len() + value.len() > ENTRY_SIZE_MAX {
+                return Err(Error::Corrupt(format!("a row of tree {tree} fits no leaf")));
+            }
+            self.bytes += size_of::<Entry>() + key.len() + value.len();
+            let value = (operation != Operation::Delete).then_some(value);
+            self.batch.entry(tree).or_default().push(key, value);
+        }
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= self.batch_bytes
+    }
+
+    /// Begins to write the batch. On return, all earlier ones are durable. After an error it is of no use.
+    pub async fn submit(&mut self) -> Result<()> {
+        let (trees, writer) = (outcome_of(&mut self.writing).await?, self.writer.clone());
+        let write = writer.write_batch(std::mem::take(&mut self.batch), trees);
+        (self.writing, self.bytes) = (self.writer.database.runtime().spawn_owned(write), 0);
+        Ok(())
+    }
+
+    /// Returns when all rows are durable.
+    pub async fn finish(mut self) -> Result<()> {
+        self.submit().await?;
+        outcome_of(self.writing).await.map(drop)
+    }
+}
+
+async fn outcome_of<T, E>(task: impl Future<Output = Result<Result<T>, E>>) -> Result<T> {
+    task.await.map_err(|_| Error::Unavailable)?
+}
+
+struct Writer {
+    database: Database,
+    tasks: usize,
+    /// One for each task that writes.
+    turns: Semaphore,
+    rows_per_commit: usize,
+}
+
+impl Writer {
+    async fn write_batch(
+        self: Arc<Self>,
+        mut batch: BTreeMap<TreeId, Changes>,
+        mut trees: BTreeSet<TreeId>,
+    ) -> Result<BTreeSet<TreeId>> {
+        let (runtime, pages) = (self.database.runtime(), self.database.forest().pages());
+        if runtime.buggify("applier: a batch is written late") {
+            runtime.sleep(Duration::from_millis(100)).await;
+        }
+        self.follow_registry(batch.remove(&TreeId::REGISTRY).unwrap_or_default(), &mut trees)
+            .await?;
+        // The others are destroyed by this batch, or by a later one that an earlier attempt has applied.
+        batch.retain(|tree, _| *tree == TreeId::ROOT || trees.contains(tree));
+        let write = |part| outcome_of(runtime.spawn_owned(self.clone().write_tree(part)));
+        stream::iter(batch).map(write).buffer_unordered(self.tasks).try_collect::<()>().await?;
+        pages.durable(pages.log_end()).await?;
+        Ok(trees)
+    }
+
+    /// Makes and destroys trees. A number is never used again, so only the last word on each counts.
+    async fn follow_registry(
+        &self,
+        mut changes: Changes,
+        trees: &mut BTreeSet<TreeId>,
+    ) -> Result<()> {
+        let (runtime, forest) = (self.database.runtime(), self.database.forest());
+        let malformed = |_| Error::Corrupt("a row of the registry of trees is malformed".into());
+        changes.sort(false);
+        for entry in &changes.entries {
+            let (key, value) = changes.row(entry);
+            let id = codec::decode(key).map_err(malformed)?;
+            match value {
+                Some(value) if trees.insert(id) => {
+                    runtime.probe("applier: a tree was adopted");
+                    let (creator, _) = codec::decode_prefix(value).map_err(malformed)?;
+                    forest.adopt_tree(TreeEntry { id, creator }).await?;
+                }
+                None if trees.remove(&id) => {
+                    runtime.probe("applier: a tree was destroyed");
+                    forest.destroy(id).await?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_tree(self: Arc<Self>, (tree, mut changes): (TreeId, Changes)) -> Result<()> {
+        let runtime = self.database.runtime();
+        runtime.aside(async { changes.sort(runtime.planted(Bug::ApplierKeepsFirstChange)) }).await;
+        let (count, step) = (changes.entries.len(), self.rows_per_commit * COMMITS_PER_TASK);
+        let changes = Arc::new(changes);
+        let write = |start| {
+            let range = start..count.min(start + step);
+            outcome_of(runtime.spawn_owned(self.clone().write_range(tree, changes.clone(), range)))
+        };
+        let writes = stream::iter((0..count).step_by(step)).map(write);
+        writes.buffer_unordered(self.tasks).try_collect().await
+    }
+
+    async fn write_range(
+        self: Arc<Self>,
+        tree: TreeId,
+        changes: Arc<Changes>,
+        range: Range<usize>,
+    ) -> Result<()> {
+        let _turn = self.turns.acquire().await;
+        let (mut left, mut rows) = (&changes.entries[range], self.rows_per_commit);
+        while !left.is_empty() {
+            let (some, rest) = left.split_at(rows.min(left.len()));
+            match self.commit(tree, &changes, some).await {
+                Ok(()) => left = rest,
+                Err(Error::TooLarge) if some.len() > 1 => rows = some.len() / 2,
+                // The disks are slow, or a checkpoint is behind.
+                Err(Error::Unavailable) if self.database.membership().in_contact() => {}
+                Err(error) => return Err(error),
+            }
+            self.database.runtime().yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// It does not wait for the log.
+    async fn commit(&self, tree: TreeId, changes: &Changes, entries: &[Entry]) -> Result<()> {
+        let mut transaction = self.database.begin_for_system();
+        for entry in entries {
+            let (key, value) = changes.row(entry);
+            transaction.replay(tree, key, value)?;
+        }
+        transaction.commit_noting(&[]).await.map(drop)
+    }
+}

@@ -1,0 +1,332 @@
+//! The control node's part: closing ticks, and appending their segments to the spool.
+//!
+//! A member begins only once it is the control node, and so when the one before has been fenced.
+
+mod orders;
+mod room;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_pages::Pages;
+use conclave_runtime::{Bug, Instant, Runtime, Watched};
+use conclave_storage::DiskGroup;
+
+pub(crate) use self::orders::Location;
+pub use self::orders::{Order, Start};
+use crate::merge::Merge;
+use crate::register::Register;
+use crate::segment::SegmentBuilder;
+use crate::spool::{Appender, Opening, SpoolFile};
+use crate::tick::Tick;
+use crate::{Break, Error, Link, Reader, Result, Segment, Settings, Status, Time, for_now};
+
+/// Redo that cannot be read is waited for so many times as long while a vote disk is away.
+const PATIENCE_WITH_ABSENT_DISKS: u32 = 30;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Collector {
+    pages: Pages,
+    settings: Settings,
+    state: Watched<State>,
+    /// Held while the register is changed.
+    changing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    is_loaded: bool,
+    /// As it was last saved, but for how far the readers have come.
+    register: Register,
+    /// Present once the end of the register's spool has been found.
+    live: Option<Live>,
+    ticks: Ticks,
+}
+
+struct Live {
+    spool: u64,
+    tip: Opening,
+    /// The oldest comes first. The last is never deleted.
+    files: VecDeque<SpoolFile>,
+}
+
+/// Each is the number of an attempt at a tick.
+#[derive(Default)]
+struct Ticks {
+    begun: u64,
+    /// The last that has succeeded.
+    ended: u64,
+    /// Somebody waits for this one.
+    awaited: u64,
+    /// This one is to make a segment, even if nothing has happened.
+    marked: u64,
+}
+
+impl State {
+    fn live(&self) -> Option<&Live> {
+        self.live.as_ref().filter(|live| Some(live.spool) == self.register.spool)
+    }
+}
+
+impl Collector {
+    pub fn start(pages: &Pages, settings: Settings) -> Arc<Self> {
+        let (state, changing) = Default::default();
+        let collector = Arc::new(Self { pages: pages.clone(), settings, state, changing });
+        let running = collector.clone();
+        pages.runtime().spawn(async move {
+            tokio::select! {
+                biased;
+                () = running.pages.membership().evicted() => {}
+                _ = running.run() => {}
+            }
+        });
+        collector
+    }
+
+    /// Absent unless this member is the control node.
+    pub fn status(&self) -> Option<Status> {
+        self.state.read(|state| state.is_loaded.then(|| state.register.status.clone()))
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.pages.runtime()
+    }
+
+    fn group(&self) -> &DiskGroup {
+        self.pages.group()
+    }
+
+    fn now(&self) -> Time {
+        self.runtime().wall_clock().into()
+    }
+
+    /// Only for the tasks of [`Self::collect`].
+    fn with_live<R>(&self, change: impl FnOnce(&mut Live) -> R) -> R {
+        self.state.update(|state| change(state.live.as_mut().expect("the spool is open")))
+    }
+
+    async fn run(&self) -> Option<Infallible> {
+        let membership = self.pages.membership();
+        let mut view = membership.view();
+        while view.control != membership.me() {
+            view = membership.view_after(view.epoch).await.ok()?;
+        }
+        let register = loop {
+            match Register::load(self.group()).await {
+                Ok(register) => break register,
+                Err(error) => self.rest_after(&for_now(error)).await,
+            }
+        };
+        self.state.update(|state| (state.register, state.is_loaded) = (register, true));
+        self.state.wait_for(|state| (state.register.version > 0).then_some(())).await;
+        loop {
+            let spool = self.state.read(|state| state.register.spool);
+            tokio::select! {
+                biased;
+                () = self.state.wait_for(|it| (it.register.spool != spool).then_some(())) => {}
+                Err(error) = self.collect(spool) => {
+                    if let Error::Broken(why) = error {
+                        drop(self.break_readers(spool, why, |_, _| true).await);
+                    }
+                    self.rest_after(&error).await;
+                }
+            }
+            self.state.update(|state| state.live = None);
+        }
+    }
+
+    async fn rest_after(&self, error: &Error) {
+        tracing::debug!(%error, "the change stream waits");
+        self.runtime().sleep(RETRY_PAUSE).await;
+    }
+
+    async fn collect(&self, spool: Option<u64>) -> Result<Infallible> {
+        let mut files = self.delete_other_spools().await?;
+        let Some(spool) = spool else { return std::future::pending().await };
+        let mut tip = loop {
+            let last = *files.back().ok_or(Break::Lost)?;
+            match Opening::after(self.group(), last).await? {
+                Some(tip) => break tip,
+                None => last.delete(self.group()).await.map(|()| files.pop_back())?,
+            };
+        };
+        if tip.link.number > 0 {
+            self.runtime().probe("stream: a collector took over");
+        }
+        if self.runtime().planted(Bug::StreamForgetsAttachments) {
+            tip.attached.clear();
+        }
+        let last_index = files.back().map_or(0, |file| file.index);
+        self.state.update(|state| state.live = Some(Live { spool, tip, files }));
+        let mut output = Output { spool, last_index, appender: None };
+        let ticking = async {
+            let outcome = self.keep_ticking(&mut output).await;
+            // A write of the register must not be left under way.
+            drop(self.changing.lock().await);
+            outcome
+        };
+        tokio::select! {
+            biased;
+            outcome = ticking => outcome,
+            outcome = self.keep_making_room(spool) => outcome,
+        }
+    }
+
+    /// Returns the files that are left.
+    async fn delete_other_spools(&self) -> Result<VecDeque<SpoolFile>> {
+        let _changing = self.changing.lock().await;
+        let spool = self.state.read(|state| state.register.spool);
+        let files = SpoolFile::list(self.group()).await?.into_iter();
+        let (kept, others): (VecDeque<_>, _) = files.partition(|file| Some(file.spool) == spool);
+        for file in others {
+            file.delete(self.group()).await?;
+        }
+        Ok(kept)
+    }
+
+    async fn keep_ticking(&self, output: &mut Output) -> Result<Infallible> {
+        let (runtime, mut unreadable_since) = (self.runtime(), None);
+        loop {
+            let next = runtime.now() + self.settings.tick_period;
+            let (number, is_marked) = self.state.update(|State { ticks, .. }| {
+                ticks.begun += 1;
+                (ticks.begun, ticks.marked > ticks.ended)
+            });
+            match self.tick(output, is_marked).await {
+                Ok(()) => {
+                    unreadable_since = None;
+                    self.state.update(|state| state.ticks.ended = number);
+                    let awaited =
+                        self.state.wait_for(|it| (it.ticks.awaited > number).then_some(()));
+                    _ = runtime.timeout_at(next, awaited).await;
+                }
+                Err(error @ Error::Broken(Break::RedoLost))
+                    if self.may_yet_read(*unreadable_since.get_or_insert(runtime.now())) =>
+                {
+                    self.rest_after(&error).await;
+                }
+                Err(error @ Error::Broken(_)) => return Err(error),
+                Err(error) => self.rest_after(&error).await,
+            }
+        }
+    }
+
+    /// Redo that has been cut cannot be told from redo whose sound copies are out of reach.
+    fn may_yet_read(&self, unreadable_since: Instant) -> bool {
+        let view = self.pages.membership().view();
+        let is_whole = view.vote_disks().all(|disk| view.is_online(disk));
+        let factor = if is_whole { 1 } else { PATIENCE_WITH_ABSENT_DISKS };
+        self.runtime().now() - unreadable_since < self.settings.redo_patience * factor
+    }
+
+    async fn tick(&self, output: &mut Output, is_marked: bool) -> Result<()> {
+        let Settings { chunk_bytes, segment_bytes, .. } = self.settings;
+        let (mut link, mut before) = self.with_live(|it| (it.tip.link, it.tip.progress.clone()));
+        let tick = Tick::close(&self.pages, before.dating.closed()).await?;
+        let mut merge = Merge::new(&self.pages, &tick, before.clone(), chunk_bytes)?;
+        loop {
+            let mut builder = SegmentBuilder::default();
+            let has_more = merge.fill(&mut builder, segment_bytes).await?;
+            if merge.progress.cursors != before.cursors || is_marked {
+                before = merge.progress.clone();
+                let lives = tick.view.latest_lives.clone();
+                let packing = async { builder.finish(link, before.clone(), lives) };
+                let segment = self.runtime().aside(packing).await;
+                self.append(output, &segment).await?;
+                self.runtime().probe("stream: a segment was written");
+                self.with_live(|live| live.tip.pass(&segment));
+                link = segment.link();
+            }
+            if !has_more {
+                self.with_live(|live| live.tip.progress = merge.progress);
+                return Ok(());
+            }
+            self.runtime().probe("stream: a tick had several segments");
+        }
+    }
+
+    async fn append(&self, output: &mut Output, Segment { frame, .. }: &Segment) -> Result<()> {
+        let appender = match output.appender.take().filter(|it| it.has_room_for(frame)) {
+            Some(appender) => appender,
+            None => {
+                output.last_index += 1;
+                let room = self.measure_room().await?.file_bytes.max(frame.padded_length());
+                let (name, tip) =
+                    ((output.spool, output.last_index), self.with_live(|it| it.tip.clone()));
+                let appender = Appender::create(self.group(), name, &tip, room).await?;
+                self.with_live(|live| live.files.push_back(appender.place.file));
+                appender
+            }
+        };
+        self.runtime().probe("stream: a segment is about to be written");
+        output.appender = Some(appender.append(frame).await?);
+        Ok(())
+    }
+
+    /// Waits for a tick that begins after the call, and returns the last segment then. `None` if there is no stream.
+    async fn await_tick(&self, is_marked: bool) -> Result<Option<Link>> {
+        let number = self.state.update(|State { ticks, .. }| {
+            ticks.awaited = ticks.begun + 1;
+            ticks.marked = if is_marked { ticks.awaited } else { ticks.marked };
+            ticks.awaited
+        });
+        self.await_state(|state| match state.register.spool {
+            None => Some(None),
+            Some(_) => {
+                state.live().filter(|_| state.ticks.ended >= number).map(|it| Some(it.tip.link))
+            }
+        })
+        .await
+    }
+
+    async fn await_state<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T> {
+        let waiting = self.state.wait_for(|state| find(state).filter(|_| state.is_loaded));
+        let found = self.runtime().timeout(self.settings.tick_patience, waiting).await;
+        found.map_err(|_| for_now("the change stream's collector is held up"))
+    }
+
+    /// Saves a change of the register, and only then lets it be seen.
+    async fn change(&self, change: impl FnOnce(&mut Register)) -> Result<()> {
+        self.change_with(&self.changing.lock().await, change).await
+    }
+
+    async fn change_with(
+        &self,
+        _changing: &tokio::sync::MutexGuard<'_, ()>,
+        change: impl FnOnce(&mut Register),
+    ) -> Result<()> {
+        let mut register = self.state.read(|state| state.register.clone());
+        change(&mut register);
+        register.spool = register.spool.filter(|_| register.released().is_some());
+        register.save(self.group()).await.map_err(for_now)?;
+        self.state.update(|state| state.register = register);
+        Ok(())
+    }
+
+    /// It does nothing once `spool` is no longer the stream's.
+    async fn break_readers(
+        &self,
+        spool: Option<u64>,
+        why: Break,
+        chosen: impl Fn(&str, &Reader) -> bool,
+    ) -> Result<()> {
+        self.runtime().probe("stream: a reader was broken");
+        self.change(|register| {
+            if register.spool == spool {
+                register.break_readers(self.now(), why, chosen);
+            }
+        })
+        .await
+    }
+}
+
+/// Where this collector writes.
+struct Output {
+    spool: u64,
+    /// That of the last file which may have been made.
+    last_index: u64,
+    appender: Option<Appender>,
+}

@@ -1,0 +1,192 @@
+//! What the collector is asked, through any member.
+
+use conclave_runs::RunId;
+use conclave_types::codec;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Collector, State};
+use crate::register::{NAME_BYTES_MAX, READERS_MAX};
+use crate::segment::Progress;
+use crate::spool::{Appender, Opening, SpoolFile};
+use crate::tick::Tick;
+use crate::{Break, Cursors, Error, Link, Reader, Result, Time, for_now};
+
+/// Each may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Has the stream kept for a reader. Answered with the [`Link`] after which it is. One that is known, and not
+    /// broken, stays where it was.
+    Subscribe { reader: String, start: Start },
+    /// The reader needs nothing up to `link` any more. See [`Reader`].
+    Confirm { reader: String, link: Link, through: Time, has_base: bool },
+    /// Forgets a reader. Answered with whether it was known.
+    Unsubscribe(String),
+    /// Breaks one reader, or all.
+    Break { reader: Option<String>, why: Break },
+    /// Answered with the link of a new segment, by which the stream has all commits that were acknowledged before
+    /// the order, or with `None` if there is no stream.
+    Mark,
+    /// A backup of this instant has been finished.
+    NoteBackup(Time),
+    /// Answered with whether a run that nothing lists must be kept.
+    NeedsRun(RunId),
+    /// Answered with where the reader's next segments are.
+    Locate { reader: String, after: Link },
+}
+
+/// Where a new reader would like to begin. If it cannot, it begins at the present.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Start {
+    /// If there is a stream, after this segment of it.
+    pub after: Option<Link>,
+    /// Otherwise, in a stream with this id that begins at these places of the logs. They were noted after
+    /// the cold start with this `founding_id`. Earlier logs may be of another history, or of another release.
+    pub cut: Option<(u64, Cursors, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub file: SpoolFile,
+    /// The number of the last segment that counts in that file.
+    pub last: u64,
+    pub tip: Link,
+    /// No commit after the tip has this time, or an earlier one.
+    pub closed: Time,
+}
+
+impl Collector {
+    pub async fn obey(&self, order: Order) -> Result<Vec<u8>> {
+        let spool = self.await_state(|state| Some(state.register.spool)).await?;
+        let done = |()| Vec::new();
+        match order {
+            Order::Subscribe { reader, start } => {
+                Ok(codec::encode(&self.subscribe(reader, start).await?))
+            }
+            Order::Confirm { reader, link, through, has_base } => {
+                let _changing = self.changing.lock().await;
+                self.state.update(|state| {
+                    let known = state.reader_in(&reader, link.stream)?;
+                    let link = std::cmp::max_by_key(known.link, link, |link| link.number);
+                    let news =
+                        Reader { link, through: through.max(known.through), has_base, ..known };
+                    state.register.status.readers.insert(reader, news);
+                    Ok(Vec::new())
+                })
+            }
+            Order::Unsubscribe(reader) => {
+                let mut was_known = false;
+                self.change(|it| was_known = it.status.readers.remove(&reader).is_some()).await?;
+                Ok(codec::encode(&was_known))
+            }
+            Order::Break { reader, why } => {
+                let chosen = |name: &str, _: &_| reader.as_ref().is_none_or(|it| it == name);
+                match spool {
+                    Some(_) => self.break_readers(spool, why, chosen).await.map(done),
+                    None => Ok(Vec::new()),
+                }
+            }
+            Order::Mark => Ok(codec::encode(&self.await_tick(true).await?)),
+            Order::NoteBackup(instant) => {
+                self.change(|register| register.status.last_backup = Some(instant)).await.map(done)
+            }
+            Order::NeedsRun(run) => Ok(codec::encode(&self.needs_run(run).await?)),
+            Order::Locate { reader, after } => {
+                let location = self.await_state(|state| state.locate(&reader, after).transpose());
+                Ok(codec::encode(&location.await??))
+            }
+        }
+    }
+
+    async fn subscribe(&self, name: String, start: Start) -> Result<Link> {
+        self.await_state(|it| (it.register.spool.is_none() || it.live().is_some()).then_some(()))
+            .await?;
+        let changing = self.changing.lock().await;
+        let register = self.state.read(|state| state.register.clone());
+        let known = register.status.readers.get(&name);
+        if let Some(reader) = known.filter(|reader| !reader.is_broken) {
+            return Ok(reader.link);
+        } else if name.len() > NAME_BYTES_MAX {
+            return Err(Error::Refused(format!("its name has over {NAME_BYTES_MAX} bytes")));
+        } else if known.is_none() && register.status.readers.len() == READERS_MAX {
+            return Err(Error::Refused(format!(
+                "the change stream has {READERS_MAX} readers already"
+            )));
+        }
+        let (spool, link) = match register.spool.zip(register.released()) {
+            None => self.begin(start).await?,
+            Some((spool, released)) => {
+                let tip = self.state.read(|state| state.live().map(|live| live.tip.link));
+                let tip = tip.ok_or_else(|| for_now("the change stream is just beginning"))?;
+                let is_kept = |it: &Link| {
+                    it.stream == tip.stream && (released..tip.number).contains(&it.number)
+                };
+                (spool, start.after.filter(is_kept).unwrap_or(tip))
+            }
+        };
+        let (through, last_break) = (self.now(), known.and_then(|reader| reader.last_break));
+        let reader = Reader { link, through, has_base: false, is_broken: false, last_break };
+        let add = |register: &mut super::Register| {
+            register.spool = Some(spool);
+            register.status.readers.insert(name, reader);
+        };
+        self.change_with(&changing, add).await.map(|()| link)
+    }
+
+    /// Makes the first file of a new spool.
+    async fn begin(&self, start: Start) -> Result<(u64, Link)> {
+        let (runtime, closing) = (self.runtime(), Tick::close(&self.pages, Time(0)));
+        let tick =
+            runtime.timeout(self.settings.tick_patience, closing).await.map_err(for_now)??;
+        let (stream, cursors) = match start.cut {
+            Some((stream, cursors, founding_id))
+                if founding_id == tick.view.founding_id
+                    && self.can_read_from(&cursors, &tick).await =>
+            {
+                runtime.probe("stream: it began at the instant of a backup");
+                (stream, cursors)
+            }
+            _ => (runtime.random(), Cursors::at_end(&tick.rings)),
+        };
+        let (spool, link) = (runtime.random(), Link::start_of(stream));
+        let progress = Progress { cursors, ..Progress::default() };
+        let opening = Opening { link, progress, ..Opening::default() };
+        Appender::create(self.group(), (spool, 0), &opening, 0).await?;
+        tracing::info!(stream = format_args!("{stream:016x}"), "the change stream begins");
+        Ok((spool, link))
+    }
+
+    /// Whether each node's logs have yet to be overwritten there.
+    async fn can_read_from(&self, cursors: &Cursors, tick: &Tick) -> bool {
+        let Some(mut chunks) = cursors.first_ahead(&tick.rings) else { return false };
+        chunks.dedup_by_key(|chunk| chunk.member().node);
+        try_join_all(chunks.into_iter().map(|chunk| self.pages.logs().read(chunk))).await.is_ok()
+    }
+}
+
+impl State {
+    fn reader_in(&self, name: &str, stream: u64) -> Result<Reader, Break> {
+        let reader = *self.register.status.readers.get(name).ok_or(Break::Lost)?;
+        match reader.is_broken || reader.link.stream != stream {
+            true => Err(reader.last_break.map_or(Break::Lost, |(_, why)| why)),
+            false => Ok(reader),
+        }
+    }
+
+    /// The inner error is one for which the reader has yet to be broken. `None` until the spool is open.
+    fn locate(&self, reader: &str, after: Link) -> Result<Option<Result<Location, Break>>> {
+        if self.reader_in(reader, after.stream)?.link.number > after.number {
+            return Err(Error::Refused("another command is copying the stream there".into()));
+        }
+        Ok(self.live().map(|live| {
+            let (tip, closed) = (live.tip.link, live.tip.progress.dating.closed());
+            if after.number >= tip.number && after != tip {
+                return Err(Break::Forked);
+            }
+            let count = live.files.partition_point(|file| file.first <= after.number + 1);
+            let file = live.files[count.checked_sub(1).ok_or(Break::Lost)?];
+            let last = live.files.get(count).map_or(tip.number, |next| next.first - 1);
+            Ok(Location { file, last, tip, closed })
+        }))
+    }
+}

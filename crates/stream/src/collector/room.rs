@@ -1,0 +1,90 @@
+//! Keeping segments and attached runs for the readers, but never at the database's expense (invariant 5).
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use conclave_runs::RunId;
+
+use super::{Collector, Live};
+use crate::{Break, Result, for_now};
+
+const PERIOD: Duration = Duration::from_millis(500);
+
+/// In so many periods the readers' progress is saved once, for the next control node to show.
+const PERIODS_PER_SAVE: u32 = 20;
+
+const FILE_BYTES_MAX: u64 = 31 << 20;
+
+/// The disks are short of room when less than an eighth of them is free beside the headroom, and less than this.
+const AMPLE_BYTES: u64 = 16 << 30;
+
+/// A reader that keeps up needs no more files than these.
+const FILES_WHEN_SHORT: usize = 3;
+
+pub(super) struct Room {
+    /// Of the spool, in one copy.
+    limit_bytes: u64,
+    pub file_bytes: u64,
+    is_short: bool,
+}
+
+impl Collector {
+    pub(super) async fn measure_room(&self) -> Result<Room> {
+        let disks = self.group().status().await.map_err(for_now)?;
+        let eighth = disks.capacity_bytes() / 8;
+        let limit_bytes = eighth.min(self.settings.spool_bytes);
+        let is_short = disks.free_bytes() < disks.headroom_bytes() + eighth.min(AMPLE_BYTES);
+        Ok(Room { limit_bytes, file_bytes: (limit_bytes / 64).min(FILE_BYTES_MAX), is_short })
+    }
+
+    pub(super) async fn keep_making_room(&self, spool: u64) -> Result<Infallible> {
+        loop {
+            for _ in 0..PERIODS_PER_SAVE {
+                self.runtime().sleep(PERIOD).await;
+                self.make_room(spool).await?;
+            }
+            self.change(|_| ()).await?;
+        }
+    }
+
+    async fn make_room(&self, spool: u64) -> Result<()> {
+        let Some(released) = self.state.read(|state| state.register.released()) else {
+            return Ok(());
+        };
+        self.with_live(|live| live.tip.attached.retain(|_, number| *number > released));
+        let take_needless = |Live { files, .. }: &mut Live| {
+            let is_needless = files.get(1).is_some_and(|next| next.first <= released + 1);
+            files.pop_front_if(|_| is_needless)
+        };
+        while let Some(file) = self.with_live(take_needless) {
+            self.runtime().probe("stream: a file of the spool was deleted");
+            file.delete(self.group()).await?;
+        }
+        let sizes = self.with_live(|live| Vec::from_iter(live.files.iter().map(|file| file.size)));
+        if sizes.len() <= FILES_WHEN_SHORT {
+            return Ok(());
+        }
+        let why = match self.measure_room().await? {
+            room if sizes.iter().sum::<u64>() > room.limit_bytes => Break::TooFarBehind,
+            room if room.is_short => Break::NoRoom,
+            _ => return Ok(()),
+        };
+        self.break_readers(Some(spool), why, |_, reader| reader.link.number <= released).await
+    }
+
+    /// Whether a run that is no longer listed must stay. A tick first brings in the commit that may have attached it.
+    pub(super) async fn needs_run(&self, run: RunId) -> Result<bool> {
+        let spool = self.await_state(|state| Some(state.register.spool)).await?;
+        let attached_in = match self.await_tick(false).await {
+            Ok(_) => self.state.read(|state| state.live()?.tip.attached.get(&run).copied()),
+            Err(_) => Some(u64::MAX),
+        };
+        let Some(number) = attached_in else { return Ok(false) };
+        if !self.measure_room().await?.is_short {
+            self.runtime().probe("stream: a run was kept");
+            return Ok(true);
+        }
+        self.break_readers(spool, Break::NoRoom, |_, reader| reader.link.number < number).await?;
+        Ok(false)
+    }
+}

@@ -1,0 +1,108 @@
+//! The envelope of all that the stream stores.
+//!
+//! ```text
+//! length:u32 hash:u64 format:u8 head body
+//! ```
+//!
+//! The numbers are little-endian. The length and the hash, which is XXH3, are those of what follows them. The head
+//! is in the common encoding. The body, if there is one, is packed with zstd.
+
+use bytes::Bytes;
+use conclave_types::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Flaw;
+
+pub(crate) const FORMAT: u8 = 1;
+const PREFIX_BYTES: usize = 12;
+const ZSTD_LEVEL: i32 = 1;
+
+/// One that has passed its checksum.
+#[derive(Clone, Debug)]
+pub(crate) struct Frame(Bytes);
+
+impl Frame {
+    pub fn seal(head: &impl Serialize, body: &[u8]) -> Self {
+        let mut bytes = vec![0; PREFIX_BYTES];
+        codec::encode_into(&(FORMAT, head), &mut bytes);
+        if !body.is_empty() {
+            bytes.extend(zstd::bulk::compress(body, ZSTD_LEVEL).expect("any bytes can be packed"));
+        }
+        let (prefix, rest) = bytes.split_at_mut(PREFIX_BYTES);
+        let length = u32::try_from(rest.len()).expect("a redo record is far below 4 GiB");
+        prefix[..4].copy_from_slice(&length.to_le_bytes());
+        prefix[4..].copy_from_slice(&xxh3_64(rest).to_le_bytes());
+        Self(bytes.into())
+    }
+
+    /// The length that a frame at the start of `bytes` claims to have.
+    pub fn claimed_length(bytes: &[u8]) -> usize {
+        PREFIX_BYTES + bytes.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize)
+    }
+
+    /// The frame at the start of `bytes`.
+    pub fn first_of(bytes: &Bytes) -> Result<Self, Flaw> {
+        let length = Self::claimed_length(bytes);
+        let frame = (length <= bytes.len()).then(|| Self(bytes.slice(..length)));
+        frame.filter(|it| it.hash() == xxh3_64(&it.0[PREFIX_BYTES..])).ok_or(Flaw::Checksum)
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn hash(&self) -> u64 {
+        u64::from_le_bytes(self.0[4..PREFIX_BYTES].try_into().expect("eight bytes"))
+    }
+
+    pub fn open<Head: DeserializeOwned>(&self) -> Result<(Head, Packed), Flaw> {
+        match self.0[PREFIX_BYTES..].split_first().ok_or(Flaw::Malformed)? {
+            (&FORMAT, rest) => {
+                let (head, body) = codec::decode_prefix(rest).map_err(|_| Flaw::Malformed)?;
+                Ok((head, Packed(self.0.slice_ref(body))))
+            }
+            (&format, _) => Err(Flaw::UnknownFormat(format)),
+        }
+    }
+
+    /// With zeros up to the end of a block.
+    pub fn padded(&self) -> Bytes {
+        let mut blocks = self.0.to_vec();
+        blocks.resize(self.padded_length() as usize, 0);
+        blocks.into()
+    }
+
+    pub fn padded_length(&self) -> u64 {
+        self.0.len().next_multiple_of(conclave_types::BLOCK_SIZE) as u64
+    }
+}
+
+/// A frame's body.
+#[derive(Clone, Debug)]
+pub(crate) struct Packed(Bytes);
+
+impl Packed {
+    pub fn unpack(&self) -> Result<Vec<u8>, Flaw> {
+        match self.0.is_empty() {
+            true => Ok(Vec::new()),
+            false => zstd::decode_all(&self.0[..]).map_err(|_| Flaw::Malformed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_frames() {
+        let sound = Frame::seal(&"head", b"body");
+        conclave_simulator::fuzz("frames of the stream", &[sound.bytes()], |input| {
+            let (head, body) = Frame::first_of(&input.to_vec().into()).ok()?.open().unwrap();
+            assert_eq!((head, body.unpack()), ("head".to_owned(), Ok(b"body".to_vec())));
+            Some(input.to_vec())
+        });
+    }
+}

@@ -1,0 +1,168 @@
+//! Merging the logs of one tick, in bounded memory.
+//!
+//! Positions need not rise along a log, since a commit takes its position before it appends. But one that rests
+//! on a commit of another log has a greater position than *every* record of that log up to there (see
+//! [`conclave_pages::Clock`]). So it cannot be the least of the logs' next records while the other is still to come.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use conclave_pages::{CommitHeader, Lsn, Pages, Position};
+use conclave_redo::{Chunk, Records};
+use conclave_runtime::Bug;
+use conclave_transaction::{Attachment, LoggedCommit, commits_of};
+use conclave_types::NodeId;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::segment::{Progress, SegmentBuilder};
+use crate::tick::Tick;
+use crate::{Break, Commit, Result, Time, for_now};
+
+/// Of each log, so many chunks are read at a time.
+const CHUNKS_AT_ONCE: usize = 4;
+
+/// The commits of one chunk that change anything, and have yet to be taken.
+struct Extract {
+    chunk: Chunk,
+    commits: VecDeque<Extracted>,
+    rows: Vec<u8>,
+}
+
+struct Extracted {
+    /// The greatest position in its record, whose commits stay together.
+    rank: Position,
+    end: Lsn,
+    header: CommitHeader,
+    attachments: Vec<Attachment>,
+    rows: Range<usize>,
+}
+
+impl Extract {
+    async fn read(pages: Pages, chunk: Chunk) -> Result<Self> {
+        use conclave_redo::Error::{Corrupt, Cut};
+        match pages.logs().read(chunk).await {
+            Ok(records) => pages.runtime().aside(async { Self::of(chunk, &records) }).await,
+            Err(Cut) if pages.runtime().planted(Bug::StreamSkipsLostRedo) => {
+                Self::of(chunk, &Records::default())
+            }
+            Err(Cut | Corrupt { .. }) => Err(Break::RedoLost.into()),
+            Err(error) => Err(for_now(error)),
+        }
+    }
+
+    fn of(chunk: Chunk, records: &Records) -> Result<Self> {
+        let mut commits = VecDeque::with_capacity(records.iter().len());
+        let mut bytes = Vec::with_capacity(records.buffer().len());
+        for (end, record) in records.iter() {
+            let logged = commits_of(record).map_err(|_| Break::RedoLost)?;
+            let rank = logged.iter().map(|it| it.header.position).max().unwrap_or_default();
+            for LoggedCommit { header, attachments, rows } in logged {
+                if !rows.is_empty() || !attachments.is_empty() {
+                    let start = bytes.len();
+                    rows.iter().for_each(|row| row.append_to(&mut bytes));
+                    let rows = start..bytes.len();
+                    commits.push_back(Extracted { rank, end, header, attachments, rows });
+                }
+            }
+        }
+        Ok(Self { chunk, commits, rows: bytes })
+    }
+}
+
+/// One node's logs, one after the other.
+struct Source {
+    node: NodeId,
+    ahead: BoxStream<'static, Result<Extract>>,
+    current: Option<Extract>,
+}
+
+impl Source {
+    fn next_rank(&self) -> Option<Position> {
+        Some(self.current.as_ref()?.commits.front()?.rank)
+    }
+}
+
+pub(crate) struct Merge<'a> {
+    tick: &'a Tick,
+    /// Those that may have more.
+    sources: Vec<Source>,
+    ceiling: Time,
+    ignores_positions: bool,
+    /// Up to the end of what has been taken.
+    pub progress: Progress,
+}
+
+impl<'a> Merge<'a> {
+    pub fn new(
+        pages: &Pages,
+        tick: &'a Tick,
+        progress: Progress,
+        chunk_bytes: usize,
+    ) -> Result<Self> {
+        let chunks = progress.cursors.ahead(&tick.rings, chunk_bytes).ok_or(Break::RedoLost)?;
+        let source = |&node: &NodeId| {
+            let own = Vec::from_iter(chunks.iter().copied().filter(|it| it.member().node == node));
+            let pages = pages.clone();
+            let read = move |chunk| {
+                let task = pages.runtime().spawn_owned(Extract::read(pages.clone(), chunk));
+                async { task.await.map_err(for_now)? }
+            };
+            let ahead = stream::iter(own).map(read).buffered(CHUNKS_AT_ONCE).boxed();
+            Source { node, ahead, current: None }
+        };
+        Ok(Self {
+            tick,
+            sources: tick.rings.keys().map(source).collect(),
+            ceiling: progress.dating.ceiling_from(tick.ended),
+            ignores_positions: pages.runtime().planted(Bug::StreamIgnoresPositions),
+            progress,
+        })
+    }
+
+    /// Takes whole records until `segment` has `bytes`. Returns whether the tick may have more.
+    pub async fn fill(&mut self, segment: &mut SegmentBuilder, bytes: usize) -> Result<bool> {
+        while segment.bytes() < bytes {
+            while let Some(index) = self.dry_source() {
+                self.read_on(index).await?;
+            }
+            let ranks = self.sources.iter().filter_map(Source::next_rank).zip(0..);
+            let mut due = ranks.filter(|&(rank, _)| rank <= self.tick.boundary);
+            let Some((_, index)) = (if self.ignores_positions { due.next() } else { due.min() })
+            else {
+                self.progress.dating.close(self.tick.began);
+                return Ok(false);
+            };
+            self.take_record(index, segment);
+        }
+        Ok(true)
+    }
+
+    fn dry_source(&self) -> Option<usize> {
+        self.sources.iter().position(|it| it.next_rank().is_none())
+    }
+
+    async fn read_on(&mut self, index: usize) -> Result<()> {
+        let (source, cursors) = (&mut self.sources[index], &mut self.progress.cursors);
+        source.current.take().inspect(|extract| cursors.advance(&extract.chunk));
+        source.current = source.ahead.try_next().await?;
+        if source.current.is_none() {
+            cursors.pass_ring(&self.tick.rings[&source.node]);
+            self.sources.remove(index);
+        }
+        Ok(())
+    }
+
+    fn take_record(&mut self, index: usize, segment: &mut SegmentBuilder) {
+        let extract = self.sources[index].current.as_mut().expect("it has a next record");
+        let (member, end) = (extract.chunk.member(), extract.commits[0].end);
+        let Progress { cursors, dating } = &mut self.progress;
+        while let Some(commit) = extract.commits.pop_front_if(|commit| commit.end == end) {
+            let Extracted { mut header, attachments, rows, .. } = commit;
+            let is_evicted = |member| self.tick.view.has_evicted(member);
+            header.unix_micros = dating.date(member, &header, self.ceiling, is_evicted).0;
+            segment.push(Commit { member, end, header, attachments, rows: &extract.rows[rows] });
+        }
+        cursors.raise(member, end, false);
+    }
+}

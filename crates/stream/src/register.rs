@@ -1,0 +1,133 @@
+//! Who reads the stream, in a file of two blocks that only the control node writes.
+//!
+//! Each block has a frame whose head is a [`Register`]. They are written in turn, so one that is torn leaves
+//! the other. Readers keep their own places too, and an old register at worst breaks them.
+
+use std::collections::BTreeMap;
+
+use conclave_storage::{DiskGroup, Error, Options, Priority};
+use conclave_types::BLOCK_SIZE;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::Frame;
+use crate::{Break, Link, Time};
+
+const FILE: &str = "db/stream/readers";
+
+/// So many, with names so long, fit a block.
+pub(crate) const READERS_MAX: usize = 8;
+pub(crate) const NAME_BYTES_MAX: usize = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reader {
+    /// It needs nothing up to here any more.
+    pub(crate) link: Link,
+    /// It has all commits up to this time.
+    pub through: Time,
+    /// Whether it has a copy of the database to which its part of the stream applies.
+    pub has_base: bool,
+    /// Whether nothing is kept for it any more. It stays so until it subscribes again.
+    pub is_broken: bool,
+    pub last_break: Option<(Time, Break)>,
+}
+
+/// What operators are shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub readers: BTreeMap<String, Reader>,
+    /// The instant of the last backup that was finished.
+    pub last_backup: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Register {
+    /// Counts the writes.
+    pub version: u64,
+    /// Names the spool's files. It is there for just as long as some reader is not broken.
+    pub spool: Option<u64>,
+    pub status: Status,
+}
+
+impl Register {
+    pub async fn load(group: &DiskGroup) -> Result<Self, Error> {
+        let file = match group.open_file(FILE).await {
+            Err(Error::NotFound(_)) => return Ok(Self::default()),
+            file => file?,
+        };
+        let copies = file.read_copies(0, 2 * BLOCK_SIZE, Priority::Read).await?.current;
+        let blocks = copies.iter().flat_map(|copy| [copy.clone(), copy.slice(BLOCK_SIZE..)]);
+        let sound = blocks.filter_map(|block| Frame::first_of(&block).ok()?.open::<Self>().ok());
+        Ok(sound.map(|(register, _)| register).max_by_key(|it| it.version).unwrap_or_default())
+    }
+
+    pub async fn save(&mut self, group: &DiskGroup) -> Result<(), Error> {
+        let size = 2 * BLOCK_SIZE as u64;
+        let file = match group.open_file(FILE).await {
+            Err(Error::NotFound(_)) => group.create(FILE, size, Options::database()).await?,
+            file => file?,
+        };
+        self.version += 1;
+        let block = Frame::seal(self, &[]).padded();
+        assert_eq!(block.len(), BLOCK_SIZE, "the readers fit a block");
+        file.write(self.version % 2 * BLOCK_SIZE as u64, block, Priority::Read).await
+    }
+
+    /// The number of the last segment that no reader needs, if any reader is left.
+    pub fn released(&self) -> Option<u64> {
+        self.status.readers.values().filter(|it| !it.is_broken).map(|it| it.link.number).min()
+    }
+
+    pub fn break_readers(
+        &mut self,
+        when: Time,
+        why: Break,
+        chosen: impl Fn(&str, &Reader) -> bool,
+    ) {
+        for (name, reader) in &mut self.status.readers {
+            if !reader.is_broken && chosen(name, reader) {
+                tracing::error!(reader = name, %why, "a reader of the change stream is broken");
+                (reader.is_broken, reader.has_base) = (true, false);
+                reader.last_break = Some((when, why));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn example(names: impl IntoIterator<Item = String>, number: u64) -> Register {
+        let reader = Reader {
+            link: conclave_types::codec::decode(&conclave_types::codec::encode(&[number; 3]))
+                .unwrap(),
+            through: Time(number),
+            has_base: true,
+            is_broken: false,
+            last_break: Some((Time(number), Break::Forked)),
+        };
+        let readers = names.into_iter().map(|name| (name, reader)).collect();
+        let status = Status { readers, last_backup: Some(Time(number)) };
+        Register { version: number, spool: Some(number), status }
+    }
+
+    #[test]
+    fn golden_bytes_of_the_register() {
+        let frame = Frame::seal(&example(["/a".into()], 9), &[]);
+        assert_eq!(
+            crate::segment::tests::hex(frame.bytes()),
+            "13000000677bb82d108cc6670109010901022f610909090901000109040109"
+        );
+    }
+
+    #[test]
+    fn the_largest_register_fits_a_block() {
+        let names = (0..READERS_MAX).map(|it| it.to_string().repeat(NAME_BYTES_MAX));
+        assert_eq!(Frame::seal(&example(names, u64::MAX), &[]).padded().len(), BLOCK_SIZE);
+    }
+
+    #[test]
+    fn fuzz_registers() {
+        conclave_simulator::fuzz_codec!(Register);
+    }
+}

@@ -1,0 +1,271 @@
+//! A segment is a frame. Its head is a [`Header`], and its body a series of commits:
+//!
+//! ```text
+//! commit   an `Entry` in the common encoding, and then its rows as the redo has them
+//! ```
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, Bytes};
+use conclave_pages::{CommitHeader, Lsn, Position};
+use conclave_runs::RunMeta;
+use conclave_transaction::{Attachment, TreeId};
+use conclave_tree::Row;
+use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::dating::Dating;
+use crate::frame::{Frame, Packed};
+use crate::{Cursors, Flaw, Time};
+
+/// Names a segment, and with it all before it. Number 0 stands before a stream's first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub stream: u64,
+    pub number: u64,
+    hash: u64,
+}
+
+impl Link {
+    pub fn start_of(stream: u64) -> Self {
+        Self { stream, number: 0, hash: 0 }
+    }
+}
+
+/// All that a collector needs to go on after a segment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub cursors: Cursors,
+    pub dating: Dating,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    previous: Link,
+    pub progress: Progress,
+    latest_lives: BTreeMap<NodeId, Incarnation>,
+    attached: Vec<(TreeId, RunMeta)>,
+}
+
+/// Its signed numbers are differences from those of the commit before.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    member: Member,
+    end: i64,
+    generation: Epoch,
+    timestamp: i64,
+    index: u32,
+    time: i64,
+    role: u32,
+    origin: u32,
+    attachments: Vec<Attachment>,
+    row_bytes: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Commit<'a> {
+    /// Whose log it is in.
+    pub member: Member,
+    /// Where its record ends there.
+    pub end: Lsn,
+    /// Its time is the one that invariant 2 speaks of.
+    pub header: CommitHeader,
+    /// They take effect before the rows.
+    pub attachments: Vec<Attachment>,
+    pub(crate) rows: &'a [u8],
+}
+
+impl<'a> Commit<'a> {
+    pub fn time(&self) -> Time {
+        Time(self.header.unix_micros)
+    }
+
+    pub fn rows(&self) -> Result<Vec<Row<'a>>, Flaw> {
+        conclave_tree::rows(self.rows).ok_or(Flaw::Malformed)
+    }
+
+    /// The commits in what [`Segment::unpack`] has given.
+    pub fn all_of(mut body: &'a [u8]) -> impl Iterator<Item = Result<Self, Flaw>> {
+        let mut last = [0; 3];
+        std::iter::from_fn(move || {
+            let commit = (!body.is_empty()).then(|| Self::take(&mut body, &mut last))?;
+            Some(commit.ok_or(Flaw::Malformed).inspect_err(|_| body = &[]))
+        })
+    }
+
+    fn take(body: &mut &'a [u8], last: &mut [u64; 3]) -> Option<Self> {
+        let (entry, rest): (Entry, _) = codec::decode_prefix(body).ok()?;
+        let Entry { member, generation, index, role, origin, attachments, .. } = entry;
+        let (rows, differences) =
+            (rest.get(..entry.row_bytes)?, [entry.end, entry.timestamp, entry.time]);
+        *body = &rest[rows.len()..];
+        *last = std::array::from_fn(|at| last[at].wrapping_add_signed(differences[at]));
+        let [end, timestamp, unix_micros] = *last;
+        let position = Position { generation, timestamp, index };
+        let header = CommitHeader { position, unix_micros, role, origin };
+        Some(Self { member, end: Lsn(end), header, attachments, rows })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SegmentBuilder {
+    body: Vec<u8>,
+    last: [u64; 3],
+    attached: Vec<(TreeId, RunMeta)>,
+}
+
+impl SegmentBuilder {
+    pub fn push(&mut self, Commit { member, end, header, attachments, rows }: Commit) {
+        for Attachment::Runs { tree, runs, .. } in &attachments {
+            self.attached.extend(runs.iter().map(|run| (*tree, run.clone())));
+        }
+        let CommitHeader { position, unix_micros, role, origin } = header;
+        let Position { generation, timestamp, index } = position;
+        let before = std::mem::replace(&mut self.last, [end.0, timestamp, unix_micros]);
+        let [end, timestamp, time] =
+            std::array::from_fn(|at| self.last[at].wrapping_sub(before[at]).cast_signed());
+        let row_bytes = rows.len();
+        let entry = Entry {
+            member,
+            end,
+            generation,
+            timestamp,
+            index,
+            time,
+            role,
+            origin,
+            attachments,
+            row_bytes,
+        };
+        codec::encode_into(&entry, &mut self.body);
+        self.body.extend_from_slice(rows);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.body.len()
+    }
+
+    pub fn finish(
+        self,
+        previous: Link,
+        progress: Progress,
+        latest_lives: BTreeMap<NodeId, Incarnation>,
+    ) -> Segment {
+        let header = Header { previous, progress, latest_lives, attached: self.attached };
+        Segment::of(Frame::seal(&header, &self.body)).expect("it was just made")
+    }
+}
+
+/// Consecutive commits of the stream. It has passed its checksum.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub(crate) frame: Frame,
+    pub(crate) header: Header,
+    body: Packed,
+}
+
+impl Segment {
+    pub(crate) fn of(frame: Frame) -> Result<Self, Flaw> {
+        let (header, body): (Header, _) = frame.open()?;
+        header.previous.number.checked_add(1).ok_or(Flaw::Malformed)?;
+        Ok(Self { frame, header, body })
+    }
+
+    /// Takes the segment at the start of `bytes`.
+    pub fn take(bytes: &mut Bytes) -> Result<Self, Flaw> {
+        let frame = Frame::first_of(bytes)?;
+        bytes.advance(frame.bytes().len());
+        Self::of(frame)
+    }
+
+    pub fn link(&self) -> Link {
+        let Link { stream, number, .. } = self.header.previous;
+        Link { stream, number: number + 1, hash: self.frame.hash() }
+    }
+
+    /// Its own link, if it is the one after `previous`.
+    pub fn link_after(&self, previous: Link) -> Result<Link, Flaw> {
+        let follows = self.header.previous == previous;
+        follows.then(|| self.link()).ok_or(Flaw::Unlinked(previous.number))
+    }
+
+    /// No later segment has a commit of this time, or an earlier one.
+    pub fn closed(&self) -> Time {
+        self.header.progress.dating.closed()
+    }
+
+    /// Its rows may name these members and earlier ones.
+    pub fn latest_lives(&self) -> &BTreeMap<NodeId, Incarnation> {
+        &self.header.latest_lives
+    }
+
+    /// The runs of its commits' attachments.
+    pub fn attached(&self) -> &[(TreeId, RunMeta)] {
+        &self.header.attached
+    }
+
+    pub fn unpack(&self) -> Result<Vec<u8>, Flaw> {
+        self.body.unpack()
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn hex(bytes: &[u8]) -> String {
+        bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    fn commits() -> [Commit<'static>; 2] {
+        [(1, 900, 7), (2, 40, 9)].map(|(node, end, timestamp)| Commit {
+            member: Member { node: NodeId(node), incarnation: Incarnation(3) },
+            end: Lsn(end),
+            header: CommitHeader {
+                position: Position { generation: Epoch(5), timestamp, index: 0 },
+                unix_micros: 1000 + timestamp,
+                role: 10,
+                origin: 0,
+            },
+            attachments: Vec::new(),
+            rows: b"\x40\x09\x01\x01k\x01v",
+        })
+    }
+
+    fn example() -> Segment {
+        let (mut builder, mut progress) = (SegmentBuilder::default(), Progress::default());
+        for commit in commits() {
+            progress.cursors.raise(commit.member, commit.end, false);
+            progress.dating.date(commit.member, &commit.header, Time(2000), |_| false);
+            builder.push(commit);
+        }
+        progress.dating.close(Time(1008));
+        builder.finish(Link::start_of(77), progress, [(NodeId(1), Incarnation(3))].into())
+    }
+
+    #[test]
+    fn golden_bytes_of_a_segment() {
+        let mut bytes = example().frame.bytes().clone();
+        assert_eq!(
+            hex(&bytes),
+            "4b00000035f97d6d0ff116cc014d000002010384070002032800f007f10705020103ef070203f10701010300\
+             28b52ffd2027150100e00103880e050e00de0f0a000007400901016b01760203b70d05040004010098319d"
+        );
+        let segment = Segment::take(&mut bytes).unwrap();
+        assert!(Commit::all_of(&segment.unpack().unwrap()).eq(commits().map(Ok)));
+        assert_eq!(segment.link_after(Link::start_of(77)).map(|link| link.number), Ok(1));
+        assert_eq!(
+            segment.link_after(Link { hash: 1, ..Link::start_of(77) }),
+            Err(Flaw::Unlinked(0))
+        );
+    }
+
+    #[test]
+    fn fuzz_segments() {
+        conclave_simulator::fuzz_codec!(Header);
+        conclave_simulator::fuzz("segments' commits", &[&example().unpack().unwrap()], |input| {
+            Commit::all_of(input).try_for_each(|commit| commit?.rows().map(drop)).ok()?;
+            Some(input.to_vec())
+        });
+    }
+}

@@ -1,0 +1,160 @@
+//! Every member's part: answering ticks, and serving readers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_cluster::Membership;
+use conclave_mesh::Channel;
+use conclave_runs::RunMeta;
+use conclave_transaction::{Database, TreeId};
+use conclave_types::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::collector::{Collector, Location};
+use crate::tick::{self, Round};
+use crate::{Break, Error, Link, Order, Place, Result, Settings, Status, Time};
+use crate::{attachment, for_now, spool};
+
+/// What a reader asks of any member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Order(Order),
+    /// Answered with a [`Delivery`] of the segments that follow. `place` is that of the last one, if there was any.
+    Read {
+        reader: String,
+        after: Link,
+        place: Option<Place>,
+    },
+    /// Answered with the bytes of the [`crate::Slice`] of an attached run that begins at the key `from`.
+    Slice {
+        reader: String,
+        attached: (TreeId, RunMeta),
+        from: Vec<u8>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// For [`crate::Segment::take`]. There may be none.
+    pub segments: Bytes,
+    pub place: Option<Place>,
+    /// If they are the last so far: no later commit has this time, or an earlier one.
+    pub closed: Option<Time>,
+}
+
+/// From one member to another.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call {
+    Tick(Round),
+    Order(Order),
+}
+
+/// One incarnation's handle on the change stream. Cheap to clone.
+#[derive(Clone)]
+pub struct Stream {
+    database: Database,
+    collector: Arc<Collector>,
+    slice_bytes: usize,
+}
+
+impl Stream {
+    /// Every member must start one, before it deletes any run.
+    pub fn start(database: &Database, settings: Settings) -> Self {
+        let (pages, membership) = (database.forest().pages(), database.membership().clone());
+        let slice_bytes = settings.segment_bytes;
+        let collector = Collector::start(pages, settings);
+        let served = (pages.clone(), collector.clone());
+        membership.mesh().serve_calls(Channel::Stream, move |_, call| {
+            let ((pages, collector), call) = (served.clone(), codec::decode(&call));
+            async move {
+                match call.expect("members speak one protocol") {
+                    Call::Tick(round) => codec::encode(&tick::answer(&pages, round).await),
+                    Call::Order(order) => codec::encode(&collector.obey(order).await),
+                }
+            }
+        });
+        database.runs().set_keeper(Box::new(move |run| {
+            let membership = membership.clone();
+            Box::pin(async move { ask(&membership, Order::NeedsRun(run)).await.unwrap_or(true) })
+        }));
+        Self { database: database.clone(), collector, slice_bytes }
+    }
+
+    /// Absent unless this member is the control node.
+    pub fn status(&self) -> Option<Status> {
+        self.collector.status()
+    }
+
+    /// The caller must confirm the instance's membership before the answer leaves.
+    pub async fn answer(&self, request: Request) -> Result<Bytes> {
+        let membership = self.database.membership();
+        let (reader, outcome) = match request {
+            Request::Order(order) => return Ok(pass_on(membership, order).await?.into()),
+            Request::Read { reader, after, place } => {
+                let location =
+                    ask(membership, Order::Locate { reader: reader.clone(), after }).await?;
+                (reader, self.deliver(location, after, place).await)
+            }
+            Request::Slice { reader, attached, from } => {
+                let reading =
+                    attachment::read(self.database.runs(), attached, from, self.slice_bytes);
+                (reader, self.database.runtime().aside(reading).await)
+            }
+        };
+        if let Err(Error::Broken(why)) = outcome {
+            // After a fork the stream needs another id, or two segments would have one name.
+            let reader = (why != Break::Forked).then_some(reader);
+            ask::<()>(membership, Order::Break { reader, why }).await?;
+        }
+        outcome
+    }
+
+    async fn deliver(
+        &self,
+        location: Result<Location, Break>,
+        after: Link,
+        hint: Option<Place>,
+    ) -> Result<Bytes> {
+        let Location { file, last, tip, closed } = location?;
+        let mut delivery = Delivery { segments: Bytes::new(), place: hint, closed: Some(closed) };
+        if after != tip {
+            let group = self.database.forest().pages().group();
+            let (segments, end, place) = spool::read(group, (file, hint), after, last).await?;
+            let closed = (end == tip).then_some(closed);
+            delivery = Delivery { segments: segments.into(), place: Some(place), closed };
+        }
+        Ok(codec::encode(&delivery).into())
+    }
+
+    /// Lets the collector take what has been logged so far, if it can in a few seconds. Whoever discards a
+    /// ring without this may break the stream.
+    pub async fn catch_up(&self) {
+        drop(pass_on(self.database.membership(), Order::Mark).await);
+    }
+}
+
+async fn ask<T: DeserializeOwned>(membership: &Membership, order: Order) -> Result<T> {
+    Ok(codec::decode(&pass_on(membership, order).await?).expect("members speak one protocol"))
+}
+
+/// To the control node, or else to the next.
+async fn pass_on(membership: &Membership, order: Order) -> Result<Vec<u8>> {
+    let (call, mut view) = (codec::encode(&Call::Order(order)), membership.view());
+    loop {
+        match membership.mesh().call(view.control, Channel::Stream, &call).await {
+            Ok(reply) => return codec::decode(&reply).expect("members speak one protocol"),
+            Err(_) => view = membership.view_after(view.epoch).await.map_err(for_now)?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Call, Request, Delivery, Result<tick::Answer>);
+    }
+}
