@@ -4,32 +4,25 @@
 //! would lie outside that tenure: another could take the lock in between, draw a later value and commit first.
 //! So the draw remembers how many opposing locks had ended, and the commit requires that no more have.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, Weak};
 
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    Admission, Claimant, Lock, LockCheck, LockKind, LockMode, Note, Notes, Result, SessionId,
-    Tenure, Watch,
+    Admission, Claimant, LockCheck, LockKind, LockMode, Note, Notes, Result, SessionId, Tenure,
+    Watch,
 };
 use smallvec::SmallVec;
 
 use crate::Locks;
 use crate::claim::{Domain, Modes};
 use crate::service::{Shared, State};
-use crate::slots::{Slots, TakenDomains, slot_of};
-
-type Few<T> = SmallVec<[T; 8]>;
+use crate::slots::{Digest, Slots, slot_of};
 
 pub(crate) struct Check {
+    /// Most commits need only this, and so leave the count of references to the rest alone.
+    digest: Arc<Digest>,
     shared: Weak<Shared>,
-    /// Set once it is known which domains have masters. Most commits need no more, and so share no count.
-    taken: OnceLock<TakenDomains>,
-}
-
-impl Check {
-    pub fn of(shared: &Arc<Shared>) -> Self {
-        Self { shared: Arc::downgrade(shared), taken: OnceLock::new() }
-    }
 }
 
 /// What opposes the weak locks on a table is never just noted.
@@ -42,37 +35,46 @@ fn is_counted(note: &Note) -> bool {
     orders_draws(note) && (note.lock.kind != LockKind::Key || note.mode == LockMode::REMOVES_KEY)
 }
 
-impl LockCheck for Check {
-    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
-        let is_vacant = |taken: &TakenDomains| {
-            claimant.principal.is_none()
-                && notes.watches.is_empty()
-                && !notes.pending().any(|note| taken.may_have(Domain::of(&note.lock)))
-        };
-        if self.taken.get().is_some_and(is_vacant) {
-            return Admission::Admitted;
-        }
-        match self.shared.upgrade() {
-            None => Admission::Abandoned,
-            Some(it) if !it.masters.is_loaded() => Admission::Locked,
-            Some(it) if is_vacant(self.taken.get_or_init(|| it.taken.clone())) => {
-                Admission::Admitted
-            }
-            Some(it) => it.admit(claimant, notes),
-        }
+impl Check {
+    pub fn of(shared: &Arc<Shared>) -> Self {
+        Self { digest: shared.digest.clone(), shared: Arc::downgrade(shared) }
     }
 }
 
-impl Shared {
+impl LockCheck for Check {
     fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
+        if !self.digest.is_loaded.load(Acquire) {
+            match self.shared.upgrade() {
+                None => return Admission::Abandoned,
+                Some(shared) if !shared.masters.is_loaded() => return Admission::Locked,
+                Some(_) => self.digest.is_loaded.store(true, Release),
+            }
+        }
         if claimant.principal.is_none() {
-            let slots = self.slots.read();
+            let is_vacant = |note: &Note| !self.digest.taken.may_have(Domain::of(&note.lock));
+            if notes.watches.is_empty() && notes.pending().all(is_vacant) {
+                return Admission::Admitted;
+            }
+            let slots = self.digest.slots();
             if notes.pending().all(|note| slots.is_surely_free(note)) {
                 return slots.end_notes(notes);
             }
         }
+        self.shared.upgrade().map_or(Admission::Abandoned, |it| it.admit_by_table(claimant, notes))
+    }
+}
+
+/// Nobody keeps the digest up to date any more.
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.digest.is_loaded.store(false, Release);
+    }
+}
+
+impl Shared {
+    fn admit_by_table(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
         let state = self.state.lock();
-        let slots = self.slots.read();
+        let slots = self.digest.slots();
         let principal = claimant.principal.map(|number| (claimant.session.origin, number));
         if principal.is_some_and(|it| state.abandoned.contains(&it)) {
             return Admission::Abandoned;
@@ -105,64 +107,56 @@ impl State {
 }
 
 impl Slots {
-    fn is_surely_free(&self, Note { lock, mode, .. }: &Note) -> bool {
-        let domain = self.domains.get(&Domain::of(lock));
-        domain.is_none_or(|it| it.term.is_some() && !self.may_be_opposed(slot_of(lock), *mode))
-    }
-
-    /// Present if its domain is served here.
-    fn term_of(&self, lock: &Lock) -> Option<u64> {
-        Some(self.domains.get(&Domain::of(lock))?.term?.0)
-    }
-
-    /// How things stand, if its domain is served here.
-    fn watch(&self, position: usize, Note { lock, mode, .. }: &Note) -> Option<Watch> {
-        let term = self.term_of(lock)?;
-        let endings = self.opposing(&self.endings(slot_of(lock)), *mode);
-        Some(Watch { note: position, term, endings })
-    }
-
-    fn is_overtaken(&self, notes: &[Note], watches: &[Watch]) -> bool {
-        let has_moved = |then: &Watch| {
-            let now = self.watch(then.note, &notes[then.note]);
-            now.is_none_or(|now| (now.term, now.endings) != (then.term, then.endings))
-        };
-        watches.iter().any(has_moved)
-    }
-
-    /// Checks and counts in one step: it has all the slots concerned from before the first check to the last count.
-    fn end_notes(&self, notes: &mut Notes) -> Admission {
-        let ending =
-            notes.pending().filter(|it| is_counted(it) && self.term_of(&it.lock).is_some());
-        let ending: Few<_> = ending.map(|it| (slot_of(&it.lock), it.mode)).collect();
-        let mut watched = Few::new();
-        for watch in &notes.watches {
-            let Note { lock, mode, .. } = &notes.all()[watch.note];
-            if self.term_of(lock) != Some(watch.term) {
-                return Admission::Overtaken;
-            }
-            watched.push((slot_of(lock), *mode));
+    /// Returns false at a note whose domain is not served here.
+    fn watch(&self, notes: &mut Notes) -> bool {
+        while Locks::needs_watch(notes) {
+            let Note { lock, mode, .. } = &notes.all()[notes.drawn_under];
+            let Some(domain) = self.served(Domain::of(lock)) else { return false };
+            domain.note_watch();
+            let (slot, mode) = (slot_of(lock), *mode);
+            let endings = self.opposing_endings(slot, mode);
+            notes.watches.push(Watch { note: notes.drawn_under, slot, mode, endings });
+            notes.drawn_under += 1;
         }
+        true
+    }
 
-        let mut slots: Few<_> = ending.iter().chain(&watched).map(|it| it.0).collect();
-        slots.sort_unstable();
-        slots.dedup();
-        let mut endings: Few<_> = slots.iter().map(|&slot| self.endings(slot)).collect();
-        let at = |slot| slots.binary_search(&slot).expect("it has been listed");
+    fn is_overtaken(&self, watches: &[Watch]) -> bool {
+        watches.iter().any(|then| self.opposing_endings(then.slot, then.mode) != then.endings)
+    }
 
-        let mut watches = notes.watches.iter().zip(&watched);
-        if watches
-            .any(|(then, &(slot, mode))| self.opposing(&endings[at(slot)], mode) != then.endings)
-        {
+    /// It counts before its last check. So of two commits that watch one lock, at least one sees the other.
+    fn end_notes(&self, notes: &mut Notes) -> Admission {
+        // This check only spares others the counts of a commit that will not be.
+        if self.is_overtaken(&notes.watches) {
             return Admission::Overtaken;
         }
-        ending.into_iter().for_each(|(slot, mode)| endings[at(slot)].count(mode));
-        // The commit may yet lack a page and come again, and must not then be overtaken by itself.
-        for (watch, (slot, mode)) in notes.watches.iter_mut().zip(watched) {
-            watch.endings = self.opposing(&endings[at(slot)], mode);
+        let mut own = SmallVec::<[_; 8]>::new();
+        for Note { lock, mode, .. } in notes.pending().filter(|it| is_counted(it)) {
+            if self.served(Domain::of(lock)).is_some() {
+                let slot = slot_of(lock);
+                self.count_ending(slot, *mode);
+                own.push((slot, *mode));
+            }
         }
-        Admission::Admitted
+        if notes.watches.is_empty() {
+            return Admission::Admitted;
+        }
+        // It must not be overtaken by itself, neither now nor if it lacks a page and comes again.
+        own.sort_unstable_by_key(|it| it.0);
+        for Watch { slot, mode, endings, .. } in &mut notes.watches {
+            let same = own[own.partition_point(|it| it.0 < *slot)..].iter();
+            let opposing = same
+                .take_while(|it| it.0 == *slot)
+                .filter(|it| mode.opponents() >> it.1 as u8 & 1 == 1);
+            *endings = endings.wrapping_add(opposing.count() as u32);
+        }
+        if self.is_overtaken(&notes.watches) { Admission::Overtaken } else { Admission::Admitted }
     }
+}
+
+fn unwatched(notes: &Notes) -> impl Iterator<Item = &Note> {
+    notes.all()[notes.drawn_under..].iter().filter(|it| orders_draws(it))
 }
 
 impl Locks {
@@ -175,37 +169,29 @@ impl Locks {
         notes.drawn_under < notes.len()
     }
 
+    /// [Watches](Self::watch) the notes if surely nobody holds their locks. Returns whether that is all done.
+    pub fn watch_if_free(&self, notes: &mut Notes) -> bool {
+        let slots = self.0.digest.slots();
+        unwatched(notes).all(|note| slots.is_surely_free(note)) && slots.watch(notes)
+    }
+
     /// Whether another session holds one of the noted locks that are mastered here, so that a draw would be in vain.
     pub fn is_any_held(&self, session: SessionId, notes: &Notes) -> bool {
-        let mut unseen = notes.all()[notes.drawn_under..].iter().filter(|it| orders_draws(it));
-        let slots = self.0.slots.read();
-        if unseen.clone().all(|note| slots.is_surely_free(note)) {
-            return false;
-        }
-        drop(slots);
         let table = &self.0.state.lock().table;
-        unseen.any(|it| {
+        unwatched(notes).any(|it| {
             table.rivals(&it.lock, session, Modes::pass(it.mode).opponents()).next().is_some()
         })
     }
 
     /// Must precede a draw. Returns false if some lock is not mastered here, so that it has to be made real.
     pub fn watch(&self, notes: &mut Notes) -> bool {
-        let slots = self.0.slots.read();
-        while Self::needs_watch(notes) {
-            let note = &notes.all()[notes.drawn_under];
-            let Some(watch) = slots.watch(notes.drawn_under, note) else { return false };
-            slots.domains[&Domain::of(&note.lock)].note_watch();
-            notes.watches.push(watch);
-            notes.drawn_under += 1;
-        }
-        true
+        self.0.digest.slots().watch(notes)
     }
 
     /// For notes that have been made real. Returns whether nobody has had their locks since the draws.
     pub fn end_watches(&self, notes: &mut Notes) -> bool {
         let watches = std::mem::take(&mut notes.watches);
-        watches.is_empty() || !self.0.slots.read().is_overtaken(notes.all(), &watches)
+        watches.is_empty() || !self.0.digest.slots().is_overtaken(&watches)
     }
 
     /// Until then no commit with notes is admitted, since any domain may have a master.

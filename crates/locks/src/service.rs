@@ -8,7 +8,7 @@ use conclave_pages::{Clock, Reading};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
 use conclave_types::{HashMap, HashSet, Member};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::Blockade;
@@ -16,7 +16,7 @@ use crate::admission::Check;
 use crate::claim::{Claim, Domain, Manner, Owner};
 use crate::ledger::Ledger;
 use crate::message::{Message, Terms};
-use crate::slots::{Mastered, Slots, TakenDomains};
+use crate::slots::{Digest, Mastered};
 use crate::table::{Reply, Table};
 
 /// How often a master looks who keeps others waiting.
@@ -37,10 +37,9 @@ pub(crate) struct Shared {
     pub me: Member,
     database: Database,
     pub masters: Masters<Self>,
-    /// Taken before `slots`.
+    /// Taken before the digest's slots.
     pub state: Mutex<State>,
-    pub slots: RwLock<Slots>,
-    pub taken: TakenDomains,
+    pub digest: Arc<Digest>,
     on_blockade: OnceLock<BlockadeHandler>,
 }
 
@@ -89,8 +88,7 @@ impl Locks {
             database: database.clone(),
             masters,
             state: Mutex::default(),
-            slots: RwLock::default(),
-            taken: TakenDomains::new(),
+            digest: Arc::default(),
             on_blockade: OnceLock::new(),
         });
         database.set_lock_check(Box::new(Check::of(&shared)));
@@ -125,7 +123,7 @@ impl Shared {
         let outcome = change(state);
         let effects = &mut state.table.effects;
         if !effects.changes.is_empty() {
-            let slots = &mut *self.slots.write();
+            let slots = &mut *self.digest.slots_mut();
             effects.changes.drain(..).for_each(|change| slots.apply(change));
         }
         for Reply { owner, request, domain, verdict } in effects.replies.drain(..) {
@@ -262,8 +260,7 @@ impl Shared {
         let state = &mut *self.state.lock();
         let in_use = state.table.domains_in_use();
         for (&domain, master) in state.masters.iter_mut().filter(|it| it.1.serves_here) {
-            let take = |it: &mut Mastered| std::mem::take(it.is_watched.get_mut());
-            let is_watched = self.slots.write().domains.get_mut(&domain).is_some_and(take);
+            let is_watched = self.digest.slots().served(domain).is_some_and(Mastered::take_watch);
             let is_used = is_watched || in_use.contains(&domain);
             if is_used {
                 master.used_at = now;
@@ -296,16 +293,15 @@ impl Service for Shared {
     fn adopt(&self, domain: Domain, Mastership { term, master }: Mastership) -> Self::Report {
         self.change(|state| {
             // Commits must stop trusting the slots before those lose their holders.
-            let slots = &mut *self.slots.write();
+            let slots = &mut *self.digest.slots_mut();
+            slots.adopt(domain, master.is_some());
             if let Some(member) = master {
-                slots.domains.insert(domain, Mastered::default());
                 let new = Master { member, term, serves_here: false, used_at: self.runtime.now() };
                 if state.masters.insert(domain, new).is_none() {
-                    self.taken.add(domain);
+                    self.digest.taken.add(domain);
                 }
             } else if state.masters.remove(&domain).is_some() {
-                slots.domains.remove(&domain);
-                self.taken.remove(domain);
+                self.digest.taken.remove(domain);
             }
             state.table.drop_domain(domain);
             state.receipts.retain(|_, receipt| receipt.0 != domain);
@@ -331,8 +327,8 @@ impl Service for Shared {
                     state.table.restore(owner, claim);
                 }
             }
-            let slots = &mut *self.slots.write();
-            slots.serve(domain, term);
+            let slots = &mut *self.digest.slots_mut();
+            slots.serve(domain);
             state.table.effects.changes.drain(..).for_each(|change| slots.apply(change));
             state.ledgers.values_mut().for_each(|ledger| ledger.ask_again_in(domain));
         });

@@ -2,18 +2,17 @@
 //!
 //! Locks share slots by a hash. That can only send a commit to the table in vain, or have it run again.
 //!
-//! Commits and draws share the digest, and exclude each other only on the slots whose endings they use. Grants,
-//! releases and changes of master have all of it to themselves.
+//! Commits and draws share the digest, and write to no common line but those of the slots whose endings they count.
+//! Grants, releases and changes of master have all of it to themselves.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::PoisonError;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use conclave_masters::Term;
-use conclave_transaction::{Lock, LockKind, LockMode};
+use conclave_transaction::{Lock, LockKind, LockMode, Note};
 use conclave_types::HashMap;
-use parking_lot::{Mutex, MutexGuard};
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use rustc_hash::FxBuildHasher;
 
 use crate::claim::{Domain, Modes, modes_in};
@@ -40,15 +39,34 @@ pub(crate) enum Change {
     Ended(usize, Modes),
 }
 
-/// How many domains have a master, by a hash. A commit in vacant domains looks at nothing else.
-#[derive(Clone)]
-pub(crate) struct TakenDomains(Arc<[AtomicU32; DOMAIN_SLOTS]>);
+#[derive(Default)]
+pub(crate) struct Digest {
+    /// Set by the first commit that finds the masters known.
+    pub is_loaded: AtomicBool,
+    pub taken: TakenDomains,
+    slots: ShardedLock<Slots>,
+}
 
-impl TakenDomains {
-    pub fn new() -> Self {
-        Self(Arc::new([const { AtomicU32::new(0) }; DOMAIN_SLOTS]))
+impl Digest {
+    pub fn slots(&self) -> ShardedLockReadGuard<'_, Slots> {
+        self.slots.read().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn slots_mut(&self) -> ShardedLockWriteGuard<'_, Slots> {
+        self.slots.write().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// How many domains have a master, by a hash. A commit in vacant domains looks at nothing else.
+pub(crate) struct TakenDomains(Box<[AtomicU32; DOMAIN_SLOTS]>);
+
+impl Default for TakenDomains {
+    fn default() -> Self {
+        Self(Box::new([const { AtomicU32::new(0) }; DOMAIN_SLOTS]))
+    }
+}
+
+impl TakenDomains {
     pub fn may_have(&self, domain: Domain) -> bool {
         self.count(domain).load(SeqCst) > 0
     }
@@ -66,23 +84,12 @@ impl TakenDomains {
     }
 }
 
-/// How many locks of each mode have ended in one slot, also those that were only noted.
-#[derive(Default)]
-pub(crate) struct Endings([u32; 8]);
-
-impl Endings {
-    pub fn count(&mut self, mode: LockMode) {
-        self.0[mode as usize] = self.0[mode as usize].wrapping_add(1);
-    }
-}
-
 /// A domain that has a master.
 #[derive(Default)]
 pub(crate) struct Mastered {
-    /// Present while it is served here.
-    pub term: Option<Term>,
+    is_served_here: bool,
     /// Whether a value has lately been drawn under one of its locks.
-    pub is_watched: AtomicBool,
+    is_watched: AtomicBool,
 }
 
 impl Mastered {
@@ -92,52 +99,93 @@ impl Mastered {
             self.is_watched.store(true, Relaxed);
         }
     }
+
+    /// Whether there has been one since the last call.
+    pub fn take_watch(&self) -> bool {
+        self.is_watched.swap(false, Relaxed)
+    }
 }
 
 /// Its slots are absent until this member first serves.
 #[derive(Default)]
-#[repr(align(64))] // Keeps the hot count of readers off the fields' cache lines.
 pub(crate) struct Slots {
-    pub domains: HashMap<Domain, Mastered>,
+    domains: HashMap<Domain, Mastered>,
+    /// So many of those are not served here.
+    foreign_domains: usize,
     /// For each slot and mode.
     holders: Vec<[u32; 8]>,
-    endings: Vec<Mutex<Endings>>,
-    /// How often a gate has been closed.
-    bulk_changes: u32,
+    /// The sum of those.
+    all_holders: usize,
+    /// For each slot and mode, how many locks have ended, also those that were only noted.
+    endings: Vec<[AtomicU32; 8]>,
+    /// How often a gate has been closed, or a domain lost. Neither names any locks, so each counts for all.
+    upheavals: u32,
 }
 
 impl Slots {
-    pub fn serve(&mut self, domain: Domain, term: Term) {
+    /// A new term begins, in which it is not served here yet.
+    pub fn adopt(&mut self, domain: Domain, has_master: bool) {
+        self.replace(domain, has_master.then(Mastered::default));
+    }
+
+    pub fn serve(&mut self, domain: Domain) {
         self.holders.resize(SLOTS, [0; 8]);
-        self.endings.resize_with(SLOTS, Mutex::default);
-        self.domains.insert(domain, Mastered { term: Some(term), ..Mastered::default() });
+        self.endings.resize_with(SLOTS, Default::default);
+        self.replace(domain, Some(Mastered { is_served_here: true, ..Mastered::default() }));
+    }
+
+    fn replace(&mut self, domain: Domain, new: Option<Mastered>) {
+        match self.domains.remove(&domain) {
+            Some(old) if old.is_served_here => self.upheavals = self.upheavals.wrapping_add(1),
+            Some(_) => self.foreign_domains -= 1,
+            None => {}
+        }
+        if let Some(new) = new {
+            self.foreign_domains += usize::from(!new.is_served_here);
+            self.domains.insert(domain, new);
+        }
+    }
+
+    pub fn served(&self, domain: Domain) -> Option<&Mastered> {
+        self.domains.get(&domain).filter(|it| it.is_served_here)
     }
 
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::Began(slot, modes) => {
                 modes.iter().for_each(|mode| self.holders[slot][mode as usize] += 1);
-                self.bulk_changes = self.bulk_changes.wrapping_add((slot == SLOT_OF_GATES).into());
+                self.all_holders += modes.iter().count();
+                self.upheavals = self.upheavals.wrapping_add((slot == SLOT_OF_GATES).into());
             }
             Change::Ended(slot, modes) => modes.iter().for_each(|mode| {
                 self.holders[slot][mode as usize] -= 1;
-                self.endings[slot].get_mut().count(mode);
+                self.all_holders -= 1;
+                self.count_ending(slot, mode);
             }),
         }
     }
 
-    pub fn may_be_opposed(&self, slot: usize, mode: LockMode) -> bool {
-        modes_in(mode.opponents()).any(|other| self.holders[slot][other as usize] > 0)
+    #[inline]
+    pub fn is_surely_free(&self, Note { lock, mode, .. }: &Note) -> bool {
+        let may_be_opposed = || {
+            let holders = &self.holders[slot_of(lock)];
+            modes_in(mode.opponents()).any(|other| holders[other as usize] > 0)
+        };
+        (self.all_holders == 0 && self.foreign_domains == 0)
+            || self
+                .domains
+                .get(&Domain::of(lock))
+                .is_none_or(|it| it.is_served_here && !may_be_opposed())
     }
 
-    /// Moves whenever a lock of that slot ends which opposes `mode`. A bulk change names no locks, so it counts for all.
-    pub fn opposing(&self, endings: &Endings, mode: LockMode) -> u32 {
-        let counts = modes_in(mode.opponents()).map(|it| endings.0[it as usize]);
-        counts.fold(self.bulk_changes, u32::wrapping_add)
+    pub fn count_ending(&self, slot: usize, mode: LockMode) {
+        self.endings[slot][mode as usize].fetch_add(1, SeqCst);
     }
 
-    /// Whoever needs several at once takes them in the order of their slots.
-    pub fn endings(&self, slot: usize) -> MutexGuard<'_, Endings> {
-        self.endings[slot].lock()
+    /// Rises by one whenever a lock of that slot ends which opposes `mode`.
+    pub fn opposing_endings(&self, slot: usize, mode: LockMode) -> u32 {
+        let endings = &self.endings[slot];
+        let counts = modes_in(mode.opponents()).map(|it| endings[it as usize].load(SeqCst));
+        counts.fold(self.upheavals, u32::wrapping_add)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use conclave_masters::{Kind, Masters, Mastership, Service, Term};
 use conclave_runtime::Bug;
 use conclave_transaction::{Database, TreeId};
@@ -26,6 +27,8 @@ pub(crate) struct Local {
     pub database: Database,
     pub masters: Masters<Self>,
     entries: RwLock<HashMap<TreeId, Entry>>,
+    /// The sequences that this member serves. It changes only under `entries`, and draws read it without a lock.
+    served: ArcSwap<HashMap<TreeId, Arc<Master>>>,
     last_number: AtomicU64,
 }
 
@@ -33,8 +36,6 @@ pub(crate) struct Local {
 #[derive(Default)]
 struct Entry {
     mastership: Mastership,
-    /// Present while this member serves it.
-    master: Option<Arc<Master>>,
     unanswered: BTreeMap<u64, Unanswered>,
     /// Values of this term, if the sequence has a cache.
     cache: VecDeque<Block>,
@@ -82,13 +83,14 @@ impl Sequences {
             database: database.clone(),
             masters,
             entries: RwLock::default(),
+            served: ArcSwap::default(),
             last_number: AtomicU64::new(0),
         }))
     }
 
     /// Whether a draw is likely to need no message.
     pub fn is_mastered_here(&self, tree: TreeId) -> bool {
-        self.0.entries.read().get(&tree).is_some_and(|entry| entry.master.is_some())
+        self.0.served.load().contains_key(&tree)
     }
 
     /// Draws one value, if that needs no waiting.
@@ -229,10 +231,9 @@ impl Sequences {
 
     /// For an instance that is about to leave: gives up the sequences of which that would skip values.
     pub async fn store_exact_places(&self) {
-        let masters = Vec::from_iter(self.0.entries.read().iter().filter_map(|(&tree, entry)| {
-            entry.master.clone().filter(|it| it.has_headroom()).map(|it| (tree, it))
-        }));
-        masters.iter().for_each(|(tree, master)| self.0.masters.vacate(*tree, master.term));
+        let served = self.0.served.load_full();
+        let masters = Vec::from_iter(served.iter().filter(|(_, master)| master.has_headroom()));
+        masters.iter().for_each(|(tree, master)| self.0.masters.vacate(**tree, master.term));
         for (_, master) in masters {
             master.stage.wait_until(|&stage| stage == Stage::Deposed).await;
         }
@@ -254,9 +255,15 @@ impl Local {
         Some(taken)
     }
 
+    fn change_served<T>(&self, change: impl FnOnce(&mut HashMap<TreeId, Arc<Master>>) -> T) {
+        let mut served = HashMap::clone(&self.served.load());
+        change(&mut served);
+        self.served.store(Arc::new(served));
+    }
+
     fn try_answer(&self, request: &Request) -> Option<Result<(Answer, Term)>> {
-        let entries = self.entries.read();
-        let master = entries.get(&request.definition.tree)?.master.as_ref()?;
+        let served = self.served.load();
+        let master = served.get(&request.definition.tree)?;
         Some(master.try_answer(self.database.me(), request)?.map(|answer| (answer, master.term)))
     }
 
@@ -305,7 +312,10 @@ impl Service for Local {
     fn adopt(&self, tree: TreeId, new: Mastership) {
         let mut entries = self.entries.write();
         let entry = entries.entry(tree).or_default();
-        entry.master.take().inspect(|master| master.stop(Stage::Deposed));
+        if let Some(master) = self.served.load().get(&tree) {
+            master.stop(Stage::Deposed);
+            self.change_served(|served| served.remove(&tree));
+        }
         entry.mastership = new;
         entry.cache.clear();
         for (&number, unanswered) in &mut entry.unanswered {
@@ -319,16 +329,18 @@ impl Service for Local {
     }
 
     fn serve(&self, tree: TreeId, term: Term, _: Vec<(Member, ())>) {
-        self.entries.write().entry(tree).or_default().master =
-            Some(Master::start(self, tree, term));
+        let _entries = self.entries.write();
+        self.change_served(|served| served.insert(tree, Master::start(self, tree, term)));
     }
 
     fn receive(&self, from: Member, tree: TreeId, term: Term, message: Message) {
         match message {
             Message::Request(number, request) => {
-                let entries = self.entries.read();
-                let master = entries.get(&tree).and_then(|entry| entry.master.as_ref());
-                master.inspect(|master| master.receive(from, number, request));
+                let _entries = self.entries.read();
+                self.served
+                    .load()
+                    .get(&tree)
+                    .inspect(|master| master.receive(from, number, request));
             }
             Message::Answer(number, answer, reading) => {
                 if !self.database.runtime().planted(Bug::DrawsWithoutClock) {
@@ -352,7 +364,7 @@ impl Service for Local {
 
     async fn resign(self: Arc<Self>, domains: Vec<(TreeId, Term)>) {
         let master_of = |&(tree, term): &(TreeId, Term)| {
-            self.entries.read().get(&tree)?.master.clone().filter(|it| it.term == term)
+            self.served.load().get(&tree).filter(|it| it.term == term).cloned()
         };
         let masters = Vec::from_iter(domains.iter().filter_map(master_of));
         masters.iter().for_each(|master| master.stop(Stage::Resigning));

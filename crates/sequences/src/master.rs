@@ -62,8 +62,9 @@ struct State {
     pause: Option<(u64, Instant)>,
     /// That of a request which found the ceiling near.
     to_raise_ahead: Option<Definition>,
-    /// Since the last review.
+    /// Since the last review. This member's own are counted apart, which spares its draws a cache line.
     requests: BTreeMap<Member, u64>,
+    own_requests: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +98,11 @@ enum Outcome {
 }
 
 impl State {
+    fn take_requests(&mut self, me: Member) -> BTreeMap<Member, u64> {
+        self.requests.insert(me, std::mem::take(&mut self.own_requests));
+        std::mem::take(&mut self.requests)
+    }
+
     /// A setting does not wait, since that of the pause's owner may be behind it at their instance.
     fn is_paused_for(&self, request: &Request) -> bool {
         self.pause.is_some_and(|(name, _)| !request.owns_pause(name))
@@ -152,7 +158,10 @@ impl Master {
         }
         state.has_filled_a_cache |=
             request.definition.cache > 1 && matches!(request.action, Action::Draw { .. });
-        *state.requests.entry(from).or_default() += 1;
+        match from == self.database.me() {
+            true => state.own_requests += 1,
+            false => *state.requests.entry(from).or_default() += 1,
+        }
         match (request.action, request.pause) {
             (Action::Draw { .. } | Action::Look, Some((pause, length)))
                 if state.pause.is_none() =>
@@ -329,7 +338,7 @@ impl Master {
 
     /// Follows the traffic, or else stores the exact place. Returns whether there was any traffic.
     async fn review(&self) -> bool {
-        let requests = std::mem::take(&mut self.state.lock().requests);
+        let requests = self.state.lock().take_requests(self.database.me());
         let total: u64 = requests.values().sum();
         let home = requests.get_key_value(&self.database.home_to_be(self.tree));
         let is_only_used_at_home = home.is_some_and(|it| *it.1 == total);

@@ -37,7 +37,8 @@ pub enum Tenure {
 pub struct Watch {
     /// The note's position.
     pub note: usize,
-    pub term: u64,
+    pub slot: usize,
+    pub mode: LockMode,
     pub endings: u32,
 }
 

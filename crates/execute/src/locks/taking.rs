@@ -126,8 +126,16 @@ impl Locking<'_, '_> {
         let may_watch = !work.request.is_interactive
             && !work.transaction.is_on_snapshot()
             && work.transaction.times_overtaken() < losses_max;
+        if may_watch && engine.locks().watch_if_free(work.transaction.notes_mut()) {
+            return Ok(());
+        }
+        Box::pin(self.wait_before_draw(may_watch)).await
+    }
+
+    async fn wait_before_draw(&mut self, may_watch: bool) -> Flow<()> {
+        let (work, engine) = (&*self.executor.work, self.executor.engine);
         if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
-            Box::pin(self.take_passes()).await?;
+            self.take_passes().await?;
         }
         if may_watch && engine.locks().watch(self.executor.work.transaction.notes_mut()) {
             return Ok(());
