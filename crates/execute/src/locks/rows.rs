@@ -9,6 +9,7 @@ use conclave_transaction::{
     Error, Intent, KEY_LENGTH_MAX, Lock, LockKind, LockMode, Note, Tenure, TreeId,
 };
 use conclave_value::Value;
+use smallvec::SmallVec;
 
 use crate::executor::Frame;
 use crate::locks::taking::Locking;
@@ -118,7 +119,8 @@ impl Locking<'_, '_> {
         frame: &Frame,
     ) -> Flow<bool> {
         let RowLock { table, mode, wait } = request;
-        let (mut row, mut key) = (vec![Value::Null; table.width()], Vec::new());
+        let mut row = SmallVec::<[_; 8]>::from_iter((0..table.width()).map(|_| Value::Null));
+        let mut key = Vec::with_capacity(32);
         request.columns().zip(values).for_each(|(at, value)| row[at] = value.clone());
         // An outer join may give a row of nulls.
         if table.key_positions().any(|at| row[at].is_null()) || !self.executor.needs_locks(table) {

@@ -15,6 +15,8 @@ use super::{Expression, Operation, Task};
 
 /// Nothing interrupts a shortcut, so it goes no deeper than this.
 const SHORTCUT_DEPTH: u32 = 3;
+/// Of a `CASE`. The one that guards each field of a routine's record has two.
+const SHORTCUT_BRANCHES: usize = 2;
 
 impl Expression {
     /// Evaluates an expression that has no tasks.
@@ -53,6 +55,7 @@ impl Expression {
     fn integer_within(&self, slots: &[Value], depth: u32) -> Option<i64> {
         match self.operation {
             Operation::Slot(slot) => slots[slot].as_int(),
+            Operation::Constant(ref value) => value.as_int(),
             _ => self.compute_integer(slots, depth),
         }
     }
@@ -60,22 +63,40 @@ impl Expression {
     fn compute_integer(&self, slots: &[Value], depth: u32) -> Option<i64> {
         let operand = |it: &Self| it.integer_within(slots, depth.checked_sub(1)?);
         match (&self.operation, &self.operands[..]) {
-            (Operation::Constant(value), _) => value.as_int(),
             (Operation::Function(it), [a]) => it.on_integers()?(operand(a)?, 0).ok(),
             (Operation::Function(it), [a, b]) => it.on_integers()?(operand(a)?, operand(b)?).ok(),
             (Operation::Field(position), [row]) => {
                 row.peek(slots)?.items()?.get(*position)?.as_int()
+            }
+            (Operation::Least, [a, b]) => Some(operand(a)?.min(operand(b)?)),
+            (Operation::Greatest, [a, b]) => Some(operand(a)?.max(operand(b)?)),
+            (Operation::Case, [branches @ .., otherwise])
+                if branches.len() <= 2 * SHORTCUT_BRANCHES =>
+            {
+                for [condition, result] in branches.as_chunks().0 {
+                    if condition.truth_within(slots, depth.checked_sub(1)?)? {
+                        return operand(result);
+                    }
+                }
+                operand(otherwise)
             }
             _ => None,
         }
     }
 
     /// Its value, if the shortcut finds a truth.
+    #[inline]
     pub fn truth(&self, slots: &[Value]) -> Option<bool> {
+        self.truth_within(slots, SHORTCUT_DEPTH)
+    }
+
+    fn truth_within(&self, slots: &[Value], depth: u32) -> Option<bool> {
+        let integer = |it: &Self| it.integer_within(slots, depth);
         match (&self.operation, &self.operands[..]) {
             (Operation::Function(it), [a, b]) => {
-                Some(it.comparison()?.holds(a.integer(slots)?.cmp(&b.integer(slots)?)))
+                Some(it.comparison()?.holds(integer(a)?.cmp(&integer(b)?)))
             }
+            (Operation::In, [a, b]) => Some(integer(a)? == integer(b)?),
             (Operation::Not, [operand]) => Some(!operand.peek(slots)?.as_bool()?),
             _ => self.peek(slots)?.as_bool(),
         }
@@ -125,6 +146,11 @@ impl Evaluator<'_> {
                     return Ok(Value::Bool(truth));
                 }
                 self.call(function, &expression.operands)?
+            }
+            Operation::Case | Operation::Least | Operation::Greatest
+                if let Some(integer) = expression.integer(self.slots) =>
+            {
+                Value::Int(integer)
             }
             _ => self.operate(expression)?,
         };

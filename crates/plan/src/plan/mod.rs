@@ -7,6 +7,7 @@
 
 mod access;
 mod advisory;
+mod common;
 mod decorrelate;
 pub mod effort;
 mod estimate;

@@ -27,6 +27,8 @@ pub(super) struct Prediction {
     version: SchemaVersion,
     touches: Vec<Touch>,
     guards: Vec<Expression>,
+    /// What several keys or guards need. These have the slots after the parameters'.
+    common: Vec<Expression>,
     /// Those of the statement, and of the routines that run with its role's rights.
     needs: Vec<Need>,
 }
@@ -66,7 +68,10 @@ impl Plan {
         let mut walk =
             Walk { catalog, touches, conditions, guards, needs, is_lent: false, calls: 0 };
         walk.plan(self, &mut known);
+        let keys = walk.touches.iter_mut().flat_map(|touch| &mut touch.key);
+        let mut all = Vec::from_iter(keys.chain(&mut walk.conditions));
         Prediction {
+            common: common::extract(&mut all, self.parameters.len()),
             version: catalog.version,
             touches: walk.touches,
             guards: walk.conditions,
@@ -87,7 +92,7 @@ impl Plan {
     ) -> bool {
         let (kept, fresh);
         kept = self.prediction.load();
-        let Prediction { touches, guards, needs, .. } = match kept.as_deref() {
+        let Prediction { touches, guards, common, needs, .. } = match kept.as_deref() {
             Some(prediction) if prediction.version == catalog.version => prediction,
             _ => {
                 let made = fuel::within(effort::COMPILING_FUEL, || self.prediction(catalog));
@@ -101,7 +106,12 @@ impl Plan {
             return false;
         }
         let ration = Ration::new(effort::PREDICTING_FUEL);
-        let evaluate = |it: &Expression| ration.run(|| it.evaluate(arguments, context))?.ok();
+        let evaluate_in = |it: &Expression, slots: &[Value]| match it.integer(slots) {
+            Some(integer) => Some(Value::Int(integer)),
+            None => ration.run(|| it.evaluate(slots, context))?.ok(),
+        };
+        let arguments = &*common::extend(arguments, (self.parameters.len(), common), evaluate_in);
+        let evaluate = |it: &Expression| evaluate_in(it, arguments);
         // Many touches share a few guards.
         let mut truths = [None; GUARDS_MAX];
         let mut holds = |&(guard, truth): &(usize, bool)| {
@@ -114,6 +124,9 @@ impl Plan {
             let mut prefix_length = 0;
             for (position, part) in touch.key.iter().enumerate() {
                 match part.as_slot().map(|slot| &arguments[slot]) {
+                    Some(Value::Null) if part.as_slot() >= Some(self.parameters.len()) => {
+                        continue 'touches;
+                    }
                     Some(value) if value.memory_size() <= KEY_LENGTH_MAX => {
                         key::encode(value, buffer)
                     }

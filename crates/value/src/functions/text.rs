@@ -290,7 +290,7 @@ fn join(separator: &str, values: &[Value], context: &Context) -> Result<Value> {
 fn hex(bytes: &[u8]) -> String {
     let mut digits = Vec::new();
     write_hex(bytes, &mut digits);
-    digits.into_iter().map(char::from).collect()
+    String::from_utf8(digits).expect("digits are ASCII")
 }
 
 fn unknown_encoding(format: &str) -> SqlError {
