@@ -29,7 +29,7 @@ pub struct TransactionLocks {
     /// Once it may hold a row, it must not rest with it.
     pub(super) has_asked_for_rows: bool,
     /// Since answers last left, it has let go in a deadlock.
-    has_yielded: bool,
+    pub(super) has_yielded: bool,
     released: Release,
     pub choices: LockChoices,
     charge: Charge,

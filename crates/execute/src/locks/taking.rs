@@ -17,6 +17,9 @@ const OVERTAKINGS_MAX: u32 = 6;
 /// One that has noted more locks than this would probably lose each time, and so does that after its first loss.
 const FEW_NOTES: usize = 64;
 
+/// For one that yields again. The cycle may rest on what its session has left at a hub, whose release is on its way.
+const REST_AFTER_YIELDING: std::time::Duration = std::time::Duration::from_millis(2);
+
 /// Notes, takes and awaits locks for an executor's transaction.
 pub struct Locking<'e, 'a> {
     pub(crate) executor: &'e mut Executor<'a>,
@@ -159,11 +162,16 @@ impl Locking<'_, '_> {
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let outcome = self.ask(&locker, claims, manner).await?;
         let work = &mut *self.executor.work;
+        let has_yielded = work.locks.has_yielded;
         if outcome == Err(Refusal::Deadlock)
             && work.strategy.is_replayable
             && work.locks.yield_untold(work.tape.has_holds())
         {
             self.executor.engine.runtime().probe("sql: let go of its locks in a deadlock");
+            if has_yielded {
+                self.executor.work.transaction.let_go();
+                Box::pin(self.executor.engine.runtime().sleep(REST_AFTER_YIELDING)).await;
+            }
             return Err(Stop::Retry(Retry::Again));
         }
         self.judge_outcome(outcome)

@@ -590,9 +590,9 @@ fn a_role_pays_for_many_cursors_portals_and_plans_of_which_each_is_small() {
             [Request::Bind(bind), Request::Execute { portal, row_limit: 1 }]
         };
         client = bank();
-        let requests = [parse].into_iter().chain((0..400).flat_map(open)).chain([Request::Sync]);
-        let has_portals = client.send(requests).await.is_ok();
-        assert!(!client.inbox.rows_before_error.is_empty() || has_portals);
+        let portals = |count| (0..count).flat_map(open).chain([Request::Sync]);
+        client.send([parse].into_iter().chain(portals(10))).await.unwrap();
+        let has_portals = client.send(portals(400)).await.is_ok();
 
         let (mut client, mut prepared) = (bank(), 0);
         let parse = |n: usize| {
