@@ -9,7 +9,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stack, Stop};
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::{Bug, Task, Watched};
-use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_simulator::{LinkQuality, World, catch_bug_by, simulate};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -291,8 +291,10 @@ async fn homes_die_with_their_answers(world: World) {
     let hub = bank.cluster.status().await.homes[0].instance.0;
     let mut others = bank.cluster.nodes();
     let survivor = others.remove(usize::from(hub) - 1);
-    others.iter().for_each(|home| world.cut_one_way(home, &survivor));
+    let late = LinkQuality { delay: SECOND..2 * SECOND, loss: 0.0 };
+    others.iter().for_each(|home| world.set_link_quality(home, &survivor, late.clone()));
     world.sleep(100 * MILLISECOND).await;
+    world.partition(&others, &[survivor]);
     others.iter().for_each(|home| home.kill());
     world.sleep(5 * SECOND).await;
     assert_eq!(bank.close(clients).await[usize::from(hub) - 1], 0);
