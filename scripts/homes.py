@@ -191,7 +191,7 @@ def disturb(flags: argparse.Namespace) -> None:
 def idle(flags: argparse.Namespace) -> None:
     with fresh(flags) as cluster:
         seconds = cluster.start(flags.instances, has_homes=True)
-        time.sleep(3)
+        time.sleep(11)  # A start is followed by trials of all lanes.
         before = cluster.processor_seconds()
         time.sleep(flags.seconds)
         cores = (cluster.processor_seconds() - before) / flags.seconds

@@ -116,7 +116,8 @@ impl Agent {
             let Err(error) = self.ask_disk(&client, beats).await else {
                 failures = 0;
                 if votes {
-                    self.rest_at_least(gap.min(self.settings().hurried_period), alarm).await;
+                    let Settings { beat_period, hurried_period, .. } = *self.settings();
+                    self.rest_at_least(gap.min(hurried_period), beat_period, alarm).await;
                 } else {
                     // An alarm brings the next poll forward, but there is no hurried pace.
                     let Settings { poll_period, hurried_period, .. } = *self.settings();

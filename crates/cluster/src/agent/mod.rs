@@ -235,16 +235,19 @@ impl Agent {
     /// Waits for one beat period, or less if an epoch is expected. `seen` is the alarm as it was
     /// before the caller last looked at anything, so that one raised since is not slept through.
     async fn rest(&self, seen: Alarm) {
-        let settings = self.settings();
+        self.rest_for(self.settings().beat_period, seen).await;
+    }
+
+    async fn rest_for(&self, usual: Duration, seen: Alarm) {
         let is_hurried = self.runtime.now() < seen.hurry_until;
-        let period = if is_hurried { settings.hurried_period } else { settings.beat_period };
+        let period = if is_hurried { self.settings().hurried_period } else { usual };
         let _ = self.runtime.timeout(period, self.alarm.wait_until(|&alarm| alarm != seen)).await;
     }
 
     /// The same, but for no less than `gap`.
-    async fn rest_at_least(&self, gap: Duration, seen: Alarm) {
+    async fn rest_at_least(&self, gap: Duration, usual: Duration, seen: Alarm) {
         let until = self.runtime.now() + gap;
-        self.rest(seen).await;
+        self.rest_for(usual, seen).await;
         if self.runtime.now() < until {
             self.runtime.sleep_until(until).await;
         }

@@ -30,7 +30,8 @@ impl Agent {
                     (address, self.runtime.spawn_owned(watcher))
                 });
             }
-            self.rest_at_least(self.know(|knowledge| knowledge.least_gap()), alarm).await;
+            let gap = self.know(|knowledge| knowledge.least_gap());
+            self.rest_at_least(gap, self.settings().beat_period, alarm).await;
         }
     }
 
@@ -50,7 +51,8 @@ impl Agent {
                 Ok(Err(Error::TimedOut)) | Err(_) => {}
                 Ok(Err(_)) => {
                     self.know(|knowledge| knowledge.peer_refused(node, asked));
-                    self.rest_at_least(self.know(|it| it.least_gap_between_calls()), alarm).await;
+                    let gap = self.know(|knowledge| knowledge.least_gap_between_calls());
+                    self.rest_at_least(gap, self.settings().beat_period, alarm).await;
                 }
             }
         }
@@ -61,7 +63,8 @@ impl Agent {
         loop {
             let (alarm, asked) = (self.alarm.get(), self.runtime.now());
             let call = async {
-                writer.send(&self.beat_for(Some(node))).await?;
+                let has_report = self.know(|knowledge| knowledge.reports_with_calls());
+                writer.send(&self.beat_for(Some(node), has_report)).await?;
                 reader.receive::<Beat>().await
             };
             let answer = self.runtime.timeout(self.settings().request_timeout, call).await;
@@ -78,11 +81,7 @@ impl Agent {
                 if !gap.is_zero() {
                     self.runtime.sleep(gap).await;
                 }
-                if self.runtime.now() < alarm.hurry_until {
-                    self.rest(alarm).await;
-                } else {
-                    self.alarm.wait_until(|&latest| latest != alarm).await;
-                }
+                self.rest_for(pause, alarm).await;
             };
             tokio::select! {
                 biased;
@@ -93,9 +92,10 @@ impl Agent {
         }
     }
 
-    fn beat_for(&self, peer: Option<NodeId>) -> Beat {
+    fn beat_for(&self, peer: Option<NodeId>, has_report: bool) -> Beat {
         let (report, settled) = self.know(|knowledge| {
-            (knowledge.heartbeat(), peer.and_then(|node| knowledge.settled_record_for(node)))
+            let report = has_report.then(|| knowledge.heartbeat()).flatten();
+            (report, peer.and_then(|node| knowledge.settled_record_for(node)))
         });
         Beat { report, settled: settled.map(|record| record.encode()) }
     }
@@ -142,7 +142,7 @@ impl Agent {
                 let caller = report.as_ref().map(|report| report.seat.member.node);
                 self.take_settled(settled.as_deref());
                 self.know(|knowledge| report.map(|report| knowledge.peer_called(report)));
-                writer.send(&self.beat_for(caller)).await
+                writer.send(&self.beat_for(caller, true)).await
             };
             let answered = runtime.timeout(self.settings().request_timeout, answer).await;
             answered.map_err(|_| Error::TimedOut)??;

@@ -48,7 +48,8 @@ impl Agent {
                     continue;
                 }
             }
-            self.rest_at_least(self.know(|knowledge| knowledge.least_gap()), alarm).await;
+            let (gap, period) = self.know(|it| (it.least_gap(), it.judging_period()));
+            self.rest_at_least(gap, period, alarm).await;
         }
     }
 

@@ -6,7 +6,8 @@
 //! - calls most peers less often. The wait for the next call is no silence, and of the many that call a
 //!   peer one is always about to, so a failure is found as soon;
 //! - hurries less after an alarm, and takes no lost packet for one. It has calls enough to count those;
-//! - sends one report to all that it calls within a moment;
+//! - sends one report to all that ask within a moment, and once it is a member none with its own calls;
+//! - reads and judges the reports less often while it hears everybody, unless it is among the first to act;
 //! - reads the others' reports from one vote disk at a time. The rest only say who has beaten, and when.
 
 use std::time::Duration;
@@ -22,6 +23,9 @@ const FEW_NODES: usize = 8;
 
 /// At that, two calls still fit well into the time for which a peer counts as heard.
 const STRETCH_MAX: u32 = 4;
+
+/// So many members are always alert. The others would leave any verdict to them for a while anyway.
+const LEADERS: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Tempo {
@@ -45,6 +49,24 @@ impl Knowledge {
     /// The same between two calls to one peer.
     pub fn least_gap_between_calls(&self) -> Duration {
         self.least_gap() * (self.stretch() + 1)
+    }
+
+    /// Between two looks at all the reports, while there is no alarm.
+    pub fn judging_period(&self) -> Duration {
+        let Some(record) = &self.record else { return self.settings.beat_period };
+        let follows = record.seated().skip(LEADERS).any(|seat| seat.token == self.token);
+        let hears = |token| {
+            token == self.token
+                || self.lives[&token].link.quiet_for(self.now, self.awake_since)
+                    < self.settings.suspicion / 4
+        };
+        let is_at_ease = follows && record.seated().all(|seat| hears(seat.token));
+        self.settings.beat_period * if is_at_ease { self.stretch() } else { 1 }
+    }
+
+    /// The answers to a peer's own calls bring it this node's reports too.
+    pub fn reports_with_calls(&self) -> bool {
+        self.stretch() == 1 || self.settled.is_none()
     }
 
     pub(super) fn is_alarmed_by_losses(&self) -> bool {
@@ -93,7 +115,7 @@ impl Knowledge {
     /// Whether the heartbeat that is about to go to a vote disk is to bring back the others' reports.
     pub fn take_turn_at_slots(&mut self, is_hurried: bool) -> bool {
         let gap = self.least_gap();
-        let period = if is_hurried || gap.is_zero() { gap } else { self.settings.beat_period };
+        let period = if is_hurried || gap.is_zero() { gap } else { self.judging_period() };
         let is_due = self.now - self.tempo.slots_read_at >= period;
         if is_due {
             self.tempo.slots_read_at = self.now;
