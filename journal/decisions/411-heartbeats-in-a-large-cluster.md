@@ -23,3 +23,6 @@ and each kind of slow node within 3 s.
 **A wrong guess.** I expected these to bring 32 idle instances to about one core. On a machine with a load of 80 they took 3.4 to 4.0, with a flat profile: half in the
 membership's thread, a fifth of that in B-tree maps, and the rest in waking threads. So a report's contacts became a sorted vector.
 On five cores of that machine the 32 now serve after 14 s, with no eviction.
+
+On a quiet machine 32 then served after 2.3 s and took 2.34 cores, and 64 served after 6.1 s and took 13. So most of the cost still grew with the cube. Since then, members
+beyond the first four read and judge the reports four times less often while they hear everybody, and a member's calls carry no report, as its answers do.

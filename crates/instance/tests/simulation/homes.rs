@@ -49,7 +49,7 @@ struct Tally {
     unknown: i64,
 }
 
-/// A client for each ledger on each instance.
+/// A client for each ledger on each instance. Each has its own quarter of the accounts.
 #[derive(Clone)]
 struct Bank {
     cluster: SimulatedCluster,
@@ -99,8 +99,10 @@ impl Bank {
             world.sleep(100 * MILLISECOND).await;
             let Ok(mut connection) = connect(&self.cluster, instance).await else { continue };
             while !self.is_closed.get() {
-                let (account, next) =
-                    ([world.random_in(0..ACCOUNTS) as i64], (ledger + 1) % LEDGERS);
+                let (account, next) = (
+                    [world.random_in(0..ACCOUNTS) as i64 / 4 * 4 + i64::from(instance) - 1],
+                    (ledger + 1) % LEDGERS,
+                );
                 let mut payment = vec![Statement::new(&format!("CALL pay_{ledger}($1)"), &account)];
                 let crossing = format!("UPDATE accounts_{next} SET seen = seen + 1 WHERE id = $1");
                 payment.extend(self.crosses.get().then(|| Statement::new(&crossing, &account)));
@@ -164,17 +166,17 @@ impl Bank {
         self.is_closed.set(true);
         let tallies = Vec::from_iter(join_all(clients).await.into_iter().flatten());
         let mut connection = connect(&self.cluster, 1).await.unwrap();
-        for n in 0..usize::from(LEDGERS) {
-            let sum = |of: fn(&Tally) -> i64| {
-                tallies[n..].iter().step_by(LEDGERS.into()).map(of).sum::<i64>()
-            };
-            let books =
-                format!("SELECT sum(paid) FROM accounts_{n}; SELECT count(*) FROM entries_{n}");
+        for (client, tally) in (0..).zip(&tallies) {
+            let (own, n) = (client / LEDGERS, client % LEDGERS);
+            let books = format!(
+                "SELECT sum(paid) FROM accounts_{n} WHERE id % 4 = {own};
+                 SELECT count(*) FROM entries_{n} WHERE account % 4 = {own}"
+            );
             let [paid, entries] = ask(&mut connection, &books).await.results.concat().concat()[..]
             else {
                 panic!("the books cannot be read");
             };
-            let told = sum(|it| it.committed)..=sum(|it| it.committed + it.unknown);
+            let told = tally.committed..=tally.committed + tally.unknown;
             assert!(
                 paid == entries && told.contains(&paid),
                 "the books are wrong: {paid}, {entries}, {told:?}"
