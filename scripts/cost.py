@@ -44,7 +44,7 @@ def totals(directory):
     counts = Counter(network_bytes=loopback_bytes())
     for instance in status["instances"]:
         seconds[f"instance {instance['id']}"] = processor_seconds(instance["pid"])
-        for layer in instance["activity"].values():
+        for layer in (it for it in instance["activity"].values() if isinstance(it, dict)):
             counts.update(numbers(layer))
     for disk in status["disks"]:
         seconds["disk servers"] += processor_seconds(disk["pid"])

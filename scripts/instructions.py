@@ -295,7 +295,8 @@ class Cluster(ExitStack):
         if self.ledger.instances == 1:
             return [""]
         instances = json.loads(self.run("status --json"))["instances"]
-        sent = [sum(layer.get("forwarded", 0) for layer in it["activity"].values()) for it in instances]
+        layers = [[layer for layer in it["activity"].values() if isinstance(layer, dict)] for it in instances]
+        sent = [sum(layer.get("forwarded", 0) for layer in own) for own in layers]
         return [".origin" if count == max(sent) else ".hub" for count in sent]
 
 
