@@ -1,6 +1,6 @@
 //! Compacting runs, away from the hub.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
-use crate::Compactor;
 use crate::room::Room;
+use crate::{Compactor, Settings};
 
 /// This member's compactions under way.
 #[derive(Default)]
@@ -23,13 +23,44 @@ struct Busy {
     inputs: BTreeSet<RunId>,
 }
 
+/// A merge is at least this much quicker than its tree grows. Each byte is merged about a dozen times, and
+/// the merges of one tree mostly take turns.
+const PACE_PER_GROWTH: u64 = 8;
+
+/// The size of each tree's runs, and what has been added to them within about `Settings::debt_horizon`.
+#[derive(Default)]
+struct Arrivals(BTreeMap<TreeId, (u64, u64)>);
+
+impl Arrivals {
+    /// To be called once for each tick.
+    fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
+        let kept = 1.0 - settings.tick.div_duration_f64(settings.debt_horizon);
+        let update = |(tree, size): (TreeId, u64)| {
+            let (before, recent) = self.0.get(&tree).copied().unwrap_or((size, 0));
+            (tree, (size, (recent as f64 * kept) as u64 + size.saturating_sub(before)))
+        };
+        self.0 = sizes.map(update).collect();
+    }
+
+    /// The debt for which a merge of so many bytes would keep up with the tree.
+    fn as_debt(&self, tree: TreeId, input_bytes: u64) -> u64 {
+        (self.0[&tree].1 * PACE_PER_GROWTH).saturating_sub(input_bytes)
+    }
+}
+
 impl Compactor {
     pub(crate) async fn keep_compacting(self) {
         let busy = Arc::new(Mutex::new(Busy::default()));
+        let mut arrivals = Arrivals::default();
         loop {
             self.runtime().sleep(self.settings.tick).await;
             let (mut members, me, room) =
                 (self.compacting_members(), self.database().me(), self.room.get());
+            let manifests = self.database().known_manifests();
+            arrivals.note(
+                manifests.iter().map(|(&tree, it)| (tree, it.levels.bytes())),
+                &self.settings,
+            );
             let mut compactions_max = self.settings.compactions_max;
             if room.is_tight {
                 // Several at once could each take a part of the headroom, and all fail.
@@ -37,7 +68,7 @@ impl Compactor {
                 compactions_max = 1;
             }
             // The trees are dealt out in turn. Members that disagree on that only waste some work.
-            let dealt = self.database().known_manifests().into_iter().zip(members.iter().cycle());
+            let dealt = manifests.into_iter().zip(members.iter().cycle());
             let is_mine = |member| member == me || self.runtime().buggify("compaction: a rival");
             let mut trees = Vec::from_iter(dealt.filter(|(_, it)| is_mine(**it)).map(|it| it.0));
             trees.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.levels.depth()));
@@ -52,6 +83,7 @@ impl Compactor {
                     state.inputs.extend(compaction.input_ids());
                     let debt = manifest.levels.debt_bytes()
                         + self.retirement.lock().debt_bytes(tree, &manifest.levels);
+                    let debt = debt.max(arrivals.as_debt(tree, compaction.input_bytes()));
                     self.runtime().spawn(self.clone().work_on(
                         tree,
                         compaction,
@@ -196,5 +228,24 @@ impl Compactor {
             }
             self.runtime().probe("compaction: a run was deleted");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_follows_a_trees_growth_and_not_its_size() {
+        let (settings, mut arrivals, mut size) =
+            (Settings::default(), Arrivals::default(), 1 << 40);
+        let mut pace_after = |bytes_per_tick| {
+            for _ in 0..2000 {
+                size += bytes_per_tick;
+                arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
+            }
+            arrivals.as_debt(TreeId::ROOT, 0) / settings.debt_horizon.as_secs() / 1_000_000
+        };
+        assert_eq!([0, 1_000_000, 0].map(&mut pace_after), [0, 79, 0]);
     }
 }

@@ -8,7 +8,7 @@
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
-//! | `compact` | the members that are no homes, or else all | merge runs, at a pace that follows the debt |
+//! | `compact` | the members that are no homes, or else all | merge runs, at a pace that follows the debt and the growth |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |

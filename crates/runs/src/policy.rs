@@ -53,9 +53,17 @@ impl Levels {
         due.sort_by(|one, other| other.0.total_cmp(&one.0));
         let is_free =
             |compaction: &Compaction| compaction.input_ids().all(|id| !busy.contains(&id));
+        // Flushed runs need all of their level. If merges out of it kept overlapping, they would never get that.
+        let mut awaited = None;
         let relieve = |(_, level): (f64, Option<Rank>)| match level {
+            Some(_) if level == awaited => None,
             Some(rank) => self.cheapest_first(rank).map(|run| self.push_down(run)).find(is_free),
-            None => Some(self.merge_flushed()).filter(is_free),
+            None => {
+                let merge = self.merge_flushed();
+                let has_begun = self.flushed().any(|(_, run)| busy.contains(&run.meta().id));
+                awaited = Some(merge.target).filter(|_| !has_begun);
+                Some(merge).filter(is_free)
+            }
         };
         due.into_iter().find_map(relieve).or_else(|| self.sinking(is_tomb).find(is_free))
     }

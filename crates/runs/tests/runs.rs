@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runs::{Edit, Error, Levels, Listed, Pace, Prefixer, Settings, Store};
+use conclave_runs::{Compaction, Edit, Error, Levels, Listed, Pace, Prefixer, Settings, Store};
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
@@ -57,25 +57,28 @@ impl Tree {
 
     async fn compact(&mut self) {
         while let Some(compaction) = self.levels.next_compaction(&BTreeSet::new()) {
-            let edit = match compaction.as_move() {
-                Some(edit) => edit,
-                None => compaction.edit(
-                    &compaction
-                        .merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Compacting)
-                        .await
-                        .unwrap(),
-                ),
-            };
-            assert!(self.levels.admits(&edit, compaction.target()));
-            self.apply(&edit).await;
-            assert!(!self.levels.admits(&edit, compaction.target()), "its inputs are gone");
-            for id in
-                compaction.input_ids().filter(|id| edit.added.iter().all(|it| it.meta.id != *id))
-            {
-                self.store.delete(id).await.unwrap();
-            }
+            self.carry_out(compaction).await;
         }
         assert_eq!(self.levels.debt_bytes(), 0);
+    }
+
+    async fn carry_out(&mut self, compaction: Compaction) {
+        let edit = match compaction.as_move() {
+            Some(edit) => edit,
+            None => compaction.edit(
+                &compaction
+                    .merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Compacting)
+                    .await
+                    .unwrap(),
+            ),
+        };
+        assert!(self.levels.admits(&edit, compaction.target()));
+        self.apply(&edit).await;
+        assert!(!self.levels.admits(&edit, compaction.target()), "its inputs are gone");
+        for id in compaction.input_ids().filter(|id| edit.added.iter().all(|it| it.meta.id != *id))
+        {
+            self.store.delete(id).await.unwrap();
+        }
     }
 
     async fn scan(
@@ -375,5 +378,34 @@ fn a_merge_gives_no_runs_that_have_lost_a_disk_while_they_were_written() {
         assert!(!cluster.disk(4).is_alive());
         tree.apply(&compaction.edit(&merge().await.unwrap())).await;
         tree.compare(&world).await;
+    });
+}
+
+#[test]
+fn merges_out_of_a_full_level_make_way_for_deep_flushed_runs() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut tree) = start(&world, Settings::small()).await;
+        let mut parts = (0..).step_by(200).map(|first| scattered(first..first + 200));
+        for entries in parts.by_ref().take(6) {
+            tree.flush(entries).await;
+        }
+        tree.compact().await;
+        for entries in parts.by_ref().take(3) {
+            tree.flush(entries).await;
+        }
+        let none = BTreeSet::new();
+        tree.carry_out(tree.levels.next_compaction(&none).unwrap()).await;
+        let busy = BTreeSet::from_iter(tree.levels.next_compaction(&none).unwrap().input_ids());
+        assert!(tree.levels.next_compaction(&busy).is_some(), "a second could run beside it");
+        for entries in parts.take(40) {
+            tree.flush(entries).await;
+        }
+        assert!(
+            tree.levels.next_compaction(&busy).is_none(),
+            "they would follow each other for ever"
+        );
+        let depth = tree.levels.depth();
+        tree.carry_out(tree.levels.next_compaction(&none).unwrap()).await;
+        assert!(tree.levels.depth() < depth);
     });
 }
