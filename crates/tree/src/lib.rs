@@ -168,7 +168,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Memory for copies of inner nodes. A MiB finds about 200 MiB of leaves.
+    /// Memory for copies of inner nodes. A MiB finds about 175 MiB of leaves.
     pub inner_cache_bytes: usize,
     /// More free pages are fetched when fewer than this are at hand.
     pub spare_pages: usize,
