@@ -71,6 +71,7 @@ simulate: compiler
 		one_bad_disk::nothing_is_lost_and_no_answer_is_wrong \
 		one_bad_disk::writes_that_are_lost_while_the_mirror_is_away_give_no_wrong_answer \
 		intake::jobs_and_their_rivals_have_a_serial_order \
+		pipelines::pipelines_keep_their_order_through_any_fault \
 		rivals::locks_exclude_and_draws_are_in_order \
 		retention::twins::a_horizon_is_as_good_as_a_delete \
 		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture

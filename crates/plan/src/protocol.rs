@@ -57,10 +57,19 @@ pub enum Format {
 }
 
 /// The formats of a list of values: none means all text, and one applies to all.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats(pub SmallVec<[Format; 16]>);
 
+/// The derived one copies item by item.
+impl Clone for Formats {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
 impl Formats {
+    #[inline]
     pub fn of(&self, index: usize) -> Format {
         self.0.get(index).or(self.0.first()).copied().unwrap_or(Format::Text)
     }

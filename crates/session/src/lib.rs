@@ -3,7 +3,7 @@
 //! A batch of messages is first turned into [`Step`]s, which need no names any more and can be run
 //! any number of times. The steps up to the end of a transaction, or of the batch, are then added
 //! to that transaction's [`Script`] and run together, here or at the hub (`forward`, `remote`).
-//! A statement that is a whole transaction, and has been run before, takes a shorter way (`chain`).
+//! A short transaction that arrives whole, and has been run before, takes a shorter way (`chain`).
 //!
 //! This crate also exports all that the layers above need of `execute` and `plan`.
 //!
@@ -65,7 +65,7 @@ use conclave_transaction::{AccessSet, Error, SessionId};
 use conclave_value::{SqlError, fuel, timestamp_of};
 
 use self::chain::Chaining;
-pub use self::chain::{Call, CallForm, Chain, PortalCall};
+pub use self::chain::{CallForm, CallPart, Chain, PortalCall};
 use self::deposit::Deposit;
 use self::names::{Names, Reader};
 use self::script::{Ending, Script};

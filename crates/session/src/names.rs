@@ -249,16 +249,15 @@ impl Names {
         self.shapes.get(&self.shape[..])
     }
 
-    /// The same for a simple query of one statement, whose shape has been run before.
-    pub fn lift_call(&mut self, text: &[u8]) -> Option<&Arc<Prepared>> {
-        self.lifter.lift(client_text(text).ok()?).then_some(())?;
-        let mut statements = self.lifter.statements();
-        self.shapes.get(statements.next().filter(|_| statements.len() == 0)?.shape)
+    /// Returns how many statements a simple query has, if it can be taken apart without being parsed.
+    pub fn lift(&mut self, text: &[u8]) -> Option<usize> {
+        self.lifter.lift(client_text(text).ok()?).then(|| self.lifter.statements().len())
     }
 
-    /// Those of the call that was last lifted.
-    pub fn lifted_literals(&self) -> &[Value] {
-        self.lifter.statements().next().map_or(&[], |lifted| lifted.literals)
+    /// One of those, if its shape has been run before, and its literals.
+    pub fn lifted_statement(&self, position: usize) -> Option<(&Arc<Prepared>, &[Value])> {
+        let lifted = self.lifter.statements().nth(position)?;
+        Some((self.shapes.get(lifted.shape)?, lifted.literals))
     }
 
     pub fn set_unnamed(&mut self, statement: Option<&Arc<Statement>>) {

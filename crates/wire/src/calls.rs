@@ -1,6 +1,6 @@
 //! Recognising whole calls in what has been received, without taking them out of the buffer.
 
-use conclave_session::{Call, CallForm, PortalCall};
+use conclave_session::{CallForm, CallPart, PortalCall};
 
 use crate::decode::Body;
 use crate::socket::HEADER_BYTES;
@@ -8,19 +8,22 @@ use crate::socket::HEADER_BYTES;
 /// Of the unnamed portal.
 const DESCRIBE: &[u8] = b"D\0\0\0\x06P\0";
 /// All rows of the unnamed portal.
-const EXECUTE_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
+const EXECUTE: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
+const SYNC: &[u8] = b"S\0\0\0\x04";
 /// A longer message is no part of a call.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
 
-/// The calls that `input` begins with.
-pub(crate) fn calls_in(mut input: &[u8]) -> impl Iterator<Item = Call<'_>> {
+/// The parts of the calls that `input` begins with.
+pub(crate) fn calls_in(mut input: &[u8]) -> impl Iterator<Item = CallPart<'_>> {
     std::iter::from_fn(move || {
         let before = input.len();
         let form = match take_message(&mut input, b'Q') {
             Some(body) => CallForm::Query(body.read_all(Body::string)?),
             None => CallForm::Portal(take_portal_call(&mut input)?),
         };
-        Some(Call { bytes: before - input.len(), form })
+        let is_last = matches!(form, CallForm::Query(_))
+            || input.strip_prefix(SYNC).map(|rest| input = rest).is_some();
+        Some(CallPart { bytes: before - input.len(), form, is_last })
     })
 }
 
@@ -46,7 +49,7 @@ fn take_portal_call<'a>(input: &mut &'a [u8]) -> Option<PortalCall<'a>> {
     let (portal, statement, parameter_formats, parameters, result_formats) =
         take_message(input, b'B')?.read_all(Body::bind)?;
     let after_describe = input.strip_prefix(DESCRIBE);
-    *input = after_describe.unwrap_or(input).strip_prefix(EXECUTE_AND_SYNC)?;
+    *input = after_describe.unwrap_or(input).strip_prefix(EXECUTE)?;
     let is_described = after_describe.is_some();
     (portal.is_empty() && (parse.is_none() || statement.is_empty())).then_some(PortalCall {
         parse,
@@ -72,11 +75,11 @@ mod tests {
         #[test]
         fn fuzz_a_call_is_one_whole_batch_of_valid_messages(at in 0..70_usize, byte: u8, length in 50..90_usize) {
             let (parse, bind) = (b"P\0\0\0\x0d\0x\0\0\x01\0\0\0\x14", b"B\0\0\0\x13\0\0\0\x01\0\0\0\x01\0\0\0\x017\0\0");
-            let mut input = [parse, &bind[..], DESCRIBE, EXECUTE_AND_SYNC].concat();
+            let mut input = [parse, &bind[..], DESCRIBE, EXECUTE, SYNC].concat();
             let is_sound = at >= input.len() && length >= input.len();
             input.get_mut(at).into_iter().for_each(|it| *it = byte);
             input.truncate(length);
-            let call = calls_in(&input).next();
+            let call = calls_in(&input).next().filter(|it| it.is_last);
             prop_assert!(call.is_some() || !is_sound);
             if let Some(call) = call {
                 let (mut rest, mut batch) = (&input[..call.bytes], Vec::new());

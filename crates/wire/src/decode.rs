@@ -90,16 +90,15 @@ impl<S: Source> Body<S> {
     }
 
     fn formats(&mut self) -> Result<Formats> {
-        let count = self.u16()?;
-        let format = |_| match self.u16()? {
-            0 => Ok(Format::Text),
-            1 => Ok(Format::Binary),
-            code => Err(SqlError::new(
-                SqlState::INVALID_PARAMETER_VALUE,
-                format!("unsupported format code: {code}"),
-            )),
-        };
-        (0..count).map(format).collect::<Result<_>>().map(Formats)
+        let mut formats = Formats::default();
+        for _ in 0..self.u16()? {
+            formats.0.push(match self.u16()? {
+                0 => Format::Text,
+                1 => Format::Binary,
+                code => return Err(bad_format(code)),
+            });
+        }
+        Ok(formats)
     }
 }
 
@@ -122,6 +121,12 @@ impl Body {
     }
 }
 
+#[cold]
+fn bad_format(code: u16) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}"))
+}
+
+#[cold]
 fn too_short() -> SqlError {
     violation("insufficient data left in message")
 }

@@ -5,6 +5,7 @@ use conclave_session::{Field, Format, Formats, Response, Severity, TransactionSt
 use conclave_value::SqlError;
 
 /// Writes a tag, a length, and what `body` adds.
+#[inline]
 pub(crate) fn message(tag: u8, output: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
     let start = output.len() + 1;
     output.extend_from_slice(&[tag, 0, 0, 0, 0]);

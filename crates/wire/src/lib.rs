@@ -5,7 +5,7 @@
 //!
 //! 1. A session gets all the messages up to a `Sync` at once, unless the client asks for results
 //!    earlier or sends very many. A batch is therefore a whole transaction, which can be run
-//!    again unseen. Batches of one statement each are offered together, as far as they have arrived, and
+//!    again unseen. Short batches are offered together, as far as they have arrived, and
 //!    their answers take one write. (`calls`)
 //! 2. Nothing interrupts a session while it runs. A cancel request only raises a flag that the
 //!    session looks at, and a closed socket is noticed at the next read or write. No commit is

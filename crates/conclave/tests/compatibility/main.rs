@@ -10,6 +10,7 @@ mod expressions;
 mod hostile;
 mod oracle;
 mod peer;
+mod pipelines;
 mod promises;
 mod protocol;
 mod queries;

@@ -76,6 +76,14 @@ impl Drawn {
         self.values.retain(|(id, _)| self.own.values().all(|(own, _)| own != id));
     }
 
+    /// Whether a session would learn nothing from it.
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
+            && self.latest.is_none()
+            && self.locked.is_empty()
+            && !self.forgets_earlier
+    }
+
     /// Adds what a later transaction has drawn.
     pub fn absorb(&mut self, later: Self) {
         if later.forgets_earlier {

@@ -29,6 +29,7 @@ struct Gateways {
     run: Run,
     last_id: Arc<AtomicI64>,
     tabs: Arc<Mutex<Vec<Tab>>>,
+    successes: Watched<u64>,
 }
 
 fn answer_in(reply: &Reply) -> Answer {
@@ -43,7 +44,12 @@ impl Gateways {
         let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
         let mut clerk = Client::new(&run, None, &[]).patient();
         world.within(PATIENCE, clerk.insist(&[Statement::new(SCHEMA, &[])])).await;
-        let gateways = Self { run: run.clone(), last_id: Arc::default(), tabs: Arc::default() };
+        let gateways = Self {
+            run: run.clone(),
+            last_id: Arc::default(),
+            tabs: Arc::default(),
+            successes: Watched::new(0),
+        };
         let tasks =
             run.instances().map(|it| run.runtime.spawn_owned(gateways.clone().serve(it))).collect();
         (gateways, ledger, tasks)
@@ -77,7 +83,8 @@ impl Gateways {
             for _ in 0..world.random_in(1..24) {
                 let (text, values) =
                     tab.add_call(|limit| world.random_in(0..limit as u64) as usize);
-                let call = [Statement::new(text, &values)];
+                let mut call = vec![Statement::new(text, &values)];
+                call.extend(world.chance(0.2).then(|| Statement::new("SELECT $1", &[1])));
                 if is_simple {
                     connection.queue(&call);
                 } else if is_named && tab.calls.len() < 8 {
@@ -106,6 +113,7 @@ impl Gateways {
                     )
                 );
                 assert!(is_expected, "{reply:?}");
+                self.successes.update(|it| *it += u64::from(reply.error.is_none()));
                 tab.answers.push(answer_in(&reply));
             }
         }
@@ -116,6 +124,8 @@ impl Gateways {
     async fn verify(self, tasks: Vec<Task<()>>) -> Vec<Tab> {
         let (run, world) = (&self.run, &self.run.world);
         world.heal_and_demand(PATIENCE, run.settle_down()).await;
+        let enough = self.successes.get() + 100;
+        world.within(PATIENCE, self.successes.wait_until(|&it| it >= enough)).await;
         run.stop();
         crate::disks::await_all(run, tasks).await;
         let mut clerk = Client::new(run, None, &[]).patient();

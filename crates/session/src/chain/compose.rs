@@ -13,14 +13,17 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::plan::Plan;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 use conclave_plan::protocol::Formats;
+use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
+use conclave_syntax::ast::Statement::Transaction;
+use conclave_syntax::ast::TransactionControl::{self, Begin, Commit, Start};
 use conclave_transaction::AccessSet;
 use conclave_types::{Member, codec};
-use conclave_value::{Context, Value, fuel, timestamp_of};
+use conclave_value::{Context, Type, Value, fuel, timestamp_of};
 use futures::future::join_all;
 use smallvec::SmallVec;
 
-use super::{CALLS_MAX, Call, CallForm};
+use super::{CALLS_MAX, CallForm, CallPart, PortalCall};
 use crate::forward::message::{Borrowed, ChainHead, Chained, Link, Message};
 use crate::forward::{REQUEST_BYTES_MAX, hub_or_heir};
 use crate::names::Reader;
@@ -29,6 +32,8 @@ use crate::{Session, State};
 
 /// Of different statements in one chain.
 const STATEMENTS_MAX: usize = 32;
+/// Of one call.
+const STEPS_MAX: usize = 16;
 /// With the findings. Those of one call may go beyond it.
 const MESSAGE_BYTES_MAX: usize = 128 << 10;
 
@@ -42,7 +47,11 @@ pub struct Chain {
     pub(super) version: SchemaVersion,
     now: i64,
     pub(super) statements: SmallVec<[Used; 2]>,
-    pub(super) calls: SmallVec<[Pending; 2]>,
+    /// The statements of all its calls, in order.
+    pub(super) steps: SmallVec<[Pending; 2]>,
+    pub(super) call_count: usize,
+    /// One of them replaces the unnamed statement, or drops it.
+    changes_unnamed: bool,
     /// The next call has another home. Its access set follows theirs.
     is_cut_short: bool,
     buffers: Option<Box<Buffers>>,
@@ -50,9 +59,28 @@ pub struct Chain {
 
 pub(super) struct Used {
     pub prepared: Arc<Prepared>,
-    pub plan: Arc<Plan>,
+    /// Absent for `BEGIN` and `COMMIT`.
+    pub plan: Option<Arc<Plan>>,
     pub formats: Formats,
     pub sent: Sent,
+}
+
+impl Used {
+    pub fn control(&self) -> Option<&TransactionControl> {
+        if let Some(Transaction(control)) = &self.prepared.statement.tree {
+            Some(control)
+        } else {
+            None
+        }
+    }
+}
+
+/// Where a statement and its arguments come from.
+#[derive(Clone, Copy)]
+enum Source<'a, 'm> {
+    Portal(&'a PortalCall<'m>),
+    /// Its place in the simple query that was last lifted.
+    Lifted(usize, Sent),
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +91,8 @@ pub(super) struct Pending {
     pub statement: u8,
     pub is_parsed: bool,
     pub is_described: bool,
+    /// Of its call.
+    pub is_last: bool,
 }
 
 /// They are the thread's, since those of each of thousands of connections would be cold.
@@ -117,28 +147,27 @@ impl Session {
         matches!(self.state, State::Idle) && !self.is_skipping
     }
 
-    /// Makes a chain of as many of the next `calls` as can go together. If there is none, the next batch must be given
+    /// Makes a chain of as many of the next calls as can go together. If there is none, the next batch must be given
     /// to [`Self::run`].
     pub fn begin_chain<'a>(
         &mut self,
         engine: &Engine,
-        mut calls: impl Iterator<Item = Call<'a>>,
+        mut parts: impl Iterator<Item = CallPart<'a>>,
     ) -> Option<Chain> {
         assert!(self.is_idle(), "a call is a whole transaction");
-        let mut call = calls.next().filter(|_| !self.configuration.is_for_maintenance)?;
-        let text = if let CallForm::Query(text) = call.form { Some(text) } else { None };
+        let mut part = parts.next().filter(|_| !self.configuration.is_for_maintenance)?;
+        let text = if let CallForm::Query(text) = part.form { Some(text) } else { None };
         let (mut around, mut buffers) =
             (self.surroundings(engine), SPARE_BUFFERS.take().unwrap_or_default());
-        let (version, now) = (around.catalog.version, around.context.now);
-        let (home, began, statements, pending) =
-            (engine.database().me(), engine.runtime().now(), SmallVec::new(), SmallVec::new());
         let mut chain = Chain {
-            home,
-            began,
-            version,
-            now,
-            statements,
-            calls: pending,
+            home: engine.database().me(),
+            began: engine.runtime().now(),
+            version: around.catalog.version,
+            now: around.context.now,
+            statements: SmallVec::new(),
+            steps: SmallVec::new(),
+            call_count: 0,
+            changes_unnamed: false,
             is_cut_short: false,
             buffers: None,
         };
@@ -148,30 +177,33 @@ impl Session {
         buffers.arguments.clear();
         fuel::take();
         // Nothing interrupts this.
-        while chain.calls.len() < limit
+        while chain.call_count < limit
             && burnt <= PREDICTING_FUEL
-            && self.add_call(&mut chain, &call, &around, &mut buffers).is_some()
-            && let Some(next) = calls.next()
+            && self.add_part(&mut chain, &part, &around, &mut buffers).is_some()
+            && let Some(next) = parts.next()
         {
-            (call, burnt) = (next, burnt + fuel::take());
-            around.context.now += 1;
+            (part, burnt) = (next, burnt + fuel::take());
+            around.context.now = chain.now + chain.call_count as i64;
         }
         buffers.values.clear();
-        let routed = chain.calls.len() + usize::from(chain.is_cut_short);
+        let (routed, mut rest) =
+            (chain.call_count + usize::from(chain.is_cut_short), parts.filter(|it| it.is_last));
         if routed >= LONG_PIPELINE
-            || chain.is_cut_short && calls.nth(LONG_PIPELINE - routed - 1).is_some()
+            || chain.is_cut_short && rest.nth(LONG_PIPELINE - routed - 1).is_some()
         {
             engine.router().count_pipelined(&buffers.access_sets[..routed]);
         }
-        let Some(first) = chain.calls.first() else {
+        if chain.call_count == 0 {
             buffers.give_back();
             return None;
-        };
-        self.chaining.on_trial = None;
-        let statement = &chain.statements[usize::from(first.statement)].prepared.statement;
+        }
+        chain.steps.truncate(chain.steps.len() - chain.open_steps().len());
+        self.chaining.on_trial.clear();
         self.list_in(engine);
         self.identity.canceller.reset();
-        self.identity.activity.begin(text.or(Some(statement.template.text.as_bytes())), began);
+        let main = chain.statements.iter().find(|it| it.plan.is_some());
+        let text = text.or(main.map(|it| it.prepared.statement.template.text.as_bytes()));
+        self.identity.activity.begin(text, chain.began);
         chain.buffers = Some(buffers);
         Some(chain)
     }
@@ -190,131 +222,199 @@ impl Session {
         Surroundings { engine, catalog, context }
     }
 
-    fn add_call(
+    fn add_part(
         &mut self,
         chain: &mut Chain,
-        call: &Call,
-        around @ Surroundings { engine, catalog, context }: &Surroundings,
+        part: &CallPart,
+        around: &Surroundings,
         buffers: &mut Buffers,
     ) -> Option<()> {
-        let statement = self.find_statement(chain, &call.form, around)?;
-        let (plan, position) = (&chain.statements[statement].plan, chain.calls.len());
-        let Buffers { access_sets, values, key, arguments, .. } = buffers;
-        Interrupts::Nothing
-            .run(|| self.read_arguments(&call.form, plan, context, values))
-            .ok()??;
-        let start = arguments.len();
-        codec::encode_into(values, arguments);
-        (arguments.len() <= REQUEST_BYTES_MAX).then_some(())?;
-
-        if access_sets.len() == position {
-            access_sets.push(AccessSet::default());
+        match &part.form {
+            CallForm::Portal(portal) => {
+                // The session's unnamed statement changes only once the chain has been answered.
+                let is_stale =
+                    chain.changes_unnamed && portal.statement.is_empty() && portal.parse.is_none();
+                chain.changes_unnamed |= portal.parse.is_some();
+                (!is_stale).then_some(())?;
+                self.add_step(chain, Source::Portal(portal), around, buffers)?;
+            }
+            CallForm::Query(text) => {
+                let count = self.names.lift(text)?;
+                let sent = if count == 1 { Sent::AsQuery } else { Sent::InBlock };
+                chain.changes_unnamed = true;
+                (0..count).try_for_each(|at| {
+                    self.add_step(chain, Source::Lifted(at, sent), around, buffers)
+                })?;
+            }
         }
-        let (access_set, rights) =
-            (&mut access_sets[position], catalog.rights_of(self.configuration.role.as_ref()));
-        access_set.clear();
-        plan.predict((catalog, rights), values, context, key, access_set).then_some(())?;
-        let home = engine.router().route(access_set).unwrap_or(engine.database().me());
-        if position == 0 {
-            // A client's check that its connection is alive needs no row, and must not wait.
-            (access_set.first_row().is_some() || !engine.router().is_behind()).then_some(())?;
-            chain.home = home;
-        } else if home != chain.home && access_set.first_row().is_some() {
-            engine.runtime().probe("sql: another home ended a chain");
-            chain.is_cut_short = true;
-            return None;
+        chain.steps.last_mut()?.bytes = part.bytes as u32;
+        if !part.is_last {
+            return Some(());
         }
-        let (is_parsed, is_described) = match &call.form {
-            CallForm::Query(_) => (false, false),
-            CallForm::Portal(portal) => (portal.parse.is_some(), portal.is_described),
-        };
-        let (bytes, argument_bytes) = (call.bytes as u32, (arguments.len() - start) as u32);
-        chain.calls.push(Pending {
-            bytes,
-            argument_bytes,
-            statement: statement as u8,
-            is_parsed,
-            is_described,
-        });
-        Some(())
+        (self.chaining.on_trial.is_empty() && chain.is_one_transaction(chain.open_steps()))
+            .then_some(())?;
+        chain.end_call(around.engine, &buffers.access_sets[chain.call_count])
     }
 
-    /// Its place among the chain's.
-    fn find_statement(
+    fn add_step(
         &mut self,
         chain: &mut Chain,
-        form: &CallForm,
-        &Surroundings { engine, ref catalog, .. }: &Surroundings,
-    ) -> Option<usize> {
+        source: Source,
+        around @ Surroundings { engine, catalog, context }: &Surroundings,
+        Buffers { access_sets, values, key, arguments, .. }: &mut Buffers,
+    ) -> Option<()> {
         let (reader, text) =
             (Reader { engine: Some(engine), interrupts: Interrupts::Nothing }, Formats::default());
-        let (prepared, formats, sent) = match form {
-            CallForm::Query(query) => (self.names.lift_call(query)?, &text, Sent::AsQuery),
-            CallForm::Portal(portal) => (
-                self.names.statement_of_call(portal, reader)?,
-                &portal.result_formats,
+        let ((prepared, literals), formats, sent) = match source {
+            Source::Lifted(position, sent) => (self.names.lifted_statement(position)?, &text, sent),
+            Source::Portal(it) => (
+                (self.names.statement_of_call(it, reader)?, &[][..]),
+                &it.result_formats,
                 Sent::AsPortal,
             ),
         };
-        let is_same = |it: &Used| Arc::ptr_eq(&it.prepared, prepared) && it.formats == *formats;
-        if let Some(position) = chain.statements.iter().position(is_same) {
-            return Some(position);
-        }
-        if !prepared.trials.are_passed() {
-            self.chaining.on_trial = Some(prepared.clone());
-            return None;
-        }
-        let is_charged = engine.role().is_some() || self.configuration.role.is_some();
-        let plan = Interrupts::Nothing.run(|| prepared.plain_plan(catalog)).ok()??;
-        let may_go = plan.is_forwardable()
-            && !(is_charged && plan.is_unpaid())
-            && (engine.role().is_none() || prepared.statement.is_paid())
-            && prepared.statement.can_be_cached()
-            && plan.fields.as_ref().is_none_or(|fields| formats.fits(fields.len()))
-            && chain.statements.len() < STATEMENTS_MAX;
-        may_go.then(|| {
-            chain.statements.push(Used {
-                prepared: prepared.clone(),
-                plan,
-                formats: formats.clone(),
-                sent,
-            });
-            chain.statements.len() - 1
-        })
-    }
-
-    fn read_arguments(
-        &self,
-        form: &CallForm,
-        plan: &Plan,
-        context: &Context,
-        values: &mut Vec<Value>,
-    ) -> Option<()> {
-        let (literals, mut bytes) = (self.names.lifted_literals(), 0);
-        let fits = match form {
-            CallForm::Query(_) => literals.len() == plan.parameters.len(),
-            CallForm::Portal(it) => {
-                it.parameters.len() == plan.parameters.len()
-                    && it.parameter_formats.fits(it.parameters.len())
-            }
+        let (role, earlier) = (self.configuration.role.as_ref(), chain.open_steps().len());
+        let is_same = |it: &Used| {
+            Arc::ptr_eq(&it.prepared, prepared) && it.sent == sent && it.formats == *formats
         };
-        fits.then(|| values.clear())?;
-        for (at, &base) in plan.parameters.iter().enumerate() {
-            let value = match form {
-                CallForm::Query(_) => lifted_argument(&literals[at], base, context),
-                CallForm::Portal(it) => {
-                    wire_argument(it.parameters[at], it.parameter_formats.of(at), base, context)
-                }
-            };
-            values.push(value.ok()?);
-            bytes += values[at].memory_size();
-            (bytes <= REQUEST_BYTES_MAX).then_some(())?;
+        let statement = chain.statements.iter().position(is_same).or_else(|| {
+            let on_trial = &mut self.chaining.on_trial;
+            if !prepared.trials.are_passed() && !on_trial.iter().any(|it| Arc::ptr_eq(it, prepared))
+            {
+                on_trial.push(prepared.clone());
+            }
+            let used =
+                Used { prepared: prepared.clone(), plan: None, formats: formats.clone(), sent };
+            chain.add_statement(used, around, (!on_trial.is_empty(), role.is_some()))
+        })?;
+        (earlier < STEPS_MAX).then_some(())?;
+        if access_sets.len() == chain.call_count {
+            access_sets.push(AccessSet::default());
+        } else if earlier == 0 {
+            access_sets[chain.call_count].clear();
         }
+        let (plan, start) = (chain.statements[statement].plan.as_deref(), arguments.len());
+        // Otherwise the rest of the call is only looked at for further trials.
+        if self.chaining.on_trial.is_empty() {
+            let types = plan.map_or(&[][..], |plan| &plan.parameters);
+            Interrupts::Nothing
+                .run(|| read_arguments((source, literals), types, context, values))
+                .ok()??;
+            codec::encode_into(values, arguments);
+            let (asker, access_set) =
+                ((&**catalog, catalog.rights_of(role)), &mut access_sets[chain.call_count]);
+            let is_predicted = |plan: &Plan| plan.predict(asker, values, context, key, access_set);
+            (arguments.len() <= REQUEST_BYTES_MAX && plan.is_none_or(is_predicted)).then_some(())?;
+        }
+        let portal = if let Source::Portal(portal) = source { Some(portal) } else { None };
+        chain.steps.push(Pending {
+            bytes: 0,
+            argument_bytes: (arguments.len() - start) as u32,
+            statement: statement as u8,
+            is_parsed: portal.is_some_and(|it| it.parse.is_some()),
+            is_described: portal.is_some_and(|it| it.is_described),
+            is_last: false,
+        });
         Some(())
     }
 }
 
+#[inline]
+fn read_arguments(
+    (source, literals): (Source, &[Value]),
+    types: &[Type],
+    context: &Context,
+    values: &mut Vec<Value>,
+) -> Option<()> {
+    let fits = match source {
+        Source::Lifted(..) => literals.len() == types.len(),
+        Source::Portal(it) => {
+            it.parameters.len() == types.len() && it.parameter_formats.fits(types.len())
+        }
+    };
+    fits.then(|| values.clear())?;
+    let mut bytes = 0;
+    for (at, &base) in types.iter().enumerate() {
+        let value = match source {
+            Source::Lifted(..) => lifted_argument(&literals[at], base, context),
+            Source::Portal(it) => {
+                wire_argument(it.parameters[at], it.parameter_formats.of(at), base, context)
+            }
+        };
+        values.push(value.ok().inspect(|value| bytes += value.memory_size())?);
+        (bytes <= REQUEST_BYTES_MAX).then_some(())?;
+    }
+    Some(())
+}
+
 impl Chain {
+    pub(super) fn statement_of(&self, step: &Pending) -> &Used {
+        &self.statements[usize::from(step.statement)]
+    }
+
+    pub(super) fn calls(&self) -> impl Iterator<Item = &[Pending]> {
+        self.steps.split_inclusive(|step| step.is_last)
+    }
+
+    /// Those of the call that is being added.
+    fn open_steps(&self) -> &[Pending] {
+        &self.steps[self.steps.iter().rposition(|step| step.is_last).map_or(0, |last| last + 1)..]
+    }
+
+    fn is_one_transaction(&self, steps: &[Pending]) -> bool {
+        let control = |step| self.statement_of(step).control();
+        let inner = match steps {
+            [first, inner @ .., last]
+                if matches!(
+                    (control(first), control(last)),
+                    (Some(Begin(_) | Start(_)), Some(Commit))
+                ) =>
+            {
+                inner
+            }
+            _ => steps,
+        };
+        inner.iter().all(|step| self.statement_of(step).plan.is_some())
+    }
+
+    /// Gives it its plan, unless its call is on trial: the long way has a role pay before anything is planned.
+    fn add_statement(
+        &mut self,
+        mut used: Used,
+        Surroundings { engine, catalog, .. }: &Surroundings,
+        (is_on_trial, has_role): (bool, bool),
+    ) -> Option<usize> {
+        let statement = &used.prepared.statement;
+        if !is_on_trial && used.control().is_none() {
+            let plan = Interrupts::Nothing.run(|| used.prepared.plain_plan(catalog)).ok()??;
+            let may_go = plan.is_forwardable()
+                && !((has_role || engine.role().is_some()) && plan.is_unpaid())
+                && (engine.role().is_none() || statement.is_paid())
+                && plan.fields.as_ref().is_none_or(|fields| used.formats.fits(fields.len()));
+            used.plan = Some(may_go.then_some(plan)?);
+        }
+        (statement.can_be_cached() && self.statements.len() < STATEMENTS_MAX).then_some(())?;
+        self.statements.push(used);
+        Some(self.statements.len() - 1)
+    }
+
+    /// Takes the call that is being added, if it has the chain's home.
+    fn end_call(&mut self, engine: &Engine, access_set: &AccessSet) -> Option<()> {
+        let home = engine.router().route(access_set).unwrap_or(engine.database().me());
+        if self.call_count == 0 {
+            // A client's check that its connection is alive needs no row, and must not wait.
+            (access_set.first_row().is_some() || !engine.router().is_behind()).then_some(())?;
+            self.home = home;
+        } else if home != self.home && access_set.first_row().is_some() {
+            engine.runtime().probe("sql: another home ended a chain");
+            self.is_cut_short = true;
+            return None;
+        }
+        self.steps.last_mut()?.is_last = true;
+        self.call_count += 1;
+        Some(())
+    }
+
     /// Asks the runs about the rows of all the calls. Returns whether some must also be [read](Self::read_ahead).
     pub(super) fn look_ahead(&mut self, engine: &Engine) -> bool {
         let access_sets = self.access_sets();
@@ -322,13 +422,15 @@ impl Chain {
         access_sets.iter().any(AccessSet::needs_reads)
     }
 
-    pub(super) async fn read_ahead(&mut self, engine: &Engine) {
+    pub(super) async fn read_ahead(&mut self, engine: &Engine, stopwatch: &Stopwatch) {
+        engine.database().yield_to_congestion().await;
+        let _waiting = stopwatch.wait(Wait::DiskRead);
         let unsettled = self.access_sets().iter_mut().filter(|it| it.needs_reads());
         join_all(Vec::from_iter(unsettled.map(|it| engine.database().read_ahead(it)))).await;
     }
 
     fn access_sets(&mut self) -> &mut [AccessSet] {
-        &mut self.buffers.as_mut().expect("it has not been sent").access_sets[..self.calls.len()]
+        &mut self.buffers.as_mut().expect("it has not been sent").access_sets[..self.call_count]
     }
 
     /// Chooses its hub, and drops the calls for which the message has no room.
@@ -370,19 +472,20 @@ impl Chain {
         message.clear();
         codec::encode_into(&Message::Chain(head), message);
         let (mut arguments, mut count) = (&arguments[..], 0);
-        for (call, access_set) in self.calls.iter().zip(access_sets) {
+        for (position, &Pending { statement, argument_bytes, is_last, .. }) in
+            self.steps.iter().enumerate()
+        {
             let arguments =
-                arguments.split_off(..call.argument_bytes as usize).expect("they were encoded");
-            codec::encode_into(
-                &Link { statement: call.statement, arguments, findings: access_set.findings() },
-                message,
-            );
-            count += 1;
-            if message.len() > MESSAGE_BYTES_MAX {
+                arguments.split_off(..argument_bytes as usize).expect("they were encoded");
+            let findings = if is_last { access_sets[count].findings() } else { &[] };
+            codec::encode_into(&Link { statement, is_last, arguments, findings }, message);
+            count += usize::from(is_last);
+            if is_last && message.len() > MESSAGE_BYTES_MAX {
+                self.steps.truncate(position + 1);
                 break;
             }
         }
-        self.calls.truncate(count);
+        self.call_count = count;
         buffers
     }
 }

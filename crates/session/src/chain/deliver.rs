@@ -7,7 +7,7 @@ use conclave_execute::Engine;
 use conclave_execute::answers::responses;
 use conclave_plan::protocol::{Client, Response, TransactionStatus};
 use conclave_plan::stop::{Flow, Stop, blames_a_failure};
-use conclave_profile::{Stopwatch, Wait};
+use conclave_profile::Stopwatch;
 use conclave_routing::{Outcome, Terms};
 use conclave_transaction::{Error, SessionId};
 use conclave_types::codec;
@@ -15,10 +15,10 @@ use conclave_value::SqlError;
 
 use super::compose::{Pending, Used};
 use super::{CALLS_MAX, CALLS_MIN, Chain};
-use crate::Session;
 use crate::forward::message::Reply;
 use crate::forward::{HUBS_MAX, HUBS_OF_ROLE_MAX, keeping_locks, time_left_for_hub};
 use crate::step::{Sent, result_fields};
+use crate::{Session, State};
 
 /// Why the first of the calls without an answer has none.
 enum Halt {
@@ -34,14 +34,13 @@ fn error_of(error: Error) -> SqlError {
     Stop::from(error).into_error()
 }
 
-impl Chain {
-    fn statement_of(&self, call: &Pending) -> &Used {
-        &self.statements[usize::from(call.statement)]
-    }
+fn with_margin(calls: usize) -> usize {
+    calls + calls / 2
+}
 
-    fn may_have_effect(&self, call: &Pending) -> bool {
-        let plan = &self.statement_of(call).plan;
-        !plan.is_plain_query() || plan.uses.acts
+impl Chain {
+    fn may_have_effect(&self, step: &Pending) -> bool {
+        self.statement_of(step).plan.as_ref().is_some_and(|it| !it.is_plain_query() || it.uses.acts)
     }
 }
 
@@ -69,34 +68,27 @@ impl Session {
         let (mut answered, halt) = self.deliver(engine, chain, &outcome, client);
         let now = engine.runtime().now();
         self.was_blocked = false;
-        if answered == chain.calls.len() {
+        if answered == chain.call_count {
             self.chaining.calls_max =
-                self.chaining.calls_max.map(|it| 2 * it).filter(|&it| it < CALLS_MAX);
-        } else {
+                self.chaining.calls_max.map(with_margin).filter(|&it| it < CALLS_MAX);
+        } else if self.is_idle() {
             let halt =
                 halt.unwrap_or_else(|| self.judge_failure(engine, chain, &outcome, answered));
             let (error, count) = self.heed(halt, chain, answered);
             if let Some(error) = error {
                 self.was_blocked = blames_a_failure(&error)
-                    && now - chain.began >= engine.settings().request_limit / 2;
-                for call in &chain.calls[answered..][..count] {
-                    self.frame(chain, call, client);
+                    && now - chain.began >= engine.settings().request_limit / 3;
+                for call in chain.calls().skip(answered).take(count) {
+                    self.frame(chain, &call[0], client);
                     client.send(Response::Error(error.clone()));
                     client.ready(TransactionStatus::Idle);
                 }
                 answered += count;
             }
         }
-        let answered = &chain.calls[..answered];
-        self.chaining.count_answered(answered.len());
-        if let Some(last) =
-            answered.iter().rfind(|it| it.is_parsed || chain.statement_of(it).sent == Sent::AsQuery)
-        {
-            self.names
-                .set_unnamed(last.is_parsed.then(|| &chain.statement_of(last).prepared.statement));
-        }
-        self.identity.activity.end(TransactionStatus::Idle, now);
-        answered.iter().map(|call| call.bytes as usize).sum()
+        self.chaining.count_answered(answered);
+        self.identity.activity.end(self.status(), now);
+        chain.calls().take(answered).flatten().map(|step| step.bytes as usize).sum()
     }
 
     /// Keeps `outcome` at what is known, should it be given up.
@@ -108,22 +100,22 @@ impl Session {
         outcome: &mut Outcome,
     ) -> Flow<()> {
         let identity = &self.identity;
-        engine.database().yield_to_congestion().await;
-        if chain.look_ahead(engine) {
-            let _waiting = stopwatch.wait(Wait::DiskRead);
-            stopwatch.time(Box::pin(chain.read_ahead(engine))).await;
+        let mut now = chain.began;
+        if chain.look_ahead(engine) || engine.database().membership().mesh().is_congested() {
+            stopwatch.time(Box::pin(chain.read_ahead(engine, stopwatch))).await;
+            now = engine.runtime().now();
         }
         // Only what has a locker can be abandoned.
         let session =
             SessionId { pid: identity.pid().0.cast_unsigned(), origin: engine.database().me() };
         let locker =
             (!identity.locks.is_empty()).then(|| Arc::new(engine.locks().for_transaction(session)));
-        let time_left = time_left_for_hub(identity, engine)?;
+        let time_left = time_left_for_hub(identity, engine, now)?;
         let buffers =
             chain.write_message((self, engine), locker.as_ref().map(|it| it.number()), time_left);
         let terms = Terms {
             role: engine.role().unwrap_or_default(),
-            calls: chain.calls.len() as u32,
+            calls: chain.steps.len() as u32,
             is_new: locker.is_none(),
             timeout: self.configuration.statement_timeout,
         };
@@ -146,18 +138,14 @@ impl Session {
         client: &mut dyn Client,
     ) -> (usize, Option<Halt>) {
         let (had_texts, mut count) = (std::mem::take(&mut self.chaining.sends_texts), 0);
-        for (call, answer) in chain.calls.iter().zip(outcome.answers()) {
+        for (call, answer) in chain.calls().zip(outcome.answers()) {
             let halt = match codec::decode(answer) {
                 Ok(Reply::Answered { version, answers, drawn }) => {
                     if version != chain.version {
                         engine.hear_of_schema(version);
                     }
-                    self.identity.drawn.absorb(drawn.into_owned());
-                    self.frame(chain, call, client);
-                    let wanted =
-                        responses(answers).map(|it| it.0).filter(|it| self.configuration.wants(it));
-                    wanted.for_each(|response| client.send(response));
-                    client.ready(TransactionStatus::Idle);
+                    drawn.into_iter().for_each(|drawn| self.identity.drawn.absorb(*drawn));
+                    self.answer(chain, call, answers, client);
                     count += 1;
                     continue;
                 }
@@ -183,18 +171,39 @@ impl Session {
         error
     }
 
-    /// The answers to the messages before its `Execute`.
-    fn frame(&self, chain: &Chain, call: &Pending, client: &mut dyn Client) {
-        let Used { plan, formats, sent, .. } = chain.statement_of(call);
-        if call.is_parsed {
+    fn answer(&mut self, chain: &Chain, call: &[Pending], answers: &[u8], client: &mut dyn Client) {
+        assert!(self.is_idle(), "a block that has failed ends its chain");
+        let mut later_steps = call[1..].iter();
+        self.frame(chain, &call[0], client);
+        for (response, _) in responses(answers) {
+            let next = matches!(response, Response::Complete(_)).then(|| later_steps.next());
+            if matches!(response, Response::Error(_))
+                && chain.statement_of(&call[0]).control().is_some()
+            {
+                self.state = State::Failed;
+            }
+            if self.configuration.wants(&response) {
+                client.send(response);
+            }
+            next.flatten().inspect(|step| self.frame(chain, step, client));
+        }
+        client.ready(self.status());
+    }
+
+    /// Does what the messages before a step's `Execute` ask for.
+    #[inline]
+    fn frame(&mut self, chain: &Chain, step: &Pending, client: &mut dyn Client) {
+        let Used { prepared, plan, formats, sent } = chain.statement_of(step);
+        if *sent != Sent::AsPortal {
+            return self.names.set_unnamed(None);
+        } else if step.is_parsed {
+            self.names.set_unnamed(Some(&prepared.statement));
             client.send(Response::ParseComplete);
         }
-        if *sent == Sent::AsPortal {
-            client.send(Response::BindComplete);
-        }
-        if call.is_described {
+        client.send(Response::BindComplete);
+        if step.is_described {
             let columns = |fields| Response::RowDescription(fields, formats.clone());
-            client.send(result_fields(plan).map_or(Response::NoData, columns));
+            client.send(plan.as_deref().and_then(result_fields).map_or(Response::NoData, columns));
         }
     }
 
@@ -208,7 +217,7 @@ impl Session {
         match &outcome.failure {
             None => Halt::NotBegun,
             Some(Error::Unknown)
-                if chain.calls[answered..].iter().any(|it| chain.may_have_effect(it)) =>
+                if chain.calls().skip(answered).flatten().any(|it| chain.may_have_effect(it)) =>
             {
                 Halt::Unknown
             }
@@ -219,9 +228,9 @@ impl Session {
                 });
                 let chaining = &mut self.chaining;
                 (chaining.suspects, chaining.deaths) =
-                    (chaining.suspects.max(chain.calls.len()), chaining.deaths + 1);
+                    (chaining.suspects.max(chain.call_count), chaining.deaths + 1);
                 chaining.fatal_after.extend(
-                    outcome.fatal_call.map(|it| it as usize).filter(|&it| it < chain.calls.len()),
+                    outcome.fatal_call.map(|it| it as usize).filter(|&it| it < chain.call_count),
                 );
                 Halt::NotBegun
             }
@@ -231,21 +240,22 @@ impl Session {
 
     /// Returns the error, if any, that the next calls get, and how many do.
     fn heed(&mut self, halt: Halt, chain: &Chain, answered: usize) -> (Option<SqlError>, usize) {
-        let rest = &chain.calls[answered..];
-        self.chaining.calls_max = Some((2 * answered).clamp(CALLS_MIN, CALLS_MAX));
+        let rest = chain.call_count - answered;
+        self.chaining.calls_max = Some(with_margin(answered).clamp(CALLS_MIN, CALLS_MAX));
         // Any of them may be what stops the hubs.
         let deaths_max =
             if self.identity.user.is_administrator { HUBS_MAX } else { HUBS_OF_ROLE_MAX };
         match halt {
-            Halt::Unknown => (Some(error_of(Error::Unknown)), rest.len()),
+            Halt::Unknown => (Some(error_of(Error::Unknown)), rest),
             _ if self.chaining.deaths >= deaths_max => {
                 self.chaining.deaths -= 1;
-                (Some(error_of(Error::Unavailable)), rest.len())
+                (Some(error_of(Error::Unavailable)), rest)
             }
             Halt::Failed(error) => (Some(error), 1),
             Halt::NotBegun => (self.identity.canceller.reason(), 1),
             Halt::Declined => {
-                chain.statement_of(&rest[0]).prepared.trials.require_another();
+                let steps = chain.calls().nth(answered).into_iter().flatten();
+                steps.for_each(|step| chain.statement_of(step).prepared.trials.require_another());
                 (self.identity.canceller.reason(), 1)
             }
         }

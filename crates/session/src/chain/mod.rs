@@ -1,4 +1,4 @@
-//! The short way for a *call*: one statement that is a whole transaction, and needs nothing of its session.
+//! The short way for a *call*: a few statements that are a whole transaction, and need nothing of its session.
 //!
 //! A connection's calls that have arrived, and have one home, are sent there as one *chain* (`forward::links`), even if
 //! that is this instance. No step or script is made here. Their messages stay with the connection until they have been
@@ -29,11 +29,13 @@ const CALLS_MIN: usize = 8;
 /// A declined run may leave a gap in a sequence. So a statement is chained only after so many runs in a row that would not have been declined.
 const TRIALS: u8 = 3;
 
-/// The messages of one call, up to the one that asks for `ReadyForQuery`.
-pub struct Call<'a> {
+/// A simple query, or the messages for one statement of a call.
+pub struct CallPart<'a> {
     /// Their length.
     pub bytes: usize,
     pub form: CallForm<'a>,
+    /// They end with one that asks for `ReadyForQuery`.
+    pub is_last: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it lives only to be taken apart")]
@@ -71,8 +73,8 @@ impl Trials {
 #[derive(Default)]
 pub(super) struct Chaining {
     ground: Option<Ground>,
-    /// The statement that is about to be run the long way, for want of trials.
-    on_trial: Option<Arc<Prepared>>,
+    /// The statements that are about to be run the long way, for want of trials.
+    on_trial: Vec<Arc<Prepared>>,
     /// Once a chain has ended early, how many calls the next may have. All beyond its end were prepared in vain.
     calls_max: Option<usize>,
     /// The hub did not know a statement.
@@ -103,7 +105,7 @@ impl Session {
     /// Must follow each batch that has been run the long way.
     pub(super) fn end_trial(&mut self) {
         let was_needed = self.identity.was_needed.swap(false, Relaxed);
-        if let Some(prepared) = self.chaining.on_trial.take() {
+        for prepared in std::mem::take(&mut self.chaining.on_trial) {
             let Trials(passed) = &prepared.trials;
             passed
                 .store(if was_needed { 0 } else { TRIALS.min(passed.load(Relaxed) + 1) }, Relaxed);

@@ -124,7 +124,7 @@ fn answered(work: &Work) -> Vec<u8> {
         &Reply::Answered {
             version,
             answers: work.answers.held(),
-            drawn: Cow::Borrowed(&work.attempt.drawn),
+            drawn: (!work.attempt.drawn.is_empty()).then(|| Box::new(work.attempt.drawn.clone())),
         },
         &mut reply,
     );

@@ -18,7 +18,7 @@ use conclave_value::SqlState;
 use super::hub::{BLOCKED_AFTER, ForwardedRequest, SILENCE_WHEN_UNSURE, until};
 use super::message::Reply;
 use super::stage::{Ground, OpenChain, Stage};
-use crate::script::{Script, Site};
+use crate::script::{Ending, Script, Site};
 
 /// Only its first call may go on after a chain has run for so long.
 const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
@@ -61,7 +61,10 @@ impl Runner {
             let outcome =
                 self.run_call(&mut script, (forwarded, open), (place, position), deadline).await;
             (place, position) = (place + 1, position + 1);
-            if outcome.is_err() || (place == open.staged.end && open.bytes_left == 0) {
+            // After a block that has failed, its client has first to end that.
+            if matches!(outcome, Err(_) | Ok(Ending::Failed))
+                || (place == open.staged.end && open.bytes_left == 0)
+            {
                 break outcome;
             }
             let engine = &self.stage.grounds[open.ground].engine;
@@ -87,8 +90,8 @@ impl Runner {
         };
         let mut chain = script.chain().take().expect("it was given one");
         match outcome {
-            Ok(()) if script.work.has_grown() => {}
-            Ok(()) => self.script = Some(script),
+            Ok(_) if script.work.has_grown() => {}
+            Ok(_) => self.script = Some(script),
             Err(stop) => {
                 drop(script);
                 let runtime = self.stage.grounds[open.ground].engine.runtime();
@@ -109,13 +112,20 @@ impl Runner {
         (forwarded, open): (&Forwarded, &OpenChain),
         (place, position): (usize, u32),
         deadline: Instant,
-    ) -> Flow<()> {
+    ) -> Flow<Ending> {
         let Ground { engine, catalog, configuration, statements, .. } =
             &mut self.stage.grounds[open.ground];
         let (call, access_set) = (&mut self.stage.calls[place], &self.stage.access_sets[place]);
+        let step =
+            |(at, arguments): (usize, _)| statements[at].step_with(arguments, call.is_predicted);
+        let earlier =
+            (!call.earlier.is_empty()).then(|| Vec::from_iter(call.earlier.drain(..).map(step)));
         let (statement, id) = (&mut statements[call.statement], forwarded.id.of_call(position));
         statement.bind(call);
         script.renew(&mut statement.steps);
+        if let Some(earlier) = earlier {
+            script.steps.splice(..0, earlier);
+        }
         let work = &mut script.work;
         engine.router().renew_forwarded(&mut work.transaction, forwarded);
         work.renew(catalog, configuration, open.now + i64::from(position));
@@ -138,10 +148,13 @@ impl Runner {
                 {
                     return Err(Stop::Retry(Retry::Declined));
                 }
-                script.run(engine, None, access_set).await.map(drop)
+                script.run(engine, None, access_set).await.map(|(ending, _)| ending)
             });
             until(engine, deadline, pin!(id.answer_for(run))).await
         };
+        if script.steps.len() > 1 {
+            script.steps.drain(..script.steps.len() - 1);
+        }
         std::mem::swap(&mut script.steps, &mut statement.steps);
         statement.unbind();
         script.work.locks.release_all();

@@ -21,7 +21,7 @@ use crate::step::Sent;
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
 pub(crate) enum Message<'a> {
-    /// It is followed by a [`Link`] for each call. [`Self::chain_in`] takes it to be the first variant.
+    /// It is followed by a [`Link`] for each statement. [`Self::chain_in`] takes it to be the first variant.
     Chain(#[serde(borrow)] ChainHead<'a>),
     Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
@@ -109,6 +109,8 @@ pub(crate) struct Chained<'a> {
 pub(crate) struct Link<'a> {
     /// Its place in the head.
     pub statement: u8,
+    /// Of the statements of its call. Only that has findings.
+    pub is_last: bool,
     /// An encoded list of values.
     #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
     pub arguments: &'a [u8],
@@ -176,13 +178,14 @@ impl<'a> Reference<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
 pub(crate) enum Reply<'a> {
     /// It committed, unless the answers end in an error.
     Answered {
         version: SchemaVersion,
         #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
         answers: &'a [u8],
-        drawn: Cow<'a, Drawn>,
+        drawn: Option<Box<Drawn>>,
     },
     /// It stays open.
     Paused {

@@ -37,8 +37,12 @@ pub(crate) const HUBS_OF_ROLE_MAX: usize = 2;
 const TIME_TO_REPLY: Duration = Duration::from_millis(500);
 
 /// In milliseconds. Once this instance stops waiting, only "unknown" is left to say.
-pub(crate) fn time_left_for_hub(identity: &Identity, engine: &Engine) -> Flow<u16> {
-    let spent = identity.deadline.spent(engine.runtime().now());
+pub(crate) fn time_left_for_hub(
+    identity: &Identity,
+    engine: &Engine,
+    now: conclave_runtime::Instant,
+) -> Flow<u16> {
+    let spent = identity.deadline.spent(now);
     let left = engine.settings().request_limit.saturating_sub(spent);
     let left = left.min(engine.database().settings().blocked_limit + TIME_TO_REPLY / 2);
     let left = left.checked_sub(TIME_TO_REPLY).ok_or(Error::Unavailable)?;
@@ -133,7 +137,7 @@ impl Script {
             let stay = self.stay(engine, hub, identity);
             let request = self.request(
                 stay,
-                (time_left_for_hub(identity, engine)?, deadlines.patience(engine)),
+                (time_left_for_hub(identity, engine, runtime.now())?, deadlines.patience(engine)),
                 with_texts,
             );
             if request.len() > REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len() {
@@ -153,7 +157,7 @@ impl Script {
                 Reply::Answered { version, answers, drawn } => {
                     engine.hear_of_schema(version);
                     self.note_ended_on_hub(engine);
-                    self.work.attempt.drawn = drawn.into_owned();
+                    self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
                     return Ok(Some(self.merge(answers)));
                 }
                 Reply::Paused { version, answers, drawn, draws, choices, grants, is_awaited } => {

@@ -63,6 +63,8 @@ pub(super) struct StagedCall {
     /// Its place among the ground's.
     pub statement: usize,
     pub arguments: Vec<Value>,
+    /// The same for the statements before that, if it has several.
+    pub earlier: Vec<(usize, Vec<Value>)>,
     /// Within the request.
     pub findings: Range<usize>,
     /// If so, its arguments are what the statement's plan takes.
@@ -175,23 +177,37 @@ impl Stage {
             }
             let (call, access_set) =
                 (&mut self.calls[chain.staged.end], &mut self.access_sets[chain.staged.end]);
-            let link: Link;
-            (link, links) = codec::decode_prefix(links).expect("members encode them");
-            let end = request.len() - links.len();
-            (call.statement, call.findings) = (
-                chain.statements[usize::from(link.statement)] as usize,
-                end - link.findings.len()..end,
-            );
             context.now = chain.now + i64::from(chain.staged_count);
             access_set.clear();
-            call.is_predicted = id.of_call(chain.staged_count).blamed_for(|| {
-                decode_values(link.arguments, &mut call.arguments);
-                statements[call.statement].plan.as_ref().is_some_and(|plan| {
-                    chain.version == catalog.version
-                        && !(role.is_some() && plan.is_unpaid())
-                        && plan.predict(asker, &call.arguments, context, &mut self.key, access_set)
-                })
-            });
+            call.earlier.clear();
+            call.is_predicted = chain.version == catalog.version;
+            loop {
+                let link: Link;
+                (link, links) = codec::decode_prefix(links).expect("members encode them");
+                call.statement = chain.statements[usize::from(link.statement)] as usize;
+                call.is_predicted = id.of_call(chain.staged_count).blamed_for(|| {
+                    decode_values(link.arguments, &mut call.arguments);
+                    let KnownStatement { plan, steps, .. } = &statements[call.statement];
+                    let predict = |plan: &Arc<Plan>| {
+                        !(role.is_some() && plan.is_unpaid())
+                            && plan.predict(
+                                asker,
+                                &call.arguments,
+                                context,
+                                &mut self.key,
+                                access_set,
+                            )
+                    };
+                    call.is_predicted
+                        && plan.as_ref().map_or_else(|| steps[0].control().is_some(), predict)
+                });
+                if link.is_last {
+                    let end = request.len() - links.len();
+                    call.findings = end - link.findings.len()..end;
+                    break;
+                }
+                call.earlier.push((call.statement, std::mem::take(&mut call.arguments)));
+            }
             chain.staged.end += 1;
             chain.staged_count += 1;
         }
@@ -227,8 +243,8 @@ impl Ground {
     #[cold]
     fn learn(&mut self, chained: &Chained) -> Option<usize> {
         let statement = statement_of(&self.engine, &chained.statement)?;
-        let plan =
-            Interrupts::Nothing.run(|| statement.plan(&self.catalog)).ok().and_then(Result::ok);
+        let plan = || statement.planned().and_then(|_| statement.plan(&self.catalog).ok());
+        let plan = Interrupts::Nothing.run(plan).ok().flatten();
         let run = Execute {
             formats: chained.formats.as_ref().clone(),
             sent: chained.sent,
@@ -258,6 +274,15 @@ impl KnownStatement {
             run.exchange_values(&mut Vec::new(), None);
         }
         run.bound.iter_mut().for_each(|(_, values)| values.clear());
+    }
+
+    /// A further step, for a statement that is not the last of its call.
+    pub fn step_with(&self, mut arguments: Vec<Value>, is_predicted: bool) -> Step {
+        let [Step::Execute(own)] = &self.steps[..] else { unreachable!("it has one step") };
+        let mut run = Execute::simple(own.prepared.clone(), Arguments::Values(Vec::new()));
+        (run.formats, run.sent, run.zone) = (own.formats.clone(), own.sent, own.zone.clone());
+        run.exchange_values(&mut arguments, self.plan.as_ref().filter(|_| is_predicted));
+        Step::Execute(run)
     }
 
     /// Has its step run with the call's arguments.

@@ -147,7 +147,7 @@ impl Connection {
         let engine = self.engine.clone().unwrap();
         (self.inbox.tags, self.inbox.status) = Default::default();
         while self.inbox.status.is_none() {
-            let call = Call { bytes: 1, form: CallForm::Query(text.as_bytes()) };
+            let call = CallPart { bytes: 1, form: CallForm::Query(text.as_bytes()), is_last: true };
             let Some(mut chain) = self.session.begin_chain(&engine, [call].into_iter()) else {
                 return self.query(text).await;
             };

@@ -1,0 +1,292 @@
+//! One run of a transaction's steps, up to its commit or its confirmation.
+
+use conclave_execute::change::Changer;
+use conclave_execute::executor::{Executor, Origin};
+use conclave_execute::locks::access::Patience;
+use conclave_execute::work::Work;
+use conclave_execute::{Engine, Identity, routine};
+use conclave_plan::catalog::Oid;
+use conclave_plan::protocol::Response;
+use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_runtime::Instant;
+use conclave_transaction::AccessSet;
+use conclave_value::SqlError;
+
+use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
+use crate::command::Block;
+use crate::forward::send_batch;
+use crate::step::Step;
+
+impl Script {
+    #[inline]
+    async fn prepare_attempt(
+        &mut self,
+        engine: &Engine,
+        start: usize,
+        access_set: &AccessSet,
+    ) -> Flow<()> {
+        if start == 0 && !self.work.request.is_interactive && !self.work.strategy.wants_snapshot {
+            self.work.transaction.prefetch(access_set).await?;
+        }
+        if let Site::Forwarded(forwarded) = &self.site {
+            // A snapshot need not have the commits of its chain, which have yet to be answered.
+            if self.work.request.is_chained && self.work.will_read_snapshot() {
+                return Err(Stop::Retry(Retry::Declined));
+            }
+            self.work.read_catalog(engine).await?;
+            forwarded.require_same_plans(
+                engine,
+                &self.work.attempt.catalog,
+                &self.steps[start..],
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn attempt(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<&mut Origin<'_>>,
+        start: usize,
+        access_set: &AccessSet,
+    ) -> Flow<Ended> {
+        self.prepare_attempt(engine, start, access_set).await?;
+        let own = origin.as_deref_mut().map(Origin::reborrow);
+        let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
+        if start == 0 && executor.work.is_draft() {
+            Box::pin(prepare_draft(&mut executor)).await?;
+        }
+        let (mut failed, mut mark) = (None, executor.work.answers.mark());
+        let draft_began = executor.work.is_draft().then(|| engine.runtime().now());
+        for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
+            executor.work.attempt.step = position.saturating_sub(self.first);
+            let is_new = position >= self.first;
+            if position == self.first && start < position {
+                executor.work.end_replay()?;
+            } else if position > self.first && step.setting().is_none() {
+                self.patience = Patience::of(&executor.work.attempt.configuration);
+            }
+            executor.make_room_for_step().await?;
+            executor.replay_patience = (!is_new).then_some(self.patience);
+            mark = executor.work.answers.mark();
+            match take_step(&mut self.block, step, is_new, &mut executor).await {
+                Ok(()) => {}
+                Err(Stop::Error(error)) => {
+                    answer_with(error, &mut executor)?;
+                    self.block.fail(executor.work);
+                    failed = position.checked_sub(self.first);
+                    if is_new {
+                        break;
+                    }
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        let commits = || self.block.ending(self.closes) == Ending::Committed;
+        if self.block.has_duties(executor.work)
+            && commits()
+            && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
+        {
+            if let Stop::Retry(Retry::Barred(table)) = stop {
+                Box::pin(executor.holding().outlast_hold(table)).await?;
+            }
+            let Stop::Error(error) = stop else { return Err(stop) };
+            // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
+            let last = self.steps[self.first..].last();
+            _ = last.is_some_and(|it| !it.is_framing()) && executor.work.answers.take_back(mark);
+            answer_with(error, &mut executor)?;
+            failed = Some(self.steps.len() - self.first);
+        }
+        let ending = self.block.ending(self.closes);
+        executor
+            .locking()
+            .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
+            .await?;
+        vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
+        if matches!(ending, Ending::Stays | Ending::Committed) {
+            executor.work.keep_to_first_query(engine, ending == Ending::Stays).await?;
+        }
+        if ending == Ending::Committed && executor.has_effects_to_commit() {
+            Box::pin(executor.commit_effects()).await?;
+        }
+        if ending == Ending::Committed && executor.work.is_draft_with_changes() {
+            let commit = commit_draft(&mut executor, &mut self.phase);
+            return Box::pin(commit).await.map(|()| (ending, failed));
+        }
+        let deadline = executor.deadline;
+        drop(executor);
+        self.conclude_under_locks(engine, origin, ending, deadline).await.map(|()| (ending, failed))
+    }
+
+    /// Concludes, after waiting for whoever holds a lock that is only noted. The last statement may last until `deadline`.
+    #[inline]
+    async fn conclude_under_locks(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<&mut Origin<'_>>,
+        ending: Ending,
+        deadline: Option<Instant>,
+    ) -> Flow<()> {
+        loop {
+            self.work.transaction.check_notes_for(Some(self.work.locks.claimant()));
+            let outcome =
+                self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
+            self.work.transaction.check_notes_for(None);
+            let Err(Stop::Retry(Retry::Locked)) = outcome else { return outcome };
+            self.phase = Phase::Running;
+            let origin = origin.as_deref_mut().map(Origin::reborrow);
+            let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+            executor.deadline = deadline;
+            Box::pin(executor.locking().take_passes()).await?;
+        }
+    }
+
+    /// Commits or confirms what has been run.
+    #[inline]
+    async fn conclude(
+        &mut self,
+        engine: &Engine,
+        identity: Option<&Identity>,
+        ending: Ending,
+    ) -> Flow<()> {
+        if ending == Ending::Stays {
+            self.work.weigh(engine, 0)?;
+        }
+        let is_away = self.site.is_remote() && ending != Ending::RolledBack;
+        assert!(!is_away, "invariant 7: it goes on here, but its statements ran on a hub");
+        if ending == Ending::Committed && self.work.transaction.has_writes() {
+            self.begin_commit();
+        }
+        let (work, commits) = (&mut self.work, ending == Ending::Committed);
+        if let Some(identity) = identity.filter(|_| work.transaction.row_of_batch().is_some())
+            && Box::pin(send_batch(engine, work, identity, commits)).await?
+        {
+            if ending == Ending::Stays {
+                work.settle_locks();
+            }
+            return Ok(());
+        }
+        if commits && work.locks.are_told && !work.transaction.has_writes() {
+            // An evicted member's locks may have gone to others. A write would have shown that.
+            let database = engine.database();
+            Box::pin(database.unless_blocked(database.committer().confirm_membership())).await?;
+        }
+        match (commits, &mut self.site) {
+            (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
+            (true, _) => {
+                // The next in a row's queue can start at once: its own record will follow this one.
+                let Work { transaction, locks, .. } = &mut self.work;
+                transaction.commit_and(|| locks.release_all()).await?
+            }
+            (false, Site::Forwarded(forwarded)) => {
+                Box::pin(forwarded.confirm(engine, &mut self.work)).await?
+            }
+            _ if self.work.has_read() => self.work.transaction.confirm().await?,
+            _ => {}
+        }
+        if ending == Ending::Stays {
+            self.work.settle_locks();
+        }
+        if ending == Ending::Stays && self.work.tape.has_holds() {
+            Box::pin(self.work.give_up_tables(engine)).await?;
+        }
+        Ok(())
+    }
+
+    fn begin_commit(&mut self) {
+        assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
+        self.phase = Phase::InDoubt;
+    }
+}
+
+async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
+    executor.holding().keep_other_drafts_out().await?;
+    executor.holding().bar_readers_again().await?;
+    executor.holding().prepare_for_newcomers().await
+}
+
+/// Must follow the last of the new steps. If it is a draft that stays open, they `began` then.
+#[inline]
+async fn vouch_for_answers(executor: &mut Executor<'_>, began: Option<Instant>) -> Flow<()> {
+    if executor.holding().has_unsettled_absences() {
+        Box::pin(executor.holding().settle_absences()).await?;
+    }
+    executor.work.answers.require_caught_up()?;
+    executor.require_effects()?;
+    let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_ATTEMPT);
+    if is_slow && executor.work.strategy.is_replayable {
+        Box::pin(Changer::new(executor).run_again_if_missed()).await?;
+    }
+    Ok(())
+}
+
+async fn take_step(
+    block: &mut Block,
+    step: &mut Step,
+    is_new: bool,
+    executor: &mut Executor<'_>,
+) -> Flow<()> {
+    let (statement, mark) = (executor.work.attempt.statement, executor.work.answers.mark());
+    let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
+    executor.is_in_step = true;
+    let outcome = match block.perform(step, executor).await {
+        Err(Stop::Retry(Retry::Barred(table))) => {
+            Box::pin(wait_out_bar(step, table, executor)).await
+        }
+        outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.holding().has_unsettled_absences() => {
+            Box::pin(executor.holding().settle_absences()).await.and(outcome)
+        }
+        outcome => outcome,
+    };
+    // A wait for its locks is a part of the step, and so is the error that may end that wait.
+    let outcome = match outcome {
+        Ok(()) if is_new && executor.work.request.is_interactive => {
+            executor.locking().make_locks_real().await
+        }
+        Ok(()) | Err(Stop::Error(_)) if undo.is_some() => {
+            executor.locking().make_locks_real().await.and(outcome)
+        }
+        outcome => outcome,
+    };
+    executor.is_in_step = false;
+    let outcome = match outcome {
+        Err(Stop::Abort(Abort::Interrupted(error))) if let Some(undo) = undo => {
+            // From now on the step is just its error, unless some of its rows have left.
+            if executor.work.answers.take_back(mark) {
+                executor.work.forget_step(undo);
+            } else {
+                // Those rows may show values that it has drawn and locks that it has taken.
+                executor.work.strategy.is_replayable = false;
+            }
+            executor.identity()?.canceller.reset();
+            (*step, executor.work.attempt.statement) = (Step::Fail(error.clone()), statement + 1);
+            Err(Stop::Error(error))
+        }
+        outcome => outcome,
+    };
+    executor.drawing().end_draws().await;
+    outcome.and_then(|()| executor.follow_mode())
+}
+
+async fn wait_out_bar(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
+    let is_query = !executor.work.strategy.expects_writes
+        && matches!(step, Step::Execute(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
+    let identity = executor.identity().ok().filter(|_| is_query);
+    let _noted = identity.map(|it| it.activity.note_barred_query());
+    executor.holding().outlast_hold(table).await
+}
+
+async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    let targets = Vec::from_iter(executor.work.draft().targets.iter().copied());
+    let _excuse = executor.holding().excuse_last_round(&targets);
+    let settled = Changer::new(executor).settle_draft().await?;
+    // Others' rows may have got values from its own sequences meanwhile.
+    executor.drawing().store_places()?;
+    *phase = Phase::InDoubt;
+    settled.commit(executor).await
+}
+
+fn answer_with(mut error: SqlError, executor: &mut Executor<'_>) -> Flow<()> {
+    executor.redact(&mut error);
+    executor.work.answers.put(&Response::Error(error))
+}

@@ -1,0 +1,225 @@
+//! A transaction as the list of its steps, which is run again from its start after a conflict.
+//!
+//! One loop serves all three forms. A transaction that arrives whole has given no answers yet, so
+//! running it again is invisible. An interactive one must give again the answers that its client
+//! has seen (see [`conclave_execute::answers`]), and fails with 40001 if it does not.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `route` | predicting the new steps, and choosing where they run |
+//! | `retry` | that loop, and the measures against the next conflict |
+//! | `attempt` | one run of the steps, up to its commit |
+
+mod attempt;
+mod retry;
+mod route;
+
+use std::time::Duration;
+
+use conclave_execute::Engine;
+use conclave_execute::answers::Digest;
+use conclave_execute::lifetimes::Request;
+use conclave_execute::locks::access::Patience;
+use conclave_execute::work::Work;
+use conclave_plan::protocol::Client;
+use conclave_plan::stop::Stop;
+use conclave_transaction::Error;
+
+use crate::command::Block;
+use crate::forward::ForwardedRequest;
+use crate::remote::RemoteSession;
+use crate::step::Step;
+
+/// A role's turns for quicker runs compete with others' as any load does.
+const SLOW_ATTEMPT: Duration = Duration::from_millis(50);
+
+pub(super) struct Script {
+    pub work: Work,
+    pub block: Block,
+    pub steps: Vec<Step>,
+    /// The steps before this one were run and answered earlier.
+    pub first: usize,
+    /// Whether an implicit transaction ends with the last step.
+    closes: bool,
+    /// How long the new steps may wait for a lock, which holds for a replay on their behalf too.
+    patience: Patience,
+    /// The answers that had left before the new steps, if there was a savepoint then.
+    guarded: Option<Digest>,
+    pub site: Site,
+    pub phase: Phase,
+}
+
+/// Whose transaction it is, and where its statements run.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each call an allocation")]
+pub(super) enum Site {
+    /// Ours, and all of it has run here. A hub that has been asked to take it may still keep it.
+    Local(Option<RemoteSession>),
+    /// Ours, and some of it has run only on a hub.
+    Remote(RemoteSession),
+    /// Ours, and it moves no more before its commit.
+    Pinned(Option<RemoteSession>),
+    /// Another instance's.
+    Forwarded(ForwardedRequest),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    /// The answered steps have not been run here.
+    Behind,
+    Running,
+    /// It is being committed with writes, or is with a hub that may commit it.
+    InDoubt,
+}
+
+impl Site {
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Remote(_))
+    }
+
+    pub fn remote(&mut self) -> Option<&mut RemoteSession> {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => remote.as_mut(),
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => None,
+        }
+    }
+
+    pub fn set_remote(&mut self, new: RemoteSession) {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => *remote = Some(new),
+            Self::Remote(remote) => *remote = new,
+            Self::Forwarded(_) => unreachable!("only its origin forwards a transaction"),
+        }
+    }
+
+    /// Leaves it local, for the caller to give it its next site.
+    pub fn take_remote(&mut self) -> Option<RemoteSession> {
+        match std::mem::replace(self, Self::Local(None)) {
+            Self::Local(remote) | Self::Pinned(remote) => remote,
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => unreachable!("only its origin moves a transaction"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Stays,
+    Committed,
+    RolledBack,
+    /// It is rolled back, but its client has yet to end the block.
+    Failed,
+}
+
+/// How the new steps left the transaction, and which of them failed.
+pub(super) type Ended = (Ending, Option<usize>);
+
+impl Script {
+    pub fn new(work: Work) -> Self {
+        let (block, steps) = Default::default();
+        Self {
+            work,
+            block,
+            steps,
+            first: 0,
+            closes: false,
+            patience: Patience::default(),
+            guarded: None,
+            site: Site::Local(None),
+            phase: Phase::Running,
+        }
+    }
+
+    /// Another instance's transaction, of which that has answered `first` steps.
+    pub fn forwarded(work: Work, steps: Vec<Step>, first: usize) -> Self {
+        let closes = !work.request.is_interactive;
+        Self {
+            first: first.min(steps.len()),
+            steps,
+            closes,
+            phase: Phase::Behind,
+            ..Self::new(work)
+        }
+    }
+
+    /// Begins a whole transaction of these steps, in exchange for its own. Its work must be renewed too.
+    pub fn renew(&mut self, new: &mut Vec<Step>) {
+        let Self { block, steps, first, closes, patience, guarded, phase, work: _, site: _ } = self;
+        std::mem::swap(steps, new);
+        (*block, *first, *patience, *guarded) = Default::default();
+        (*closes, *phase) = (true, Phase::Behind);
+    }
+
+    /// Only the last of the steps may end the transaction.
+    pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
+        (self.first, self.closes) = (self.steps.len(), closes);
+        self.steps.extend(steps);
+        self.work.request = Request::default();
+        (self.work.tape.naps, self.work.tape.spending) = Default::default();
+        self.patience = Patience::of(&self.work.attempt.configuration);
+        self.guarded = self
+            .work
+            .answers
+            .given()
+            .filter(|_| self.block.has_savepoints() && !self.block.is_failed);
+    }
+
+    pub fn new_steps(&self) -> &[Step] {
+        &self.steps[self.first..]
+    }
+
+    /// Whether the transaction is in a block once this many of the new steps have run.
+    pub fn is_explicit_after(&self, count: usize) -> bool {
+        self.block.is_explicit || self.new_steps().iter().take(count).any(Step::begins_transaction)
+    }
+
+    /// Whether the new steps end the transaction, if none of them fails.
+    fn will_end(&self) -> bool {
+        self.new_steps().last().is_some_and(Step::ends_transaction)
+            || (self.closes && !self.is_explicit_after(usize::MAX))
+    }
+
+    /// Why [`Script::advance`] has no result, if it was dropped.
+    pub fn stop_when_given_up(&self) -> Stop {
+        if self.phase == Phase::InDoubt { Error::Unknown } else { Error::Unavailable }.into()
+    }
+
+    /// For a transaction that cannot go on. Its client sees an error in place of all the answers
+    /// that were held, and a block stays failed unless those steps would have ended it.
+    pub fn ending_when_lost(&mut self) -> Ending {
+        self.work.answers.abandon();
+        self.work.attempt.drawn.forget_private_values();
+        self.work.attempt.held_cursors.clone_from(&self.work.tape.cursors);
+        let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
+        let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
+        if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
+    }
+
+    /// The first of the new steps whose answer has not left.
+    pub fn unanswered(&self) -> usize {
+        self.work.request.answered_steps
+    }
+
+    /// Delivers the answers of a transaction that stays open, and keeps what a replay would need.
+    pub fn keep_for_replay(
+        &mut self,
+        failed: Option<usize>,
+        engine: &Engine,
+        client: &mut dyn Client,
+    ) {
+        assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
+        self.work.deliver(client, true);
+        let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
+        Step::announce(answered, &self.work.attempt.catalog);
+        failed.inspect(|_| self.work.tape.failures.note_failure(self.work.attempt.statement));
+        let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
+        self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
+        self.steps.extend(last);
+        self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
+        if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
+            (self.steps, self.work.strategy.is_replayable) = (Vec::new(), false);
+            self.work.tape.forget_copies();
+            self.work.step_bytes = 0;
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Predicting the new steps, and choosing where they run.
+
+use std::sync::Arc;
+
+use conclave_execute::executor::{Interrupts, Origin};
+use conclave_execute::locks::access::Patience;
+use conclave_execute::{Engine, Identity};
+use conclave_plan::configuration::Isolation;
+use conclave_plan::plan::effort::PREDICTING_FUEL;
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_syntax::ast::TransactionControl;
+use conclave_transaction::AccessSet;
+use conclave_value::fuel;
+
+use super::{Ended, Phase, Script, Site};
+use crate::step::{Step, Surroundings};
+
+impl Script {
+    /// Runs the new steps, here or on a hub. The answers are left to be delivered.
+    pub async fn advance(
+        &mut self,
+        engine: &Engine,
+        mut origin: Origin<'_>,
+        access_set: &mut AccessSet,
+    ) -> Flow<Ended> {
+        access_set.clear();
+        self.start_timeout(engine);
+        if self.first > 0 {
+            self.heed_leading_timeouts(origin.identity);
+        }
+        self.work.request.is_interactive = !self.will_end();
+        if self.work.request.is_interactive {
+            engine.runtime().hurry();
+        }
+        // Moving takes a replay, which would have to read the same again. Nor can an anchor move.
+        let stays = (self.work.is_read_committed() || self.work.has_asked_for_one_snapshot())
+            && (self.work.request.is_interactive || self.first > 0);
+        let may_go_remote = match self.site {
+            Site::Local(_) if stays => false,
+            Site::Local(_) => {
+                self.work.request.is_interactive
+                    && engine.router().other_owner_of(access_set).is_some()
+            }
+            Site::Remote(_) => true,
+            Site::Pinned(_) | Site::Forwarded(_) => false,
+        };
+        if may_go_remote {
+            if let Some(ended) =
+                Box::pin(self.advance_on_hub(engine, &mut origin, access_set)).await?
+            {
+                return Ok(ended);
+            }
+            access_set.clear();
+        } else if self.first > 0 {
+            self.give_way(engine).await?;
+        }
+        let rolls_back = self
+            .steps
+            .last()
+            .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
+        let will_commit = !self.work.request.is_interactive && !rolls_back && !self.block.is_failed;
+        let may_travel =
+            will_commit && !stays && (self.first == 0 || self.work.transaction.has_writes());
+        let mut may_be_rerouted = may_travel && self.first == 0;
+        loop {
+            if may_travel
+                && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
+            {
+                return Ok(ended);
+            }
+            if self.phase == Phase::InDoubt {
+                // The hub has said, or its log has shown, that nothing happened there.
+                (self.phase, may_be_rerouted) = (Phase::Running, false);
+            }
+            self.work.request.may_be_rerouted =
+                std::mem::take(&mut may_be_rerouted) && self.work.strategy.is_brief;
+            match self.run(engine, Some(origin.reborrow()), access_set).await {
+                Err(Stop::Retry(Retry::Queued)) if self.work.request.may_be_rerouted => {}
+                outcome => return outcome,
+            }
+            engine.runtime().probe("sql: left the queue of a row that had become hot");
+            self.work.locks.release_all();
+            self.start_over(engine);
+            access_set.clear();
+        }
+    }
+
+    /// A replay may come before any of the new steps, but is on behalf of the first that is no `SET`.
+    fn heed_leading_timeouts(&mut self, identity: &Identity) {
+        let steps = self.new_steps().iter().filter(|it| !it.is_framing());
+        let mut configuration = self.work.attempt.configuration.clone();
+        for (name, value) in steps.map_while(Step::setting) {
+            if ["lock_timeout", "statement_timeout"].contains(&name) {
+                // A bad value is reported by its own step.
+                _ = Arc::make_mut(&mut configuration).set(name, value, &identity.user);
+            }
+        }
+        self.patience = Patience::of(&configuration);
+    }
+
+    /// Notes the rows that the steps from `start` on will touch, and says whether another instance
+    /// could run them.
+    pub fn predict(&mut self, engine: &Engine, start: usize, access_set: &mut AccessSet) -> bool {
+        use TransactionControl::{Begin, Commit, SetModes, Start};
+        let work = &mut self.work;
+        // The earlier steps would be bound to other tables than they have used.
+        if start < self.first
+            && !work.attempt.configuration.has_search_path_of(work.initial_configuration())
+        {
+            return false;
+        }
+        let (mut is_forwardable, mut only_reads, mut scans) =
+            (work.strategy.is_replayable && !work.strategy.wants_snapshot, true, false);
+        // A plan that a role has yet to pay for ends the prediction, which would keep them all.
+        let is_charged = work.attempt.configuration.role.is_some();
+        let (catalog, context, interrupts) =
+            (&*work.attempt.catalog, &work.context, Interrupts::Nothing);
+        let (around, mut burnt) = (Surroundings { engine, catalog, context, interrupts }, 0);
+        fuel::take();
+        for step in &mut self.steps[start..] {
+            // Nothing interrupts this.
+            burnt += fuel::take();
+            if burnt > PREDICTING_FUEL {
+                return false;
+            }
+            let is_simple_control = match step.control() {
+                // A report of several statements needs a snapshot that lasts.
+                Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
+                    let level = modes.isolation.and_then(Isolation::named).unwrap_or_default();
+                    !work.request.is_interactive
+                        || (modes.read_only != Some(true) && !level.has_one_snapshot())
+                }
+                control => control == Some(&Commit),
+            };
+            match step {
+                Step::Execute(_) if is_simple_control => {}
+                Step::Execute(run)
+                    if run.prepared.statement.planned().is_some()
+                        && !work.attempt.catalog.is_private =>
+                {
+                    let takes_all_rows = run.limit.is_none();
+                    let Ok((plan, arguments)) = run.bind(around) else {
+                        return false;
+                    };
+                    if is_charged && plan.is_unpaid() {
+                        return false;
+                    }
+                    let role = work.attempt.configuration.role.as_ref();
+                    let asker = (&*work.attempt.catalog, work.attempt.catalog.rights_of(role));
+                    if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
+                        return false;
+                    }
+                    is_forwardable &=
+                        plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
+                    (only_reads, scans) =
+                        (only_reads && plan.is_plain_query(), scans || plan.uses.scans);
+                }
+                _ if step.is_framing()
+                    && step.described_cursor().is_none()
+                    && step.to_be_planned().is_none_or(|prepared| {
+                        prepared.fits(&work.attempt.catalog, is_charged)
+                    }) => {}
+                // What follows may mean something else by the time that it runs.
+                _ => return false,
+            }
+        }
+        work.strategy.is_brief = is_forwardable && self.first == 0 && !work.request.is_interactive;
+        if only_reads && scans && start == 0 && !self.work.request.is_interactive {
+            self.expect_trees();
+        }
+        is_forwardable && self.work.tape.is_portable()
+    }
+
+    /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.
+    fn expect_trees(&mut self) {
+        let plans = self.steps.iter().filter_map(|step| {
+            if let Step::Execute(run) = step { run.bound.as_ref() } else { None }
+        });
+        let tables = plans.flat_map(|(plan, _)| &plan.uses.tables);
+        let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
+        self.work.transaction.expect_trees(&trees);
+    }
+}
