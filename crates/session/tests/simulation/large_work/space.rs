@@ -76,6 +76,8 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
 #[should_panic(expected = "the runs are still there")]
 fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
     simulate(0..2, |world| async move {
+        // A hub or a master that moved on a whim would make the `TRUNCATE` itself overdue.
+        world.configure(|settings| settings.buggify = false);
         let cluster = start(&world).await;
         let mut client = connect(&cluster, 1).await;
         client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
