@@ -55,6 +55,7 @@ pub(super) fn review(
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
             Some(Condition::Unchanged) => review
                 .unfenced(id)
+                .or_else(|| review.went_with_a_pivot(base, id))
                 .or_else(|| review.stalled(id))
                 .or_else(|| review.takes_no_blocks(id)),
             Some(condition) if all_heard && knows_stamps_before(base, evidence, id) => {
@@ -195,6 +196,23 @@ impl Review<'_> {
         let waited = self.evidence.believed(self.evidence.sighting(id).unfenced_for);
         (waited >= self.settings.disk_timeout && self.has_sound_mirrors(id))
             .then_some((DiskState::Offline, DiskEvent::Unfenced))
+    }
+
+    /// An eviction takes effect only once every disk is fenced. So a pivotal member's early one would gain nothing, if the
+    /// disks of its machine were given their full time.
+    fn went_with_a_pivot(&self, base: &Record, id: DiskId) -> Outcome {
+        let (limit, sighting) = (self.settings.pivot_timeout?, self.evidence.sighting(id));
+        let mut unsettled =
+            base.history.iter().filter(|it| it.epoch > self.evidence.recorded.epoch);
+        let silence = self.evidence.believed(sighting.contact.silence);
+        let missing = self.members.iter().filter(|node| node.disk(id).silence >= limit / 2);
+        (silence >= limit * 2 / 3
+            && self.shown(id).epoch < base.epoch()
+            && unsettled.any(|it| it.early_eviction(self.settings.node_timeout).is_some())
+            && missing.count() >= majority(self.members.len())
+            && self.has_unchanged_mirrors(id)
+            && self.mirrors_heard_within(id, limit / 2))
+        .then_some((DiskState::Offline, DiskEvent::Silent))
     }
 
     /// It would also hold up every write. If its mirrors are slow too, the fault is not its own.

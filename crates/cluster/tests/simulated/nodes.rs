@@ -156,6 +156,19 @@ fn a_pivotal_node_that_is_paused_or_cut_off_goes_early_but_only_thrice_in_a_minu
 }
 
 #[test]
+fn disks_that_fall_silent_with_a_pivotal_node_go_with_it_and_no_others() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, Shape { vote_disks: 5, ..Shape::new(4, 8) }).await;
+        settle_in(&cluster).await;
+        membership(&cluster, 4).set_pivotal(true);
+        world.sleep(world.random_duration(millis(300)..millis(500))).await;
+        [cluster.node(4), cluster.disk(2), cluster.disk(7)].iter().for_each(Process::pause);
+        let view = world.within(millis(950), cluster.members(1..=3)).await;
+        assert!(view.disks_away().map(|disk| disk.0).eq([2, 7]));
+    });
+}
+
+#[test]
 fn a_pivotal_node_stays_through_a_hiccup_and_through_any_pause_that_the_others_share() {
     simulate(0..16, |world| async move {
         let cluster = start_eight(&world).await;

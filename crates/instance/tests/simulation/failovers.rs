@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::StandbyPolicy;
 use conclave_simulator::{Process, World, simulate};
@@ -35,7 +36,7 @@ fn hub_of(cluster: &SimulatedCluster) -> u16 {
 }
 
 fn assert_within(wait: Duration, millis: u32) {
-    println!("{wait:?}");
+    println!("the longest wait was {wait:?}");
     assert!(wait <= millis * MILLISECOND, "a client waited for {wait:?}");
 }
 
@@ -58,6 +59,38 @@ fn the_death_of_the_hub_and_then_of_its_heir_each_cost_half_a_second_and_a_rejoi
             world.sleep(SECOND).await;
         };
         assert_within(longest_wait(&cluster, &[1, 2], rejoin).await, 100);
+    });
+}
+
+#[test]
+fn a_busy_hub_that_falls_silent_together_with_some_disks_costs_a_second() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world).await;
+        let view = cluster.stack(1).unwrap().membership.view();
+        // Half of the disks, with one of the three votes.
+        let disks = view
+            .mirror_sets
+            .iter()
+            .filter_map(|pair| pair.iter().min_by_key(|it| view.disks[it].vote));
+        let disks = disks.map(|disk| cluster.disk(disk.0));
+        let silence = async {
+            world.sleep(2 * SECOND).await;
+            disks.chain([cluster.node(hub_of(&cluster))]).for_each(|it| it.pause());
+            world.sleep(3 * SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2].repeat(6), silence).await, 1000);
+    });
+}
+
+#[test]
+fn a_drain_of_the_hub_costs_a_tenth_of_a_second() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let drain = async {
+            world.within(PATIENCE, cluster.stop(hub_of(&cluster), Stop::Drain)).await;
+            world.sleep(SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2], drain).await, 100);
     });
 }
 

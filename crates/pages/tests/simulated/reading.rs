@@ -1,14 +1,15 @@
 //! How much of the logs a recovery reads: none of a living member's, and little of one that was read ahead.
 
-use conclave_pages::testing::Setup;
+use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{Mode, Statistics};
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 
+use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change_all, quiet};
 
-const CHUNK_BYTES: u64 = 16 << 10;
+const CHUNK_BYTES: u64 = 8 << 10;
 
 fn total(rig: &Rig, nodes: &[u16], count: fn(Statistics) -> u64) -> u64 {
     nodes.iter().map(|&node| count(rig.life(node).layers.statistics())).sum()
@@ -56,7 +57,7 @@ async fn die_with_a_long_log(world: World) {
     setup.pages.checkpoint_duration = 60 * SECOND;
     let rig = quiet(&world, setup).await;
     let length = || rig.life(3).layers.durable_position().0;
-    while length() < 32 * CHUNK_BYTES {
+    while length() < 24 * CHUNK_BYTES {
         change_all(&rig, 3).await;
     }
     world.sleep(SECOND).await;
@@ -81,4 +82,32 @@ fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
         .assert_reached(&["pages: a recovery used what was read ahead"]);
     let failure = catch_bug(Bug::KeepUnfinishedChunk, 0..4, die_with_a_long_log);
     assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
+}
+
+/// Nodes 4 and 5 each have a long log, and die in turn. What is left beside either log is too much for one member.
+#[test]
+fn each_of_two_busy_members_is_recovered_by_its_own_standby() {
+    simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut setup = Setup::small(1000);
+        (setup.pages.recovery_bytes, setup.pages.redo_target_bytes) =
+            (4 * CHUNK_BYTES, Some(1 << 30));
+        setup.pages.redo.capacity_bytes = 32 << 20;
+        setup.pages.checkpoint_duration = 60 * SECOND;
+        let rig = Rig::start(&world, Shape::new(5, 3), setup, Workload::new(60, 1, 5, 200)).await;
+        for (primary, standby) in [(4, 2), (5, 3)] {
+            let pages = rig.life(primary).layers;
+            while pages.durable_position().0 < 3 * CHUNK_BYTES {
+                change_all(&rig, primary).await;
+            }
+            let follow = || rig.life(standby).layers.stand_by_for(Some(pages.membership().me()));
+            world.until(5 * SECOND, follow).await;
+        }
+        for (count, primary) in [(1, 4), (2, 5)] {
+            rig.cluster.node(primary).kill();
+            world.sleep(SECOND).await;
+            assert_eq!(world.probe_count("pages: a standby recovered its primary"), count);
+        }
+        rig.verify_on(1).await;
+    });
 }

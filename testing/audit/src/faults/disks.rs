@@ -192,6 +192,16 @@ pub fn pause(stage: &mut Stage, disk: u16) {
     stage.cluster.resume(Process::Disk(disk));
 }
 
+pub fn pause_with_instance(stage: &mut Stage, instance: u16, disk: u16) {
+    let machine = [Process::Instance(instance), Process::Disk(disk)];
+    stage.silence(&[instance]);
+    stage.excuse_victims();
+    machine.into_iter().for_each(|process| stage.cluster.pause(process));
+    stage.await_eviction();
+    outlast(stage, disk);
+    machine.into_iter().for_each(|process| stage.cluster.resume(process));
+}
+
 pub fn pause_vote_majority(stage: &mut Stage) {
     let voters = stage.cluster.vote_disks();
     pause_for_long(stage, &voters[..=voters.len() / 2]);

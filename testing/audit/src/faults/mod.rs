@@ -119,6 +119,8 @@ pub enum Fault {
     PauseAllInstances,
     /// An instance pauses until runs that it was reading have been freed, and their space reused
     PauseReadingRuns,
+    /// The hub and a vote disk pause together, as if their machine had
+    PauseHubWithDisk,
     /// The hub pauses for 20 s
     PauseHubForLong,
     /// Pauses of about the time that it takes to be evicted
@@ -401,6 +403,7 @@ impl Fault {
             Self::PauseSeveral => instances::pause(stage, &several),
             Self::PauseAllInstances => instances::pause(stage, &all),
             Self::PauseReadingRuns => runs::pause_until_its_runs_are_reused(stage, one),
+            Self::PauseHubWithDisk => disks::pause_with_instance(stage, hub, vote_disk),
             Self::PauseHubForLong => instances::pause_for_long(stage, hub),
             Self::PauseBriefly => instances::pause_briefly(stage),
             Self::LimpingHub => slow::limp(stage, hub),
