@@ -186,6 +186,9 @@ impl Round {
         let has = |fault| self.faults.contains(&fault);
         let (disks, failure_groups) = if has(Fault::OldVoteMajority) {
             (4, 3)
+        } else if has(Fault::LoseDisksInTurn) {
+            // Five must be left for the votes.
+            (7, u16::MAX)
         } else if self.has_any(Fault::OF_A_MACHINE) {
             (4, 2)
         } else if self.has_any(Fault::OF_A_GROUP) {
