@@ -26,3 +26,4 @@ On five cores of that machine the 32 now serve after 14 s, with no eviction.
 
 On a quiet machine 32 then served after 2.3 s and took 2.34 cores, and 64 served after 6.1 s and took 13. So most of the cost still grew with the cube. Since then, members
 beyond the first four read and judge the reports four times less often while they hear everybody, and a member's calls carry no report, as its answers do.
+What that gains has not been measured on real processes.

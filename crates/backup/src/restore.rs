@@ -186,12 +186,23 @@ impl Restore<'_> {
         let files = self.contents.store.list().await?;
         let runs = self.contents.manifest.runs[place.bookmark.next_run..].to_vec();
         let write = |run: Run| self.write_run(run, run.pieces(&files));
-        let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
-        while writes.try_next().await?.is_some() {
-            place.bookmark.next_run += 1;
-            place.save_if_due().await?;
-        }
-        Ok(())
+        let (written, mut to_note) = futures::channel::mpsc::unbounded();
+        let writing = async move {
+            let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
+            while writes.try_next().await?.is_some() {
+                _ = written.unbounded_send(());
+            }
+            Ok::<_, Error>(())
+        };
+        // The writes must go on meanwhile: one of them may hold what the bookmark's write waits for.
+        let noting = async {
+            while to_note.next().await.is_some() {
+                place.bookmark.next_run += 1;
+                place.save_if_due().await?;
+            }
+            Ok(())
+        };
+        futures::future::try_join(writing, noting).await.map(drop)
     }
 
     async fn write_run(&self, run: Run, pieces: Vec<Piece>) -> Result<()> {
