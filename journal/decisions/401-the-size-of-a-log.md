@@ -28,6 +28,9 @@ A recovery no longer reads living logs, so the target of 1 GiB is now for each l
 ## What is written
 
 At 110,000 payments a second on ten million accounts, the device took 2.9 KB for each during a first lap with one checkpoint. By arithmetic, five logs are 1.0 of that and their fillers 1.0.
-So a new cluster reaches 1.4 GB/s at about 480,000 a second. After its first 6.5 million payments that is about 740,000.
+
+At e93c4b57, 64 pipelines were offered 300,000 and 450,000 a second for 42 s, once each. Both settled about 290,000, and **fell behind**. Through eleven checkpoints of 7 to 9 s, no two seconds averaged under 219,000.
+The device took about 3.0 KB for each payment in the first lap, and 2.2 after it, at the same rate. So it was not the limit. It would be at about 470,000 and 630,000 a second: **a million does not fit 1.4 GB/s.**
+The next savings would be splits' images, and a doublewrite of only the sectors that change.
 
 Fillers stay. Zeros must not deny a block, since damage gives zeros too. A filler in every sixteenth place would need padded frames, and scattered writes into holes. Filling at `format` would write 6 GB for each instance.

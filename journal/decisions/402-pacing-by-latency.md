@@ -27,4 +27,5 @@ While writes are in flight, the next waits for a third of the time that they tak
 Logs also share 20,000 writes a second of each device. With five vote disks on one machine, eight busy logs each write every 2 ms.
 Its test showed that the rule for a few waiting clients mistook a steady load for them, whenever a timer beat the next append. It now also needs a lull.
 
-Links of forwarded work share 28,000 batches a second. Only a batch that leaves beside three unanswered ones counts, as timers have a grain of a millisecond, and a conversation would pay that in full. Its gain was not measured.
+Links of forwarded work share 28,000 batches a second. Only a batch that leaves beside three unanswered ones counts, as timers have a grain of a millisecond, and a conversation would pay that in full.
+With eight instances it gained nothing that shows: a closed loop of single calls settled 213,000 and 228,000 a second with it, and 217,000 and 218,000 without. Larger clusters, for which it is meant, were not tried.

@@ -1,6 +1,6 @@
 # A log for many workers
 
-These were reasoned from the code, for a million payments a second.
+These were reasoned from the code, for a million payments a second. None was timed by itself. At 110,000 a second, a profile then gave `append` and `try_reserve` 0.5 µs for each payment, and the disk servers' data threads at most 8.6.
 
 | before | now |
 |---|---|

@@ -109,7 +109,7 @@ bugs! {
     DamageDenies,
     /// A vote disk that has returned or taken a seat gets fillers in place of the blocks that it lacks.
     RefillWritesFillers,
-    /// A log goes on as soon as four of five vote disks have fillers ahead of it.
+    /// One of five vote disks counts as having fillers ahead of a log, and gets none.
     FillersAtFour,
     /// A sealer does not copy a log's last blocks to the vote disks that lack them.
     SealerLeavesLoneBlocks,
