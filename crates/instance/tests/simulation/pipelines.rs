@@ -312,3 +312,40 @@ fn nothing_is_run_after_an_unknown_outcome() {
         }
     });
 }
+
+/// The first failure ends with the hub's eviction, and the second blocks the call's next run.
+#[test]
+fn a_call_that_is_sent_again_keeps_its_deadline() {
+    const DIED: &str = "sql: a hub died before a chain";
+    let coverage = simulate(0..2, |world| async move {
+        let cluster = drains::start_with(&world, 2, |it| it.transaction = Default::default()).await;
+        world.heal();
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let (mut rival, mut payer) =
+            (connect(&cluster, hub).await.unwrap(), connect(&cluster, 3 - hub).await.unwrap());
+        while cluster.stack(3 - hub).unwrap().router.statistics().forwarded < 20 {
+            ask(&mut rival, &increment(3)).await;
+            ask(&mut payer, &increment(3)).await;
+        }
+        let has_died = Watched::new(false);
+        let told = has_died.clone();
+        world.observe(move |_, Probe(name)| told.update(|it| *it |= *name == DIED));
+        let freeze = || {
+            (1..=4).for_each(|id| cluster.drive(id).fail(conclave_simulator::DeviceFailure::Frozen))
+        };
+        let fail_twice = async {
+            cluster.node(hub).pause();
+            freeze();
+            world.sleep(4 * SECOND).await;
+            (1..=4).for_each(|id| cluster.drive(id).repair());
+            _ = world.runtime().timeout(4 * SECOND, has_died.wait_until(|&it| it)).await;
+            freeze();
+        };
+        let update = increment(3);
+        let ((), reply) =
+            tokio::join!(biased; fail_twice, world.within(10 * SECOND, ask(&mut payer, &update)));
+        assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
+    });
+    coverage.assert_reached(&[DIED]);
+}

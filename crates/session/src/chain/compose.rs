@@ -198,6 +198,10 @@ impl Session {
             return None;
         }
         chain.steps.truncate(chain.steps.len() - chain.open_steps().len());
+        // Those of a call that was not taken may have been neither planned nor paid for.
+        chain.statements.truncate(
+            chain.steps.iter().map(|it| usize::from(it.statement) + 1).fold(0, usize::max),
+        );
         self.chaining.on_trial.clear();
         self.list_in(engine);
         self.identity.canceller.reset();

@@ -55,7 +55,8 @@ impl Session {
     ) -> usize {
         let deadline = &self.identity.deadline;
         deadline.forget_failures();
-        deadline.start(chain.began);
+        let since = self.chaining.waiting_since.unwrap_or(chain.began);
+        deadline.start(since);
         let stopwatch = engine.router().profiler().time_request(chain.began.as_nanos());
         let mut outcome = Outcome::failed(Error::Unavailable);
         engine
@@ -76,8 +77,8 @@ impl Session {
                 halt.unwrap_or_else(|| self.judge_failure(engine, chain, &outcome, answered));
             let (error, count) = self.heed(halt, chain, answered);
             if let Some(error) = error {
-                self.was_blocked = blames_a_failure(&error)
-                    && now - chain.began >= engine.settings().request_limit / 3;
+                self.was_blocked =
+                    blames_a_failure(&error) && now - since >= engine.settings().request_limit / 3;
                 for call in chain.calls().skip(answered).take(count) {
                     self.frame(chain, &call[0], client);
                     client.send(Response::Error(error.clone()));
@@ -87,6 +88,9 @@ impl Session {
             }
         }
         self.chaining.count_answered(answered);
+        let was_in_vain = answered == 0
+            || (outcome.failure == Some(Error::Conflict) && answered < chain.call_count);
+        self.chaining.waiting_since = was_in_vain.then_some(since);
         self.identity.activity.end(self.status(), now);
         chain.calls().take(answered).flatten().map(|step| step.bytes as usize).sum()
     }

@@ -82,6 +82,8 @@ pub(super) struct Chaining {
     /// So many of the next requests were with a hub when it died, and so many hubs have died since the first was sent.
     suspects: usize,
     deaths: usize,
+    /// When the next request was first sent, if that was in vain. Its deadline counts from then.
+    pub waiting_since: Option<conclave_runtime::Instant>,
     /// A hub has died of the request that follows so many others.
     fatal_after: SmallVec<[usize; 1]>,
 }
@@ -89,6 +91,7 @@ pub(super) struct Chaining {
 impl Chaining {
     /// Must follow the answers to so many requests.
     pub fn count_answered(&mut self, count: usize) {
+        self.waiting_since = None;
         if self.suspects > 0 {
             self.suspects = self.suspects.saturating_sub(count);
             self.deaths *= usize::from(self.suspects > 0);
