@@ -137,8 +137,9 @@ impl Worker {
                     }
                 }
                 received = connection.exchange(), if in_flight > 0 => {
-                    received.ok()?;
+                    // Why the server has hung up may have come earlier, behind the last answer.
                     in_flight -= self.take_answers(seat, host, &mut connection, &mut check)?;
+                    received.ok()?;
                     is_dry = false;
                 }
             }
