@@ -196,7 +196,7 @@ impl Router {
         request: &[u8],
     ) -> Result<Bytes> {
         transaction.abandon_prefetch();
-        let outcome = self.send_timed(hub, kind, request, transaction.stopwatch()).await;
+        let outcome = self.send_timed(hub, kind, request, (transaction.stopwatch(), true)).await;
         match (outcome.answers().next(), &outcome.failure) {
             (Some(reply), _) => Ok(Bytes::copy_from_slice(reply)),
             (None, Some(Error::Conflict)) if outcome.fatal_call.is_some() => Err(Error::Fatal),
@@ -212,19 +212,22 @@ impl Router {
         terms: Terms,
         stopwatch: &'a Stopwatch,
     ) -> impl Future<Output = Outcome> + use<'a> {
-        self.send_timed(hub, (Kind::Work, terms), request, stopwatch)
+        self.send_timed(hub, (Kind::Work, terms), request, (stopwatch, false))
     }
 
+    /// The stopwatch may be watching the caller's polls already.
     fn send_timed<'a>(
         &'a self,
         hub: Member,
         kind: (Kind, Terms),
         request: &[u8],
-        stopwatch: &'a Stopwatch,
+        (stopwatch, is_watching): (&'a Stopwatch, bool),
     ) -> impl Future<Output = Outcome> + use<'a> {
         // This instance's workers go on with the same stopwatch.
         let waiting = (hub != self.database.me()).then(|| stopwatch.wait(Wait::Forwarding));
-        let outcome = self.forwarder.send(hub, kind, request, stopwatch);
+        let watch =
+            if waiting.is_some() && !is_watching { stopwatch } else { &Stopwatch::default() };
+        let outcome = watch.time(self.forwarder.send(hub, kind, request, stopwatch));
         async move {
             let outcome = outcome.await.unwrap_or_else(|_| Outcome::failed(Error::Unknown));
             if let Some(waiting) =

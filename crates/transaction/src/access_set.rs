@@ -94,7 +94,7 @@ impl AccessSet {
         !self.unsettled.is_empty()
     }
 
-    pub(crate) fn is_located(&self) -> bool {
+    pub fn is_located(&self) -> bool {
         self.is_located
     }
 

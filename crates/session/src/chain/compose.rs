@@ -24,7 +24,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::{CALLS_MAX, CallForm, CallPart, PortalCall};
-use crate::forward::message::{Borrowed, ChainHead, Chained, Link, Message};
+use crate::forward::message::{Borrowed, ChainHead, Chained, Link, Message, Occasion};
 use crate::forward::{REQUEST_BYTES_MAX, hub_or_heir};
 use crate::names::Reader;
 use crate::step::{Prepared, Sent, lifted_argument, wire_argument};
@@ -460,11 +460,13 @@ impl Chain {
                 sent: *sent,
             });
         let head = ChainHead {
-            pid: session.identity.pid().0.cast_unsigned(),
-            locker,
-            time_left,
-            version: self.version,
-            now: self.now,
+            occasion: Occasion {
+                pid: session.identity.pid().0.cast_unsigned(),
+                locker,
+                time_left,
+                version: self.version,
+                now: self.now,
+            },
             settings: &session
                 .chaining
                 .ground

@@ -316,11 +316,15 @@ fn receive(
 fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
     let mut steps = Vec::with_capacity(calls.len());
     for call in calls {
-        let statement = statement_of(engine, &call.statement)?;
-        let run = Execute::simple(
-            Prepared::new(statement),
-            Arguments::Values(call.arguments.into_owned()),
-        );
+        let prepared = match (steps.last(), &call.statement) {
+            (Some(Step::Execute(last)), Reference::Fingerprint(it))
+                if last.prepared.statement.fingerprint == *it =>
+            {
+                last.prepared.clone()
+            }
+            _ => Prepared::new(statement_of(engine, &call.statement)?),
+        };
+        let run = Execute::simple(prepared, Arguments::Values(call.arguments.into_owned()));
         steps.push(Step::Execute(Execute {
             formats: call.formats.into_owned(),
             sent: call.sent,

@@ -3,6 +3,7 @@
 //! The answers leave together, and a client may need one of them in order to release what a later call waits for. So
 //! nothing in a chain waits long for another session, and the origin sends again whatever is left when it ends.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use conclave_runtime::{Instant, Runtime};
 use conclave_transaction::SessionId;
 use conclave_types::codec;
 use conclave_value::SqlState;
+use futures::future::poll_immediate;
 
 use super::hub::{BLOCKED_AFTER, ForwardedRequest, SILENCE_WHEN_UNSURE, until};
 use super::message::Reply;
@@ -54,9 +56,12 @@ impl Runner {
             )))
         });
         let chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
-        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, open.version));
-        let (mut deadline, mut place, mut position) =
-            (forwarded.arrived_at + open.time_left, open.staged.start, 0);
+        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, open.occasion.version));
+        let (mut deadline, mut place, mut position) = (
+            forwarded.arrived_at + Duration::from_millis(open.occasion.time_left.into()),
+            open.staged.start,
+            0,
+        );
         let outcome = loop {
             let outcome =
                 self.run_call(&mut script, (forwarded, open), (place, position), deadline).await;
@@ -128,29 +133,35 @@ impl Runner {
         }
         let work = &mut script.work;
         engine.router().renew_forwarded(&mut work.transaction, forwarded);
-        work.renew(catalog, configuration, open.now + i64::from(position));
-        work.locks = TransactionLocks::new(SessionId { pid: open.pid, origin: forwarded.origin });
-        work.locks.principal = open.locker;
+        work.renew(catalog, configuration, open.occasion.now + i64::from(position));
+        work.locks =
+            TransactionLocks::new(SessionId { pid: open.occasion.pid, origin: forwarded.origin });
+        work.locks.principal = open.occasion.locker;
         (work.request.is_chained, work.request.patience) = (true, PATIENCE);
         work.transaction.time_with(forwarded.stopwatch.clone());
         work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
         work.strategy.is_brief = call.is_predicted;
 
-        let outcome = {
-            let run = pin!(async {
-                // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
-                if forwarded.origin == engine.database().me()
-                    && engine
-                        .router()
-                        .prefetch_or_route(&mut script.work.transaction, access_set)
-                        .await?
-                        .is_some()
-                {
-                    return Err(Stop::Retry(Retry::Declined));
-                }
-                script.run(engine, None, access_set).await.map(|(ending, _)| ending)
-            });
-            until(engine, deadline, pin!(id.answer_for(run))).await
+        // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
+        let mut fetched = Ok(());
+        if !access_set.is_located() && forwarded.origin == engine.database().me() {
+            let fetch = async {
+                let hub =
+                    engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
+                hub.map_or(Ok(()), |_| Err(Stop::Retry(Retry::Declined)))
+            };
+            fetched = Box::pin(until(engine, deadline, fetch)).await;
+        }
+        let outcome = if let Err(stop) = fetched {
+            Err(stop)
+        } else {
+            let mut run = pin!(script.run(engine, None, access_set));
+            let mut run =
+                poll_fn(|context| id.blamed_for(|| run.as_mut().poll(context)).map_ok(|it| it.0));
+            match poll_immediate(&mut run).await {
+                Some(outcome) => outcome,
+                None => Box::pin(until(engine, deadline, run)).await,
+            }
         };
         if script.steps.len() > 1 {
             script.steps.drain(..script.steps.len() - 1);

@@ -31,9 +31,9 @@ pub(crate) enum Message<'a> {
 }
 
 impl<'a> Message<'a> {
-    /// The head and the links, if the message is a chain. No other is decoded.
-    pub fn chain_in(bytes: &'a [u8]) -> Option<(ChainHead<'a>, &'a [u8])> {
-        codec::decode_prefix(bytes.strip_prefix(&[0])?).ok()
+    /// Its head and its links, if the message is a chain.
+    pub fn chain_in(bytes: &'a [u8]) -> Option<&'a [u8]> {
+        bytes.strip_prefix(&[0])
     }
 }
 
@@ -82,8 +82,9 @@ impl Borrowed {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ChainHead<'a> {
+/// The part of a chain's head that is new each time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Occasion {
     pub pid: u32,
     /// Present if its session holds locks, so that it can be abandoned.
     pub locker: Option<u64>,
@@ -92,6 +93,11 @@ pub(crate) struct ChainHead<'a> {
     pub version: SchemaVersion,
     /// For the first call. Each later one begins a microsecond later.
     pub now: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChainHead<'a> {
+    pub occasion: Occasion,
     /// An encoded [`Borrowed`].
     #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
     pub settings: &'a [u8],

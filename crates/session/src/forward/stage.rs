@@ -19,18 +19,21 @@ use conclave_value::{Context, Value};
 use smallvec::SmallVec;
 
 use super::hub::statement_of;
-use super::message::{Borrowed, ChainHead, Chained, Link, Reference};
+use super::message::{Borrowed, ChainHead, Chained, Link, Occasion, Reference};
 use crate::step::{Arguments, Execute, Prepared, Step};
 
 /// It forgets all its statements once it has so many, and so often. Their roles pay for them meanwhile.
 const STATEMENTS_MAX: usize = 512;
 const MEMORY_SPAN: Duration = Duration::from_secs(1);
+const HEADS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Stage {
     pub grounds: Vec<Ground>,
     by_settings: HashMap<Box<[u8]>, usize>,
     statement_count: usize,
+    /// The latest first.
+    heads: Vec<KnownHead>,
     /// That of the grounds' catalogs.
     version: SchemaVersion,
     kept_until: Instant,
@@ -40,6 +43,13 @@ pub(super) struct Stage {
     pub access_sets: Vec<AccessSet>,
     /// A spare buffer.
     key: Vec<u8>,
+}
+
+/// A chain's head but for its occasion, and what that came to.
+struct KnownHead {
+    bytes: Box<[u8]>,
+    ground: usize,
+    statements: SmallVec<[u32; 4]>,
 }
 
 /// What the chains with the same settings share.
@@ -73,11 +83,7 @@ pub(super) struct StagedCall {
 
 /// A chain whose head has been read.
 pub(super) struct OpenChain {
-    pub pid: u32,
-    pub locker: Option<u64>,
-    pub time_left: Duration,
-    pub version: SchemaVersion,
-    pub now: i64,
+    pub occasion: Occasion,
     pub ground: usize,
     /// The places of its statements among the ground's.
     statements: SmallVec<[u32; 4]>,
@@ -96,21 +102,43 @@ impl Stage {
         if version != self.version || now > self.kept_until || self.statement_count > STATEMENTS_MAX
         {
             self.grounds.clear();
+            self.heads.clear();
             self.by_settings.clear();
             (self.version, self.kept_until, self.statement_count) = (version, now + MEMORY_SPAN, 0);
         }
     }
 
-    /// Stages a chain's first calls. Returns nothing if one of its statements is not known here.
+    /// Stages the first calls of a chain's `message`. Returns nothing if one of its statements is not known here.
     pub fn open(
         &mut self,
         engine: &Engine,
         forwarded: &Forwarded,
-        head: &ChainHead,
-        links: &[u8],
+        message: &[u8],
     ) -> Option<OpenChain> {
-        let &ChainHead { pid, locker, time_left, version, now, settings, .. } = head;
-        let (ground, mut statements) = (self.ground_for(engine, settings), SmallVec::new());
+        let (occasion, rest): (Occasion, _) =
+            codec::decode_prefix(message).expect("members encode them");
+        // No encoding is the beginning of another.
+        let known = self.heads.iter().position(|head| rest.starts_with(&head.bytes));
+        let place = known.or_else(|| self.learn_head(engine, message, rest))?;
+        let KnownHead { bytes, ground, statements } = &self.heads[place];
+        let mut chain = OpenChain {
+            occasion,
+            ground: *ground,
+            statements: SmallVec::from_slice(statements),
+            staged: self.length..self.length,
+            staged_count: 0,
+            bytes_left: rest.len() - bytes.len(),
+        };
+        self.stage_calls(forwarded, &mut chain);
+        self.length = chain.staged.end;
+        Some(chain)
+    }
+
+    /// The `rest` of the message follows its occasion. Returns the head's place.
+    fn learn_head(&mut self, engine: &Engine, message: &[u8], rest: &[u8]) -> Option<usize> {
+        let (head, links): (ChainHead, _) =
+            codec::decode_prefix(message).expect("members encode them");
+        let (ground, mut statements) = (self.ground_for(engine, head.settings), SmallVec::new());
         for chained in &head.statements {
             let ground = &mut self.grounds[ground];
             let place = ground.statements.iter().position(|it| it.is(chained)).or_else(|| {
@@ -119,24 +147,12 @@ impl Stage {
             });
             statements.push(place? as u32);
         }
-        let (time_left, staged) =
-            (Duration::from_millis(time_left.into()), self.length..self.length);
-        let (staged_count, bytes_left) = (0, links.len());
-        let mut chain = OpenChain {
-            pid,
-            locker,
-            time_left,
-            version,
-            now,
-            ground,
-            statements,
-            staged,
-            staged_count,
-            bytes_left,
-        };
-        self.stage_calls(forwarded, &mut chain);
-        self.length = chain.staged.end;
-        Some(chain)
+        self.heads.truncate(HEADS_MAX - 1);
+        self.heads.insert(
+            0,
+            KnownHead { bytes: rest[..rest.len() - links.len()].into(), ground, statements },
+        );
+        Some(0)
     }
 
     fn ground_for(&mut self, engine: &Engine, settings: &[u8]) -> usize {
@@ -177,10 +193,10 @@ impl Stage {
             }
             let (call, access_set) =
                 (&mut self.calls[chain.staged.end], &mut self.access_sets[chain.staged.end]);
-            context.now = chain.now + i64::from(chain.staged_count);
+            context.now = chain.occasion.now + i64::from(chain.staged_count);
             access_set.clear();
             call.earlier.clear();
-            call.is_predicted = chain.version == catalog.version;
+            call.is_predicted = chain.occasion.version == catalog.version;
             loop {
                 let link: Link;
                 (link, links) = codec::decode_prefix(links).expect("members encode them");

@@ -36,9 +36,7 @@ impl Worker for HubWorker {
             }
             let chain =
                 Message::chain_in(&forwarded.request).filter(|_| forwarded.refusal.is_none());
-            let open = |(head, links)| {
-                forwarded.id.blamed_for(|| stage.open(engine, forwarded, &head, links))
-            };
+            let open = |message| forwarded.id.blamed_for(|| stage.open(engine, forwarded, message));
             self.opened.push_back(chain.and_then(open));
         }
         if self.opened.iter().any(Option::is_some) {
