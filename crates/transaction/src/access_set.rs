@@ -191,7 +191,11 @@ impl Database {
 
 /// Where a prefetch found its leaves, which spares the lookups that follow a second descent.
 #[derive(Default)]
-pub(crate) struct Landmarks(Vec<Landmark>);
+pub(crate) struct Landmarks {
+    all: Vec<Landmark>,
+    /// Lookups come nearly in the order of the prediction, so the search begins a little before the last find.
+    start: usize,
+}
 
 /// The keys whose first `length` bytes have this `digest` are probably on `page`.
 struct Landmark {
@@ -213,30 +217,36 @@ fn digest(key: &[u8]) -> u64 {
 }
 
 impl Landmarks {
-    /// Beyond this, searching the list would cost more than the descent.
-    const MAX: usize = 16;
+    /// To search more would cost more than the descent.
+    const WINDOW: usize = 16;
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.all.clear();
+        self.all.shrink_to(4 * Self::WINDOW);
+        self.start = 0;
     }
 
     #[inline]
     pub fn note<'a>(&mut self, located: impl Iterator<Item = Want<'a>>) {
-        self.0.clear();
-        self.0.reserve(Self::MAX);
-        for Want { tree, key, side, near, .. } in located.take(Self::MAX) {
+        self.clear();
+        self.all.reserve(located.size_hint().0);
+        for Want { tree, key, side, near, .. } in located {
             let digest = digest(key).wrapping_sub((side == Side::Below).into());
             if let Some(page) = near {
-                self.0.push(Landmark { tree, length: key.len(), digest, page });
+                self.all.push(Landmark { tree, length: key.len(), digest, page });
             }
         }
     }
 
     #[inline]
-    pub fn near(&self, tree: TreeId, key: &[u8]) -> Option<PageId> {
-        let leads_there = |it: &&Landmark| {
+    pub fn near(&mut self, tree: TreeId, key: &[u8]) -> Option<PageId> {
+        let leads_there = |it: &Landmark| {
             it.tree == tree && key.get(..it.length).is_some_and(|start| digest(start) == it.digest)
         };
-        self.0.iter().find(leads_there).map(|landmark| landmark.page)
+        let found =
+            self.start + self.all[self.start..].iter().take(Self::WINDOW).position(leads_there)?;
+        let last_start = self.all.len().saturating_sub(Self::WINDOW);
+        self.start = found.saturating_sub(Self::WINDOW / 4).clamp(self.start, last_start);
+        Some(self.all[found].page)
     }
 }
