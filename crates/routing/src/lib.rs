@@ -7,7 +7,7 @@
 //! home. A transaction that arrives whole is run like this:
 //!
 //! ```text
-//! origin: if Router::route_or_prefetch names a hub, Router::forward; else run it here
+//! origin: if Router::route names a hub, Router::forward; else run it here
 //! hub:    Router::begin_forwarded, run it, Router::commit_forwarded
 //! ```
 //!
