@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Settles payments for four spans of retention, raises the horizon every second, and prints what that cost.
+# Settles payments for four spans of retention, raises the horizon ten times in each, and prints what that cost.
 #
 #   scripts/retire.sh [SECONDS_KEPT [RATE]]    (default: 60 and 40000)
 #
@@ -28,12 +28,14 @@ while kill -0 $payments 2> /dev/null; do
     took=$(sql -c '\timing' -c "$(alter "retain_from = '$(date -Iseconds -d "$span seconds ago")'")" | awk '{ print int($2) }')
     longest=$((took > longest ? took : longest))
     echo "$SECONDS $("$CONCLAVE" status --json | field '["runs"]["bytes"] >> 20')" >> "$scratch/sizes"
-    sleep 1
+    sleep "$((span * 100))e-3"
 done
 wait $payments
 
 echo "the longest rise of the horizon: $longest ms"
-echo "payments: $(field '["run"]["latency"]' < "$scratch/run.json")"
+for figure in p99_ms max_ms; do
+    echo "payments' $figure: $(field "['run']['latency']['$figure']" < "$scratch/run.json")"
+done
 awk -v span="$span" '{ at = int($1 / span); if ($2 > most[at]) most[at] = $2 }
     END { print "the most MiB of runs in each span:", most[0], most[1], most[2], most[3] }' "$scratch/sizes"
 echo "money is conserved, and each kept transfer has two entries: $(sql -c "SELECT (SELECT sum(balance) = count(*) * 1e12 FROM accounts)
