@@ -245,6 +245,11 @@ impl SimulatedCluster {
             .expect("a sound record")
     }
 
+    pub fn has_loaded_catalog(&self, instance: u16) -> bool {
+        self.stack(instance)
+            .is_some_and(|it| it.catalog.get() == crate::catalog::CatalogState::Loaded)
+    }
+
     /// Waits until every instance serves in one epoch, in which every disk is online.
     pub async fn whole(&self) {
         while self.whole_epoch().is_none() {

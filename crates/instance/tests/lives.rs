@@ -38,6 +38,8 @@ fn an_evicted_incarnation_frees_its_memory_and_answers_nothing_stale() {
 
         world.within(PATIENCE, cluster.whole()).await;
         world.until(10 * SECOND, &is_freed).await;
+        // It is joining until it has read the catalog.
+        world.until(SECOND, || cluster.has_loaded_catalog(3)).await;
         let rejoined = &cluster.status().await.instances[2];
         assert!(
             rejoined.state == InstanceState::Serving && rejoined.incarnation > evicted.incarnation
