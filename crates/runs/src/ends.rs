@@ -91,15 +91,15 @@ impl Ends {
     }
 
     /// Moves the start of `tail` past every key that the segment may have in it. Its end must lie between the
-    /// segment's first and last key, and `restart` be the [approach](Self::approach) to no more than its start.
+    /// segment's first and last key, and `restart` be the [approach](Self::approach) to `from`, which is not above its start.
     #[inline]
     pub fn skip_keys(
         &self,
-        restart: usize,
+        (restart, from): (usize, &[u8]),
         tail: &mut KeyRange,
         ignores_open_group: bool,
     ) -> Result<(), Malformed> {
-        let mut end = List::of_keys(&self.list)?.seek(restart, &tail.low)?.ok_or(Malformed)?;
+        let mut end = List::of_keys(&self.list)?.seek(restart, from)?.ok_or(Malformed)?;
         for _ in 0..Self::STEPS_MAX {
             if compare_keys(&end.key, &tail.high).is_ge() {
                 if compare_keys(prefix_of(&end)?, &tail.high).is_lt() && !ignores_open_group {
@@ -107,12 +107,12 @@ impl Ends {
                 }
                 return Ok(());
             }
-            tail.low = key_after(&end.key);
+            tail.advance_past(&end.key, Direction::Forward);
             end.advance()?.then_some(()).ok_or(Malformed)?;
         }
         let mut rest = tail.clone();
         self.skip_gap(&mut rest, Direction::Backward)?;
-        tail.low = rest.high;
+        tail.advance_to(&rest.high, Direction::Forward);
         Ok(())
     }
 

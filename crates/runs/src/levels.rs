@@ -201,13 +201,15 @@ impl Levels {
         }
         let ends = || looks.iter().filter_map(|(segment, _)| segment.ends());
         ends().for_each(|ends| ends.prefetch());
-        ends().for_each(|ends| ends.prefetch_near(&tail.low));
+        ends().for_each(|ends| ends.prefetch_near(&range.low));
         for (segment, restart) in &mut looks {
-            *restart = segment.ends().map_or(0, |ends| ends.approach(&tail.low));
+            *restart = segment.ends().map_or(0, |ends| ends.approach(&range.low));
         }
         let is_hasty = self.store.runtime().planted(Bug::TailIgnoresOpenGroup);
         for (segment, restart) in &looks {
-            let skipped = segment.ends().map(|ends| ends.skip_keys(*restart, &mut tail, is_hasty));
+            let skipped = segment
+                .ends()
+                .map(|ends| ends.skip_keys((*restart, &range.low), &mut tail, is_hasty));
             if skipped != Some(Ok(())) {
                 tail.exhaust(Direction::Forward);
                 break;

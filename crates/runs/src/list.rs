@@ -167,7 +167,8 @@ impl<'a> List<'a> {
         Ok(found.map(|Found { stored, .. }| (stored.number > 0).then_some(stored.value)))
     }
 
-    /// A cursor at the first key that is not below `key`. The key at `restart` is not above it, or is the first.
+    /// A cursor at the first key that is not below `key`. `restart` must be [that for this very key](Self::restart_for):
+    /// the next one shares nothing with the entry before it, and so would be taken for a greater key.
     #[inline]
     pub fn seek(self, restart: usize, key: &[u8]) -> Result<Option<Cursor<'a>>, Malformed> {
         Ok(self.search(restart, key)?.map(|Found { index, stored, rest, .. }| {

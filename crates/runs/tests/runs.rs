@@ -192,6 +192,35 @@ fn a_next_entry_costs_no_read_and_the_last_ones_only_their_own_layer() {
     });
 }
 
+/// Segments have hundreds of ends here, so that searches meet their restarts.
+#[test]
+fn the_tail_of_every_account_begins_after_its_last_entry_in_any_layer() {
+    simulate(0..8, |world| async move {
+        let (_cluster, mut tree) = start(&world, Settings::default()).await;
+        let start = vec![*world.choose(&[0, 7, 254]); *world.choose(&[0, 3, 9, 20])];
+        let account = |number: u16| [&start[..], &number.to_be_bytes()].concat();
+        // An account is one group, or many.
+        let length = start.len() + 2 + world.seed() as usize % 2;
+        for _ in 0..4 {
+            let byte = || *world.choose(&[0, 1, 2, 7, 128, 254, 255]);
+            let key = |_| [account(world.random_in(0..600) as u16), vec![byte(), byte()]].concat();
+            let keys = (0..world.random_in(300..4000)).map(key);
+            let entries = keys.map(|key| (key, Some(vec![7; 8]))).collect();
+            tree.flush_with(Some(Arc::new(move |_| length)), entries).await;
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        for number in 0..600 {
+            let range = KeyRange::new(&account(number), &account(number + 1));
+            let mut expected = range.clone();
+            if let Some((last, _)) = tree.model.range::<[u8], _>(range.bounds()).next_back() {
+                expected.advance_past(last, Direction::Forward);
+            }
+            assert_eq!(tree.levels.empty_tail(&range), expected);
+        }
+        assert!(tree.model.keys().all(|key| !tree.levels.excludes(key)));
+    });
+}
+
 /// Keys in no order, such as those of payments.
 fn scattered(numbers: std::ops::Range<u32>) -> Entries {
     let key = |number: u32| (number.wrapping_mul(0x9E37_79B9) >> 1).to_be_bytes().to_vec();
