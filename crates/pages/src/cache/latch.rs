@@ -1,5 +1,7 @@
 //! Short, local holds on cached pages.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use conclave_redo::Lsn;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 
@@ -118,10 +120,10 @@ impl BufferCache {
         Some(WriteLatch { page, frame, contents, unlogged: false })
     }
 
+    /// It revokes no bias, since that waits, and for ever if the caller has a biased latch itself.
     pub fn try_write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         let frame = self.find(page)?;
-        let mut contents = frame.try_write(page)?;
-        self.revoke_biases(frame, &mut contents);
+        let contents = frame.try_write(page).filter(|_| !frame.has_biases.load(Relaxed))?;
         frame.touch();
         Some(WriteLatch { page, frame, contents, unlogged: false })
     }
