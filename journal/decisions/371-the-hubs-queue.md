@@ -16,4 +16,7 @@ The statements of open transactions have lines of their own and are never refuse
 
 With the change, on a saturated machine, 14 of that client's 21 payments were refused and its median answer took 45 ms. One run.
 
+On that machine, with two threads for each of three instances, a closed loop settled 18,200 a second, and 150,000 offered settled 22,700. The crowd's median in the server was 295 ms. A quiet role's was
+16 to 23 ms through the three instances, and the longest of its 92 payments through each took 39 to 64 ms. One run.
+
 **What it does not do.** Shares count calls, not their time. Only the hub's processors are shared out: behind slow disks all roles wait alike.

@@ -30,4 +30,23 @@ The profile is still flat. Its top is misses of the cache while leaves are found
 
 **What failed.** Reading the clock through `rustix` would save about 70 instructions in each of a call's seven readings. It crashes under valgrind, which unmaps the vDSO that it looks for.
 
-**Not tuned.** Workers narrow above 35 lost runs for 100 calls, and widen below 20. No other thresholds were measured against these alone.
+## More threads
+
+With eight instances on 32 cores the hub has twelve threads. a71373b5 gave it twenty, and narrowed its workers above 35 lost runs for 100 calls instead of 50. The same machine and ledger,
+with larger logs and cheaper trees; three runs of 2 to 4 s each, in turn. Only the books of *banks* were checked, and verified.
+
+| | 12 threads | 20 threads |
+|---|---|---|
+| 64 pipelines, thousands a second | 369; 416; 412 | 362; 447; 416 |
+| their hub µs | 28; 26; 26 | 43; 37; 39 |
+| their lost runs for 100 calls | 10; 10; 10 | 24; 26; 26 |
+| 6,000 connections, closed, thousands a second | 223; 239; 240 | 244; 249; 243 |
+| p99 ms at 200,000 single calls | 20.6; 20.6; 20.7 | 142 (a disturbed host); 18.6; 21.4 |
+| p99 ms, full mix at 40,000 with threefold bursts | 102; 150; 149 | 191; 129; 142 |
+| *banks*, just loaded, closed, thousands a second | 224; 214; 219 | 209; **10; 103** |
+
+**Taken back.** The further threads mostly ran calls that were lost to conflicts, or waited. The stalls of *banks* began right after its tables were made anew. Their cause was not found, and
+need not be the threads.
+
+**All three targets are missed:** 15 µs, 16 useful cores, and 300,000 single calls. A single call costs the machine 117 µs: the hub 43, the origins and standbys 45, the disks 11 and the bench 18.
+So 32 cores would be full at about 270,000, whatever the hub's width. Why the bursts of the full mix take so long was not looked into.

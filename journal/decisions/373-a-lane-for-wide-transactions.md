@@ -20,4 +20,4 @@ A quiet 32-core machine, 8 instances, 32 connections, closed loops of 2 s, three
 | hub µs for a transfer | 504; 522; 540 | 35; 37; 40 |
 
 **The target of 100,000 is missed.** In one lane it needs 10 µs for a call, commit included, and a call took 24. Keeping the leaves of all its calls, not only of the first sixteen rows, was added afterwards,
-and was not measured alone. Batches beside a heavy load of single calls were not measured.
+and was not measured alone. With it, and cheaper trees and logs, the rates were 46,300, 61,600 and 61,450, and the books verified. Batches beside a heavy load of single calls were not measured.

@@ -3,8 +3,8 @@
 /// It is reviewed after so many calls.
 const CALLS_PER_REVIEW: u64 = 2048;
 /// The runs that are thrown away for every hundred calls, above which it narrows and below which it widens.
-const MANY_CONFLICTS: u64 = 35;
-const FEW_CONFLICTS: u64 = 20;
+const MANY_CONFLICTS: u64 = 50;
+const FEW_CONFLICTS: u64 = 30;
 /// Conflicts may come from elsewhere, and one slow call must not hold up all others.
 const NARROWEST: usize = 2;
 
@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn it_narrows_until_conflicts_are_bearable_and_widens_when_they_end() {
         let (mut width, mut conflicts) = (Width::new(24), 0);
-        for (percent_for_each_rival, expected) in [(0, 20), (10, 4), (100, NARROWEST), (1, 20)] {
+        for (percent_for_each_rival, expected) in [(0, 20), (10, 5), (100, NARROWEST), (1, 20)] {
             for _ in 0..40 {
                 conflicts +=
                     CALLS_PER_REVIEW * percent_for_each_rival * (width.get() as u64 - 1) / 100;
