@@ -236,14 +236,11 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
     }
     let at_risk = only_on(&rig, bad.0);
     let mut machines = cluster.nodes();
-    let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit2";
     if world.chance(0.5) {
-        // If two of the three vote disks cannot tell where a log or the metadata ends, only an operator may go on.
-        let both_vote = view.disks[&bad].vote && view.disks[&away].vote;
-        let hit = if both_vote { is_page_or_sheet } else { |_: &[u8]| true };
-        damage.strike_some(&world, &cluster.drive(bad.0), earlier, hit);
+        damage.strike(&world, &cluster.drive(bad.0), earlier);
     } else {
         // With a third disk away, a log may be written to the bad one alone, and be lost with it.
+        let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit2";
         damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
         machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
     }

@@ -284,15 +284,15 @@ impl Disks {
         let Some(client) = routes.client(puts[0].disk).filter(|_| puts.len() > 1) else {
             return Ok(false);
         };
-        if let Some(batches) = whole_batches(puts) {
+        let is_durable = if let Some(batches) = whole_batches(puts) {
             let writes = join_all(batches.iter().map(|batch| client.write_whole(batch, priority)));
-            return Ok(writes.await.iter().all(Result::is_ok));
-        }
-        let writes =
-            join_all(puts.iter().map(|put| put.send(client, Durability::Volatile, priority)));
-        Ok(writes.await.iter().all(Result::is_ok)
-            && client.flush(priority).await.is_ok()
-            && self.acknowledge(client).await?)
+            writes.await.iter().all(Result::is_ok)
+        } else {
+            let writes =
+                join_all(puts.iter().map(|put| put.send(client, Durability::Volatile, priority)));
+            writes.await.iter().all(Result::is_ok) && client.flush(priority).await.is_ok()
+        };
+        Ok(is_durable && self.acknowledge(client).await?)
     }
 
     /// Like [`Disks::write`], but no step starts until the one before is durable.
