@@ -156,8 +156,9 @@ impl DiskGroup {
         *self.node.before_a_seat_moves.lock() = Some(Box::new(hook));
     }
 
-    /// A lost write leaves a block that looks sound, or unwritten. So the copies of a file with a [`BlockFormat`](crate::BlockFormat)
+    /// A lost write leaves a block that looks sound, or unwritten. So the copies of a database file
     /// leave an absent disk by themselves only if `hook` says that those online have every write to these bytes of one extent.
+    /// Without a hook, only those of an [opaque](crate::BlockFormat::Opaque) one do.
     pub fn before_a_copy_is_given_up(
         &self,
         hook: impl Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send + 'static,

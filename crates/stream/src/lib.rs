@@ -52,7 +52,7 @@ pub use cursors::{Cursors, Rings, rings_of};
 pub use dating::Time;
 pub use register::{Reader, Status};
 pub use segment::{Commit, Link, Segment};
-pub use service::{Delivery, Request, Stream};
+pub use service::{Delivery, Request, Stream, is_whole};
 pub use spool::Place;
 
 /// Begins the names of the stream's files in the disk group.

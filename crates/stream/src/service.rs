@@ -134,6 +134,16 @@ impl Stream {
     }
 }
 
+/// Whether the disks that are online have all of the stream's file with this `name`. The register always
+/// passes: while there are readers, it is written again every few seconds.
+pub async fn is_whole(database: &Database, name: &str) -> Result<bool> {
+    let Some(file) = spool::SpoolFile::of(name) else { return Ok(true) };
+    match ask::<Option<Link>>(database.membership(), Order::Mark).await? {
+        Some(tip) => spool::is_whole(database.forest().pages().group(), file, tip.number).await,
+        None => Ok(true),
+    }
+}
+
 async fn ask<T: DeserializeOwned>(membership: &Membership, order: Order) -> Result<T> {
     Ok(codec::decode(&pass_on(membership, order).await?).expect("members speak one protocol"))
 }

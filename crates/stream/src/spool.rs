@@ -40,7 +40,7 @@ impl SpoolFile {
         format!("{PREFIX}{spool:016x}-{index:016x}-{first:x}-{size:x}")
     }
 
-    fn of(name: &str) -> Option<Self> {
+    pub fn of(name: &str) -> Option<Self> {
         let mut numbers = name.strip_prefix(PREFIX)?.split('-');
         let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
         Some(Self { spool: next()?, index: next()?, first: next()?, size: next()? })
@@ -187,6 +187,21 @@ impl Frames {
             (copies, self.is_end_certain, read) = (found.current, found.complete, wanted);
         }
     }
+}
+
+/// Whether the online copies of `file` have all its segments, in a spool that has come as far as number `tip`.
+pub(crate) async fn is_whole(group: &DiskGroup, file: SpoolFile, tip: u64) -> Result<bool> {
+    let files = SpoolFile::list(group).await?;
+    let later = files.iter().filter(|it| it.spool == file.spool && it.index > file.index);
+    let end = later.map(|it| it.first).fold(tip + 1, u64::min);
+    let mut frames = Frames::open(group, Place { file, offset: 0 }).await?;
+    // The opening counts only if a segment follows it.
+    for _ in (file.first..=end).filter(|_| file.first < end) {
+        if frames.next().await?.is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Reads the segments of `file` that follow `after`, up to number `last` at the most. `hint` may say where they begin.

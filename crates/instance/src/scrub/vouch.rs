@@ -28,6 +28,9 @@ async fn is_whole(database: &Database, file: &FileMap, blocks: Range<u64>) -> Re
             Some(run) => run.check_copies(blocks, false).await?.lost.is_empty(),
             None => false,
         },
+        Ok(Role::Stream) => conclave_stream::is_whole(database, &file.name).await?,
+        // Without it a pass begins again.
+        Ok(Role::ScrubBookmark) => true,
         _ => false,
     })
 }

@@ -9,7 +9,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{World, catch_bug_by, simulate};
 use conclave_stream::{Break, Commit, Delivery, Link, Order, Request, Segment, Start};
-use conclave_types::codec;
+use conclave_types::{BLOCK_SIZE, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 
@@ -332,5 +332,51 @@ fn the_archive_goes_with_the_last_backup_that_leads_into_it() {
         assert!(store.list_in("stream/").await.unwrap().len() < before - 2);
         assert!(matches!(Route::plan(&*store, None, earlier).await, Err(Error::BeforeBackups(_))));
         archive.verify(second.number).await;
+    });
+}
+
+/// The reader is late, and a block of a segment is damaged while its other copy is away for long.
+async fn rot_beside_an_absent_disk(world: World) {
+    let impatient = |it: &mut Settings| it.storage.copy_patience = Some(12 * SECOND);
+    let cluster = &drains::start_on(&world, (2, 6), impatient).await;
+    world.heal();
+    let mut reader = Reader::subscribe(cluster).await;
+    run(cluster, 1, "CREATE TABLE archived (id int)").await;
+    world.sleep(5 * SECOND).await;
+    let group = cluster.stack(1).unwrap().group;
+    let files = group.list_all().await.unwrap();
+    let spool = files.iter().find(|it| it.name.starts_with("db/stream/spool")).unwrap();
+    let copies = spool.extents().next().unwrap();
+    let start = conclave_disk::RESERVED_BYTES + u64::from(copies[0].extent) * group.extent_size();
+    let damage = [[0, 0xa5][world.seed() as usize % 2]; BLOCK_SIZE];
+    cluster.disk(copies[1].disk.0).kill();
+    cluster.drive(copies[0].disk.0).poke(start + BLOCK_SIZE as u64, &damage);
+    world.sleep(30 * SECOND).await;
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    reader.read_on().await;
+}
+
+#[test]
+fn no_timer_gives_up_the_last_sound_copy_of_a_segment() {
+    simulate(0..4, rot_beside_an_absent_disk)
+        .assert_reached(&["storage: an absent disk may have the last sound copy"]);
+    catch_bug_by(Bug::TimerGivesUpLastCopy, &["Lost"], 0..4, rot_beside_an_absent_disk);
+}
+
+#[test]
+fn a_sound_spool_leaves_a_dead_disk() {
+    simulate(0..2, |world| async move {
+        let impatient = |it: &mut Settings| it.storage.copy_patience = Some(12 * SECOND);
+        let cluster = &drains::start_on(&world, (2, 6), impatient).await;
+        world.heal();
+        let (mut reader, stack) = (Reader::subscribe(cluster).await, cluster.stack(1).unwrap());
+        let files = stack.group.list_all().await.unwrap();
+        let spool = files.iter().find(|it| it.name.starts_with("db/stream/spool")).unwrap();
+        let dead = spool.extents().next().unwrap()[0].disk;
+        cluster.disk(dead.0).kill();
+        world
+            .until(PATIENCE, || !stack.membership.view().mirror_sets.concat().contains(&dead))
+            .await;
+        reader.read_on().await;
     });
 }

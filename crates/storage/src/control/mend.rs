@@ -17,7 +17,7 @@ use crate::headroom::leave_headroom;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
 use crate::reshape::{Candidate, mended_votes};
-use crate::{BlockFormat, Error, File, Placement, Purpose, Reshape};
+use crate::{BlockFormat, Error, File, Kind, Placement, Purpose, Reshape};
 
 /// After so many pauses, what could not be mended is tried again.
 pub(super) const PAUSES_BEFORE_RETRY: u32 = 20;
@@ -101,14 +101,15 @@ impl Control {
     }
 
     /// Sets a goal without the disks that are overdue, and with those that have returned, unless that is the goal.
-    pub(super) async fn mend_pairs(&self, view: &View) -> Result<(), Error> {
+    pub(super) async fn mend_pairs(&self) -> Result<(), Error> {
+        // What was decided before an order's turn would undo that order.
+        let reshaping = self.reshaping.lock().await;
+        let view = &*self.node.disks.view()?;
         let (unpaired, leaving) = (self.unpaired_disks(view), self.leaving());
         if let Some(&disk) = unpaired.iter().find(|disk| self.has_settled(view, **disk)) {
             self.node.runtime.probe("storage: a disk that had lost its copies was taken back");
-            return self
-                .reshape(Reshape { keep: Some(disk), ..Reshape::default() })
-                .await
-                .map(drop);
+            let keep = Reshape { keep: Some(disk), ..Reshape::default() };
+            return self.reshape_without(keep, &BTreeSet::new(), reshaping).await.map(drop);
         }
         let is_due = |disk: &DiskId| {
             view.disks[disk].holds_data
@@ -118,7 +119,7 @@ impl Control {
         };
         let overdue = BTreeSet::from_iter(view.disks.keys().copied().filter(is_due));
         if !overdue.is_empty() {
-            self.reshape_without(Reshape::default(), &overdue).await?;
+            self.reshape_without(Reshape::default(), &overdue, reshaping).await?;
             self.node.runtime.probe("storage: copies began to leave an absent disk");
             tracing::warn!(?overdue, "the data of absent disks is being copied to the others");
         }
@@ -168,17 +169,22 @@ impl Control {
                 file.read_editions(bytes.start / block..bytes.end / block, priority).await?;
             return Ok(heard.iter().all(|it| it.is_certain));
         }
-        if map.options.placement == Placement::Pairs && map.options.format != BlockFormat::Opaque {
-            drop(access);
-            let answer = node.voucher.lock().as_ref().map(|hook| hook(map, bytes));
-            return Ok(OptionFuture::from(answer).await.unwrap_or(false));
-        }
-        for span in access.spans(bytes) {
-            let verifier = file.verifier(&access, (index, &span.bytes), priority).await?;
-            if !verifier.are_intact(&node.disks.read_copies(&[span], priority).await?[0]) {
-                return Ok(false);
+        let is_opaque = map.options.format == BlockFormat::Opaque;
+        let has_an_owner =
+            map.options.placement == Placement::Pairs && map.options.kind == Kind::Database;
+        if is_opaque || !has_an_owner {
+            for span in access.spans(bytes.clone()) {
+                let verifier = file.verifier(&access, (index, &span.bytes), priority).await?;
+                if !verifier.are_intact(&node.disks.read_copies(&[span], priority).await?[0]) {
+                    return Ok(false);
+                }
             }
         }
-        Ok(true)
+        drop(access);
+        if !has_an_owner {
+            return Ok(true);
+        }
+        let answer = node.voucher.lock().as_ref().map(|hook| hook(map, bytes));
+        Ok(OptionFuture::from(answer).await.unwrap_or(is_opaque))
     }
 }

@@ -29,7 +29,7 @@ use super::Control;
 use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
-use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move};
+use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Rows};
 use crate::mirror::{ChunkMask, Chunks, Span};
 use crate::node::Node;
 use crate::protocol::MemberRequest;
@@ -76,9 +76,7 @@ impl Control {
             self.tell_of_map(file.id).await?;
             let file = File::from_id(&self.node, file.id).await?;
             let mover = Mover { control: self, view, file, planned: &planned, absent };
-            Ok(mover.may_give_up_the_absent().await?
-                && mover.copy_beside_writers().await?
-                && mover.switch().await?)
+            Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
         self.finish_move().await?;
@@ -137,16 +135,17 @@ struct Mover<'a> {
 }
 
 impl Mover<'_> {
-    async fn may_give_up_the_absent(&self) -> Result<bool, Error> {
-        let (Self { control, .. }, rows) = (self, self.planned.rows);
+    /// It is asked once these `rows` have been copied, since their source can rot at any time before.
+    async fn may_give_up_the_absent(&self, rows: Vec<u32>) -> Result<bool, Error> {
+        let (Self { control, .. }, Rows { first, step, .. }) = (self, self.planned.rows);
         let Some(disk) = self.absent else { return Ok(true) };
-        for index in (0..rows.count).map(|row| rows.first + u64::from(row) * rows.step) {
-            let began = control.node.runtime.now();
-            if !control.vouches_for(&self.file, index).await? {
-                control.unvouched.lock().insert((self.file.id(), index), (disk, began));
+        for row in rows {
+            let (index, began) = (first + u64::from(row) * step, control.node.runtime.now());
+            if !self.may_go_on().await? {
                 return Ok(false);
             }
-            if !self.may_go_on().await? {
+            if !control.vouches_for(&self.file, index).await? {
+                control.unvouched.lock().insert((self.file.id(), index), (disk, began));
                 return Ok(false);
             }
             control.node.runtime.sleep(control.node.runtime.now() - began).await;
@@ -167,6 +166,11 @@ impl Mover<'_> {
         let Control { node, .. } = self.control;
         for target in self.planned.gained() {
             let mut pieces = self.pieces(target).await?;
+            let is_hole = |row: &u32| pieces.binary_search_by_key(row, |it| it.row).is_err();
+            let holes = (0..self.planned.rows.count).filter(is_hole).collect();
+            if !self.may_give_up_the_absent(holes).await? {
+                return Ok(false);
+            }
             while !pieces.is_empty() {
                 let (began, Some(rate)) = (node.runtime.now(), self.control.move_rate()) else {
                     return Ok(false);
@@ -177,7 +181,11 @@ impl Mover<'_> {
                 let copy = |priority| self.trickle(target, &window, rate, priority);
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
-                if !copied? || !self.may_go_on().await? {
+                let rows = window.iter().map(|piece| piece.row).collect();
+                if !self.may_give_up_the_absent(rows).await?
+                    || !copied?
+                    || !self.may_go_on().await?
+                {
                     return Ok(false);
                 }
                 node.runtime.probe("storage: step move copied some");

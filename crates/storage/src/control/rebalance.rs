@@ -50,7 +50,7 @@ impl From<Obstacle> for Halt {
 impl Control {
     /// Sets the goal that `request` leads to, and returns about how many bytes are left to move.
     pub async fn reshape(&self, request: Reshape) -> Result<u64, Error> {
-        self.reshape_without(request, &BTreeSet::new()).await
+        self.reshape_without(request, &BTreeSet::new(), self.reshaping.lock().await).await
     }
 
     /// The same, and the data is to leave the disks that are `overdue`.
@@ -58,9 +58,10 @@ impl Control {
         &self,
         request: Reshape,
         overdue: &BTreeSet<DiskId>,
+        _reshaping: MutexGuard<'_, ()>,
     ) -> Result<u64, Error> {
         let (node, extent_size) = (&self.node, self.node.root.extent_size);
-        let _reshaping = self.reshaping.lock().await;
+
         let view = node.disks.catch_up().await?;
         let before = self.goal();
         let copies = self.list().iter().map(|file| file.options.copies).fold(2, u8::max);
@@ -192,7 +193,7 @@ impl Control {
         loop {
             let view = node.disks.view()?;
             if node.runtime.now() >= mend_at
-                && let Err(error) = self.mend_pairs(&view).await
+                && let Err(error) = self.mend_pairs().await
             {
                 tracing::warn!(%error, "the data of an absent disk cannot be copied to the others");
                 mend_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;

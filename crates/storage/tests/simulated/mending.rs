@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use conclave_cluster::View;
 use conclave_runtime::Bug;
-use conclave_simulator::{Probe, catch_bug, simulate};
-use conclave_storage::{Obstacle, Options};
+use conclave_simulator::{DeviceSpeed, Probe, catch_bug, simulate};
+use conclave_storage::{BlockFormat, Obstacle, Options, Reshape};
 use conclave_types::DiskId;
 
 use crate::mayhem::{NODES, start_workers, verify};
@@ -17,6 +17,14 @@ const SECOND: Duration = Duration::from_secs(1);
 const COPY_PATIENCE: Duration = Duration::from_secs(15);
 
 async fn start(world: &World, disks: u16, vote_disks: u16, failure_groups: u16) -> Cluster {
+    start_with(world, (disks, vote_disks, failure_groups), testing::settings()).await
+}
+
+async fn start_with(
+    world: &World,
+    (disks, vote_disks, failure_groups): (u16, u16, u16),
+    settings: Settings,
+) -> Cluster {
     world.configure(|settings| settings.time_limit = 3600 * SECOND);
     let shape = Shape {
         disk_capacity: CAPACITY,
@@ -24,7 +32,7 @@ async fn start(world: &World, disks: u16, vote_disks: u16, failure_groups: u16) 
         failure_groups,
         ..Shape::new(NODES as u16, disks)
     };
-    let settings = Settings { copy_patience: Some(COPY_PATIENCE), ..testing::settings() };
+    let settings = Settings { copy_patience: Some(COPY_PATIENCE), ..settings };
     Cluster::start(world, shape, settings).await
 }
 
@@ -147,6 +155,55 @@ fn no_timer_gives_up_the_last_sound_copy() {
 }
 
 #[test]
+fn nor_if_its_mirror_rots_while_it_is_being_copied() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let (group, contents) = (cluster.group(1).await, Bytes::from(block_of(7).repeat(1024)));
+        let file = group.create("file", 1024 * BLOCK, Options::plain()).await.unwrap();
+        file.write(0, contents.clone(), Priority::Read).await.unwrap();
+        group.raise_stamp().await.unwrap();
+        let (absent, mirror) = (DiskId(6), mirror_of(&*cluster.whole().await, DiskId(6)));
+        let map = group.list().await.unwrap().remove(0);
+        let copies = map.extents().flatten().filter(|copy| copy.disk == mirror);
+        let mut places = Vec::from_iter(copies.map(|copy| device_offset(&group, copy)));
+        let (drive, damage) = (cluster.drive(mirror.0), [0, 0xa5][world.seed() as usize % 2]);
+        world.observe(move |_, Probe(name)| {
+            if *name == "storage: step move copied some" {
+                places.drain(..).for_each(|place| drive.poke(place, &[damage; BLOCK_SIZE]));
+            }
+        });
+        cluster.disk(absent.0).kill();
+        world.sleep(2 * COPY_PATIENCE).await;
+        assert!(world.probe_count("storage: step move copied some") > 0);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        let found = cluster.file(1, "file").await.read(0, contents.len(), Priority::Read).await;
+        assert!(found == Ok(contents), "the last copy was given up");
+    });
+}
+
+#[test]
+fn an_order_to_remove_a_disk_holds_although_it_was_about_to_be_taken_back() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let settings = Settings { retry_pause: SECOND / 20, ..testing::settings() };
+        let (patience, disk) = (settings.vote_patience.unwrap(), DiskId(6));
+        let cluster = start_with(&world, (6, 3, u16::MAX), settings).await;
+        cluster.disk(disk.0).kill();
+        view_where(&cluster, PATIENCE, |view| !is_paired(view, disk)).await;
+        cluster.disk(disk.0).revive();
+        view_where(&cluster, PATIENCE, |view| view.is_online(disk)).await;
+        // The order is still finding out whether the disk lives when its time is up.
+        world.sleep(patience - SECOND / 5).await;
+        let latency = SECOND / 2..SECOND * 3 / 5;
+        cluster.drive(disk.0).set_speed(DeviceSpeed { latency, ..DeviceSpeed::default() });
+        let order = Reshape { remove: Some(disk), ..Reshape::default() };
+        cluster.group(1).await.reshape(order).await.unwrap();
+        cluster.drive(disk.0).set_speed(DeviceSpeed::default());
+        view_where(&cluster, PATIENCE, |view| view.removed_disks.contains(&disk)).await;
+    });
+}
+
+#[test]
 fn a_disk_without_a_mirror_loses_power_under_writers_and_nobody_is_evicted() {
     let coverage = simulate(0..12, |world| async move {
         world.configure(|settings| settings.buggify = false);
@@ -174,12 +231,20 @@ async fn go_back_without_a_mirror(world: World) {
     world.configure(|settings| settings.buggify = false);
     let settings = Settings { stamp_interval: 3600 * SECOND, ..testing::settings() };
     let cluster = Cluster::start(&world, five_votes(), settings).await;
-    cluster.group(1).await.create("file", BLOCK, Options::database()).await.unwrap();
+    let format =
+        [BlockFormat::Opaque, BlockFormat::Versioned { tag: 1 }][world.seed() as usize / 2 % 2];
+    cluster.group(1).await.create("file", 3 * BLOCK, Options::database_of(format)).await.unwrap();
     cluster.disk(7).kill();
     world.sleep(3 * SECOND).await;
     let (before, image) =
         (cluster.next_life(1).await.membership.view(), cluster.drive(6).snapshot());
-    write_block(&cluster.file(1 + world.seed() as u16 % 2, "file").await, 0, 7).await;
+    let file = cluster.file(1 + world.seed() as u16 % 2, "file").await;
+    let writes = vec![(0, block_of(7)), (2 * BLOCK, block_of(7))];
+    match world.seed() / 4 % 3 {
+        0 => write_block(&file, 0, 7).await,
+        1 => file.write_many(writes, Priority::Read).await.unwrap(),
+        _ => file.fill(writes, Priority::Read).await.unwrap(),
+    }
     cluster.disk(6).kill();
     cluster.drive(6).restore(image);
     cluster.disk(6).revive();
@@ -190,7 +255,7 @@ async fn go_back_without_a_mirror(world: World) {
 
 #[test]
 fn a_disk_without_a_mirror_that_lacks_one_members_write_is_taken_back_only_by_a_cold_start() {
-    simulate(0..4, go_back_without_a_mirror);
+    simulate(0..12, go_back_without_a_mirror);
     let failure = catch_bug(Bug::IgnoreReceipts, 0..4, go_back_without_a_mirror);
     assert!(failure.contains("no log is replayed"), "{failure}");
 }

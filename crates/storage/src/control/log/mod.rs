@@ -185,10 +185,13 @@ fn accept(node: &Node, found: Found) -> Result<Found, Error> {
             tracing::error!(%last, "whatever followed this record of the metadata is given up");
             Ok(found)
         }
-        End::InDoubt => Err(Error::Damaged(format!(
-            "too few vote disks can tell whether its log ends at record {last}; see {}",
-            end.flag()
-        ))),
+        End::InDoubt => {
+            node.runtime.probe("storage: the end of the metadata is in doubt");
+            Err(Error::Damaged(format!(
+                "too few vote disks can tell whether its log ends at record {last}; see {}",
+                end.flag()
+            )))
+        }
         End::Broken => {
             Err(Error::Damaged(format!("no copy of the log is whole after record {last}")))
         }
