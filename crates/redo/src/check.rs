@@ -33,7 +33,7 @@ pub struct Flaws {
 #[derive(Serialize, Deserialize)]
 enum Request {
     Check { bytes: Range<u64>, repair: bool },
-    AwaitRefill,
+    MakeWhole,
 }
 
 impl Redo {
@@ -62,13 +62,16 @@ impl Redo {
         let membership = &self.0.membership;
         loop {
             let view = membership.view();
-            let ask = |&member: &Member| self.ask_owner(member, Request::AwaitRefill);
+            let ask = |&member: &Member| self.ask_owner(member, Request::MakeWhole);
             try_join_all(view.members.iter().map(ask)).await?;
+            // That may have taken seconds. This is for what has been written meanwhile.
+            let flaws = try_join_all(view.members.iter().map(ask)).await?;
+            let are_whole = flaws.iter().all(|it| it.beyond_repair == 0);
             // This renews the directories too.
             let is_safe =
                 |log: &LogSpan| log.bytes() == 0 || view.member_on(log.member.node).is_some();
             let are_safe = self.sealed_logs().await?.iter().all(is_safe);
-            if are_safe && membership.view().epoch == view.epoch {
+            if are_whole && are_safe && membership.view().epoch == view.epoch {
                 return Ok(());
             }
             self.0.runtime.sleep(self.0.log.settings.retirement_poll).await;
@@ -110,7 +113,7 @@ impl Redo {
                 log.refilled.wait_until(|seating| seating.epoch >= epoch).await;
                 codec::encode(&match request {
                     Request::Check { bytes, repair } => log.check(bytes, repair).await,
-                    Request::AwaitRefill => Ok(Flaws::default()),
+                    Request::MakeWhole => log.make_whole().await,
                 })
             }
         });

@@ -65,6 +65,8 @@ pub(crate) struct Log {
     pub(crate) progress: Watched<Progress>,
     /// Every seat that was online in this seating has been given all that is needed.
     pub(crate) refilled: Watched<Seating>,
+    /// The online seats of this seating were seen to have all that is needed before this block.
+    pub(crate) whole: tokio::sync::Mutex<(Seating, u64)>,
     /// Held while a piece of the ring is mended.
     pub(crate) mending: tokio::sync::Mutex<()>,
     /// As it was last written. It is held while it is written, so that two such writes are never in flight.
@@ -137,6 +139,7 @@ impl Log {
             pressure: Notify::new(),
             progress: Watched::new(Progress { settled: first, ..Progress::default() }),
             refilled: Watched::default(),
+            whole: tokio::sync::Mutex::default(),
             mending: tokio::sync::Mutex::default(),
             cut_mark: Arc::new(mark.into()),
         });

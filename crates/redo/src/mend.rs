@@ -84,6 +84,31 @@ impl Log {
         Ok(())
     }
 
+    /// Gives each online seat all that is needed, for any may have lost blocks unnoticed. It stops at a block that is
+    /// beyond repair, if a seat that was not heard may have it. While the seats stay, it goes on from where it was.
+    pub(crate) async fn make_whole(&self) -> Result<Flaws, Error> {
+        let (mut whole, quorum) = (self.whole.lock().await, self.ring.quorum()?);
+        if quorum.has_changed_since(whole.0) {
+            *whole = (quorum.seating(), 0);
+        }
+        let (seats, settled) = (Vec::from_iter(quorum.online_seats()), self.progress.get().settled);
+        for (_, numbers) in self.needed().0 {
+            let end = numbers.end.min(settled);
+            for first in (numbers.start.max(whole.1)..end).step_by(PIECE_BLOCKS as usize) {
+                let (piece, mut flaws) = (first..end.min(first + PIECE_BLOCKS), Flaws::default());
+                self.mend(piece.clone(), &seats, Errand::Refill, &mut flaws).await?;
+                if flaws.beyond_repair > 0
+                    && (flaws.missed_copies || seats.len() < quorum.seats.len())
+                {
+                    self.runtime.probe("redo: a seat that is away may have a block's last copy");
+                    return Ok(flaws);
+                }
+                whole.1 = piece.end;
+            }
+        }
+        Ok(Flaws::default())
+    }
+
     /// Looks at the places of the blocks with the numbers in `piece`, on these `seats`.
     pub(crate) async fn mend(
         &self,

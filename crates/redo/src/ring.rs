@@ -125,6 +125,7 @@ impl Ring {
 
     pub(crate) fn damage(&self, detail: String) -> Error {
         tracing::error!(node = %self.format.node, "a redo log is damaged: {detail}");
+        self.runtime.probe("redo: a log is damaged");
         Error::Corrupt { node: self.format.node, detail }
     }
 

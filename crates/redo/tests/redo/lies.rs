@@ -190,6 +190,37 @@ fn a_log_outlives_all_the_disks_that_it_was_written_to() {
 }
 
 #[test]
+fn a_seat_that_moves_does_not_take_the_last_copy_of_a_commit_along() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world, 3).await;
+        let last = scene.commit(b"a payment").await;
+        scene.commit(b"another").await;
+        scene.drop_write(1, last);
+        scene.poke(3, last, &GARBAGE);
+        scene.move_seat(2, 12).await;
+        scene.kill_writer().await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
+#[test]
+fn a_disk_that_stays_away_keeps_its_seat_while_it_has_the_last_copy_of_a_commit() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world, 3).await;
+        let last = scene.commit(b"a payment").await;
+        scene.commit(b"another").await;
+        scene.stop(&[3]).await;
+        scene.drop_write(1, last);
+        scene.poke(2, last, &GARBAGE);
+        world.sleep(20 * SECOND).await;
+        assert!(world.probe_count("redo: a seat that is away may have a block's last copy") > 0);
+        scene.bring_back(&[3]).await;
+        scene.kill_writer().await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
+#[test]
 fn a_dropped_write_that_was_never_acknowledged_stops_no_recovery() {
     simulate(0..4, |world| async move {
         let scene = Scene::set(&world, [3, 5][world.seed() as usize % 2]).await;
