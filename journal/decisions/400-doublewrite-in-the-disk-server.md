@@ -25,3 +25,9 @@ A move's new copies and a restore write only in place, since nobody reads those 
 - **Another request's failed flush may tear this one's blocks,** while its own flush succeeds. So the record stays if the boot has ended. That was found by reading.
 
 The budget's runs now cut the power as a page lands, tear it, and strike its mirror. They catch `NoDoublewrite`.
+
+## No device is spared
+
+A review took out the exception for sectors of 4,096 bytes. That size is only what the top layer reports: the manual's own `cryptsetup --sector-size 4096` gives it on any drive.
+Both mirrors are now written at once, so there one power cut could have torn both copies. The simulator never ran that path either.
+What it costs on drives that really have such sectors was not measured. Asking the kernel for its unit of atomic writes could spare those again.

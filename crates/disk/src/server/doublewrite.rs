@@ -1,4 +1,5 @@
 //! Writing blocks whole on a device that may tear them between sectors (invariant 9).
+//! Every device may: dm-crypt, loop devices and some file systems report sectors of 4 KiB, and lay them on smaller ones.
 //!
 //! A batch is first packed into a *record* in one slot of the disk's reserved space. Once that is durable,
 //! the blocks go to their places. Once those are durable, the record is erased. A start finishes the records
@@ -53,7 +54,7 @@ pub(super) struct Doublewrite {
     runtime: Runtime,
     device: Device,
     seed: u32,
-    may_tear: bool,
+
     turns: Semaphore,
     free: Mutex<Vec<usize>>,
     unfinished: Mutex<[Option<Unfinished>; SLOTS]>,
@@ -72,7 +73,7 @@ impl Doublewrite {
         });
         let doublewrite = Self {
             runtime: runtime.clone(),
-            may_tear: (device.traits().sector_bytes as usize) < BLOCK_SIZE,
+
             device,
             seed,
             turns: Semaphore::new(SLOTS),
@@ -89,15 +90,15 @@ impl Doublewrite {
     /// It claims the space now, so that a full file system cannot stop the writing of pages later.
     async fn prepare(&self) -> io::Result<()> {
         let (device, start) = (&self.device, PLACE.start as u64);
-        if self.may_tear && !device.holds_data(start, PLACE.len() as u64).await? {
+        if !device.holds_data(start, PLACE.len() as u64).await? {
             device.write(start, vec![0; PLACE.len()].into(), Durability::Durable).await?;
         }
         self.finish_all().await
     }
 
-    /// Waits for a slot, unless the device needs none.
+    /// Waits for a slot. Only a planted bug does without.
     pub async fn take_slot(&self, batch: &Batch) -> Option<Slot<'_>> {
-        if !self.may_tear || self.runtime.planted(Bug::NoDoublewrite) {
+        if self.runtime.planted(Bug::NoDoublewrite) {
             return None;
         }
         let turn = self.turns.acquire().await.expect("it is never closed");
