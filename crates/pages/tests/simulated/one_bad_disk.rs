@@ -209,15 +209,20 @@ fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
             .filter(|block| is_page(block))
             .map(|block| [8, 16].map(|at| u64::from_le_bytes(*block[at..].first_chunk().unwrap())))
     };
-    let elsewhere = BTreeSet::from_iter((1..=4).filter(|disk| *disk != bad).flat_map(labels));
+    let elsewhere = BTreeSet::from_iter(
+        (1..=rig.cluster.shape.disks).filter(|disk| *disk != bad).flat_map(labels),
+    );
     labels(bad).filter(|label| !elsewhere.contains(label)).map(|[page, _]| PageId(page)).collect()
 }
 
 /// The damage falls on the only online copy, and also on writes that its mirror has never had. Those may
 /// be lost, and must then be errors. The workload and the checkers see to it that nothing is stale.
-async fn scenario_without_mirror(world: World, damage: Damage) {
+///
+/// The two disks may be two of only three that vote. Damage that shows is then beyond the budget, and may also
+/// give the two errors that ask for an operator: for a log's end, and for a page's mark.
+async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     let workload = Workload::new(300, 1, 5, 0);
-    let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
+    let rig = Rig::start(&world, shape, Setup::small(16), workload).await;
     let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));
     let view = cluster.whole().await;
     let pair = view.mirror_sets.iter().find(|pair| pair.contains(&bad)).unwrap();
@@ -235,6 +240,9 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
         rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     }
     let at_risk = only_on(&rig, bad.0);
+    let is_beyond_budget = damage != Damage::LostWrites
+        && view.seats().len() == 3
+        && pair.iter().all(|disk| view.disks[disk].vote);
     let mut machines = cluster.nodes();
     if world.chance(0.5) {
         damage.strike(&world, &cluster.drive(bad.0), earlier);
@@ -250,9 +258,20 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
     world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
     machines.extend(world.chance(0.5).then(|| cluster.disk(away.0)));
     restart_at_random(&world, &machines).await;
-    world.heal_and_demand(PATIENCE, rig.settled()).await;
+    world.heal();
+    if world.runtime().timeout(PATIENCE / 2, rig.settled()).await.is_err() {
+        let doubts = ["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
+        assert!(
+            is_beyond_budget && doubts.iter().any(|it| world.probe_count(it) > 0),
+            "the cluster has stopped"
+        );
+        return;
+    }
     await_move(&rig).await;
     rig.stop_clients().await;
+    if is_beyond_budget {
+        crate::damage::trust_damaged_marks(&rig).await;
+    }
     rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     cluster.nodes().iter().for_each(|node| drop(node.restart()));
     world.within(PATIENCE, rig.settled()).await;
@@ -267,18 +286,26 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
     .await;
 }
 
+fn with_three_votes_and_five() -> [Shape; 2] {
+    [Shape::new(3, 4), Shape { vote_disks: 5, ..Shape::new(3, 6) }]
+}
+
 #[test]
 fn lost_writes_of_the_only_online_copy_give_no_old_page() {
-    simulate(0..8, |world| scenario_without_mirror(world, Damage::LostWrites))
-        .assert_reached(&["pages: the witness refused an old page"]);
+    for shape in with_three_votes_and_five() {
+        simulate(0..8, |world| scenario_without_mirror(world, shape.clone(), Damage::LostWrites))
+            .assert_reached(&["pages: the witness refused an old page"]);
+    }
 }
 
 #[test]
 fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
-    simulate(0..4, |world| {
-        let damage = [Damage::Zeros, Damage::Garbage][world.seed() as usize % 2];
-        scenario_without_mirror(world, damage)
-    });
+    for shape in with_three_votes_and_five() {
+        simulate(0..8, |world| {
+            let damage = [Damage::Zeros, Damage::Garbage][world.seed() as usize % 2];
+            scenario_without_mirror(world, shape.clone(), damage)
+        });
+    }
 }
 
 /// Pages and sheets cannot be read for a while, even last copies, and machines restart all through that.
