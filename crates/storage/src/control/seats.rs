@@ -66,10 +66,10 @@ impl Control {
                 return Err(Obstacle::Away(disk).into());
             }
         }
-        let leaving = self.leaving();
+        let (leaving, is_ordered) = (self.leaving(), self.goal().is_some());
         let unasked = seated
             .difference(&votes)
-            .find(|it| !view.has_online_seat(**it) && !leaving.contains(it));
+            .find(|it| !(is_ordered && view.has_online_seat(**it) || leaving.contains(it)));
         if let Some(&disk) = unasked
             && !self.vouches_for_seats().await?
         {

@@ -110,6 +110,27 @@ fn votes_return_to_a_failure_group_that_was_away() {
 }
 
 #[test]
+fn no_vote_returns_while_checksums_are_sound_on_one_disk_alone() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 10, 5, 5).await;
+        let group = cluster.group(1).await;
+        write_block(&group.create("file", BLOCK, Options::plain()).await.unwrap(), 0, 7).await;
+        [1, 6].iter().for_each(|disk| cluster.disk(*disk).kill());
+        let before = view_where(&cluster, 20 * SECOND, |view| voting_groups(view) == 4).await;
+        world.sleep(SECOND).await;
+        let maps = cluster.group(1).await.list_all().await.unwrap();
+        let sums = maps.iter().find(|map| map.name != "file").unwrap();
+        for copy in sums.extents().next().unwrap().into_iter().filter(|copy| copy.disk.0 <= 5) {
+            cluster.drive(copy.disk.0).poke(device_offset(&group, copy), &[0xa5; BLOCK_SIZE]);
+        }
+        [1, 6].iter().for_each(|disk| cluster.disk(*disk).revive());
+        world.sleep(20 * SECOND).await;
+        assert!(cluster.whole().await.vote_disks().eq(before.vote_disks()));
+        assert!(world.probe_count("storage: an absent disk may have the last sound copy") > 0);
+    });
+}
+
+#[test]
 fn no_failure_group_is_given_a_majority_and_no_disk_is_filled() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, 3).await;
