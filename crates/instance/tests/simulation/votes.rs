@@ -68,7 +68,8 @@ async fn starts_with(cluster: &SimulatedCluster, word: Option<MissingDisks>) -> 
 #[test]
 fn disks_are_given_up_only_by_name_and_for_one_epoch() {
     simulate(0..4, |world| async move {
-        let cluster = start(&world, 1).await;
+        // A disk whose vote has moved would not be waited for a second time, with the flag or without.
+        let cluster = start_on(&world, (1, 4), |it| it.storage.vote_patience = None).await;
         let view = cluster.stack(1).unwrap().membership.view();
         // Without it, no pair is whole that does not depend on one other vote disk.
         let both_vote = |pair: &&Vec<DiskId>| pair.iter().all(|it| view.disks[it].vote);
