@@ -269,21 +269,35 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     }
     await_move(&rig).await;
     rig.stop_clients().await;
-    if is_beyond_budget {
-        crate::damage::trust_damaged_marks(&rig).await;
-    }
+
     rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     cluster.nodes().iter().for_each(|node| drop(node.restart()));
     world.within(PATIENCE, rig.settled()).await;
+    expect_all_pages_but(&rig, at_risk, is_beyond_budget).await;
+}
+
+async fn expect_all_pages_but(rig: &Rig, at_risk: BTreeSet<PageId>, is_beyond_budget: bool) {
+    let its_at_risk = at_risk.clone();
     rig.on(2, |pages, workload| async move {
         for page in (0..workload.page_count).map(|index| workload.page(index)) {
             match workload.borrow(&pages, page).await {
-                Err(Error::Corrupt(_)) if at_risk.contains(&page) => {}
+                Err(Error::Corrupt(_)) if is_beyond_budget || its_at_risk.contains(&page) => {}
                 outcome => outcome.expect("a page with a good copy is served"),
             }
         }
     })
     .await;
+    if is_beyond_budget {
+        // For the pages at risk, the operator's word may be wrong.
+        crate::damage::trust_damaged_marks(rig).await;
+        rig.on(2, |pages, workload| async move {
+            let all = (0..workload.page_count).map(|index| workload.page(index));
+            for page in all.filter(|page| !at_risk.contains(page)) {
+                workload.borrow(&pages, page).await.expect("a page with a good copy is served");
+            }
+        })
+        .await;
+    }
 }
 
 fn with_three_votes_and_five() -> [Shape; 2] {
