@@ -1,0 +1,9 @@
+# A seat took the last copy of a commit along
+
+Of three vote disks one was away, one had dropped a block of a log, and the third was replaced. That is within the budget, but the next recovery found the block on no copy.
+Before a move, a log counted as whole once the seats that had *returned* were refilled. Nobody looked at those that had stayed.
+
+Each owner now reads and mends all that is needed on every online seat, and then once more what it has written meanwhile. A block that none of them has holds the move while a seat is away,
+until a checkpoint cuts it. So a vote moves later by the time that it takes to read the longest log, which was not measured. A block written between that second look and the move's epoch is not checked.
+
+Tests: `a_seat_that_moves_does_not_take_the_last_copy_of_a_commit_along`, and `a_disk_that_stays_away_keeps_its_seat_while_…`.
