@@ -96,6 +96,7 @@ fn acknowledging_before_the_flush_is_caught() {
         "page",
         "after change",
         "an account is wrong",
+        "a lamp's count is",
     ];
     catch_bug_by(Bug::AcknowledgeBeforeDurable, &symptoms, 0..400, scenario);
 }
