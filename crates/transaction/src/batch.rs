@@ -18,6 +18,7 @@ use crate::cold::Entry;
 use crate::findings::decode_all;
 use crate::manifest::Manifest;
 use crate::reads::Spot;
+use crate::retention::if_kept;
 use crate::{Error, Intent, KeyBuffer, Result, Transaction};
 
 /// So many leaves are fetched together, and then other tasks get a turn.
@@ -73,7 +74,7 @@ impl Transaction {
     pub fn assume_exists(&mut self, tree: TreeId, key: &[u8], guess: bool) -> Result<bool> {
         assert!(self.may_assume(), "invariant 1: an assumption would never be settled");
         if let Some(written) = self.attempt.proposal.writes.get(tree, key, None) {
-            return Ok(written.is_some());
+            return Ok(written.and_then(|it| if_kept(it, self.horizons.of(tree))).is_some());
         }
         let fact = if guess { Fact::Present } else { Fact::Absent };
         self.attempt.proposal.assumptions.push(Assumption::new(tree, key, fact));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Retention, Table, age_of_value};
+use conclave_plan::catalog::{Referrer, Retention, Table, age_of_value};
 use conclave_plan::stop::{Flow, fail};
 use conclave_syntax::ast::RetentionOptions;
 use conclave_transaction::RowAge;
@@ -66,8 +66,15 @@ impl Definer<'_, '_> {
         new.retention = retention;
         self.catalog().admit_retention(&new)?;
         self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), None).await?;
-        let referrers = self.catalog().referrers(old).to_vec();
-        for referrer in referrers.iter().filter(|it| retention.is_some() && !it.key().is_unproven) {
+        // It may now be the older side of a reference, or the newer. A key that is not valid holds for some rows too.
+        let own = (0..old.foreign_keys.len()).filter(|&at| old.foreign_keys[at].parent != old.name);
+        let mut references =
+            Vec::from_iter(own.map(|position| Referrer { child: old.clone(), position }));
+        references.extend_from_slice(self.catalog().referrers(old));
+        for referrer in references {
+            if self.catalog().table(&referrer.key().parent)?.retention.is_none() {
+                continue;
+            }
             let child = self.catalog().table(&referrer.child.name)?.clone();
             self.put_with_verified_key(&child, Table::clone(&child), referrer.position).await?;
         }

@@ -132,3 +132,31 @@ fn no_row_outlives_its_parent() {
         SELECT count(*) FROM lines; SELECT count(*) FROM lines JOIN paid USING (id) => 2601 2601",
     );
 }
+
+#[test]
+fn no_change_of_a_retention_column_lets_a_row_outlive_its_parent() {
+    follow(
+        "CREATE TABLE paid (id int PRIMARY KEY, day int NOT NULL)
+        CREATE TABLE lines (id int, day int NOT NULL, due int NOT NULL) WITH (retention_column = due)
+        ALTER TABLE lines ADD FOREIGN KEY (id) REFERENCES paid NOT VALID
+        INSERT INTO paid VALUES (1, 1); INSERT INTO lines VALUES (1, 1, 9)
+        ALTER TABLE paid SET (retention_column = day) => 23503
+        ALTER TABLE lines SET (retention_column = day); ALTER TABLE paid SET (retention_column = day)
+        ALTER TABLE lines SET (retention_column = due) => 23503
+        ALTER TABLE lines VALIDATE CONSTRAINT lines_id_fkey
+        INSERT INTO lines SELECT 1, 1, 0 FROM generate_series(1, 5000)
+        ALTER TABLE lines SET (retention_column = due) => 23503
+        DELETE FROM lines WHERE due = 9
+        ALTER TABLE lines SET (retention_column = due); SELECT count(*) FROM lines => 5000",
+    );
+}
+
+#[test]
+fn a_batch_may_take_the_keys_of_rows_that_its_own_transaction_has_written_and_retired() {
+    follow(
+        "CREATE TABLE paid (id int PRIMARY KEY, token int UNIQUE, day int NOT NULL) WITH (retention_column = day)
+        BEGIN; INSERT INTO paid VALUES (7, 8, 1); ALTER TABLE paid SET (retain_from = 2)
+        INSERT INTO paid SELECT n, n, 2 FROM generate_series(1, 300) n
+        COMMIT; SELECT count(*) FROM paid => 300",
+    );
+}
