@@ -1,9 +1,13 @@
 //! Archives of real clusters under settlement load, in a directory and on a real server of S3.
 
+#![allow(clippy::disallowed_methods, reason = "it relays the connections of real processes")]
+
 use std::fs;
-use std::io::Write;
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
 
 use conclave_testbed::{Options, Process, Testbed};
 use serde_json::Value;
@@ -227,4 +231,59 @@ fn a_wrong_delete_is_undone_from_s3_where_every_command_works() {
     place.assert_refused(&cluster, &format!("verify-backup --to-time={time}"), "too early");
     place.environment.push(("AWS_SECRET_ACCESS_KEY", "a slip of the pen".into()));
     place.assert_refused(&cluster, "backups", "403 Forbidden (SignatureDoesNotMatch)");
+}
+
+/// Passes one connection's requests on, and gives out a copy of each.
+fn relay(client: TcpStream, server: &str, copies: mpsc::Sender<Vec<u8>>) -> io::Result<()> {
+    let mut server = TcpStream::connect(server)?;
+    let (mut answers, mut asker) = (server.try_clone()?, client.try_clone()?);
+    thread::spawn(move || io::copy(&mut answers, &mut asker));
+    let mut client = BufReader::new(client);
+    loop {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            if client.read_line(&mut head)? == 0 {
+                return Ok(());
+            }
+        }
+        let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        let mut request = head.into_bytes();
+        client.by_ref().take(length.unwrap_or(0)).read_to_end(&mut request)?;
+        drop(copies.send(request.clone()));
+        server.write_all(&request)?;
+    }
+}
+
+/// A request that was given up, and sent again, may still arrive.
+#[test]
+fn late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup() {
+    let (mut place, (sender, copies)) = (Place::bucket(), mpsc::channel());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (variable, server) = place.environment.pop().unwrap();
+    let server: &str = server.replace("http://", "").leak();
+    place.environment.push((variable, format!("http://{}", listener.local_addr().unwrap())));
+    thread::spawn(move || {
+        for (client, sender) in listener.incoming().flatten().zip(std::iter::repeat(sender)) {
+            thread::spawn(move || relay(client, server, sender));
+        }
+    });
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+    place.run(&cluster, "backup").unwrap();
+    let late = Vec::from_iter(copies.try_iter().filter(|it| !it.starts_with(b"GET")));
+    query(&cluster, "CREATE TABLE notes AS SELECT generate_series(1, 1000) id");
+    place.run(&cluster, "backup --keep=1").unwrap();
+
+    let bytes = || place.run(&cluster, "backups").unwrap()["directory_bytes"].as_u64();
+    let before = bytes();
+    let _slow = Running::start(&mut place.command(&cluster, "backup --rate=1KiB"));
+    cluster.await_until("a backup has begun", || (bytes() != before).then_some(()));
+    for request in late {
+        let mut connection = TcpStream::connect(server).unwrap();
+        connection.write_all(&request).unwrap();
+        connection.read_exact(&mut [0]).unwrap();
+    }
+    let latest = place.run(&cluster, "verify-backup").unwrap()["number"].as_u64();
+    let is_locked =
+        place.run(&cluster, "backups --keep=9").is_err_and(|it| it.contains("is using it"));
+    assert_eq!((latest, is_locked), (Some(2), true));
 }

@@ -41,6 +41,11 @@ pub(super) struct Reply {
     pub tag: String,
 }
 
+/// That an object is still as it was `seen`, or still absent.
+pub(super) fn unchanged(seen: Option<Reply>) -> Condition {
+    seen.map_or(("if-none-match", "*".into()), |it| ("if-match", it.tag))
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Client {
@@ -103,6 +108,13 @@ impl Client {
         self.call_while(name, call, || Ok(())).await
     }
 
+    pub async fn find(&self, name: &str) -> io::Result<Option<Reply>> {
+        match self.call(name, Call::Get(None)).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     /// Repeats it a few times if it meets a trouble that may pass, each time only if it `is_allowed`.
     pub async fn call_while(
         &self,
@@ -127,19 +139,13 @@ impl Client {
         }
     }
 
-    /// Makes one last call, after all that are under way. It blocks the thread.
-    pub fn close_with(
-        &self,
-        name: &str,
-        call: Call,
-        is_allowed: impl Fn() -> io::Result<()>,
-    ) -> io::Result<Reply> {
+    /// Blocks the thread until the calls under way have ended, and refuses further ones.
+    pub fn close(&self) {
         *self.is_open.write() = false;
-        is_allowed().and_then(|()| self.send(name, call))
     }
 
     /// Tries once, and blocks the thread meanwhile.
-    fn send(&self, name: &str, call: Call) -> io::Result<Reply> {
+    pub fn send(&self, name: &str, call: Call) -> io::Result<Reply> {
         let key = format!("{}{name}", self.prefix);
         let failure = |kind, why: &str| {
             io::Error::new(kind, format!("s3://{}/{key}: {why}", self.account.0.name()))

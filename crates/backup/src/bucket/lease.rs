@@ -2,14 +2,15 @@
 //!
 //! The holder keeps rewriting one object, each time on the condition that nobody else has. Another command takes
 //! that over once it has watched it stand still for a while. The holder begins no change after half of that.
-//! No two clocks are compared.
+//! No two clocks are compared. The holder ends by emptying the object, on the same condition, since a request may
+//! arrive at any later time.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Task, Watched};
 
-use super::client::{Call, Client, Condition, Reply};
+use super::client::{Call, Client, Reply, unchanged};
 use crate::Access;
 use crate::location::in_use;
 
@@ -20,12 +21,13 @@ const TERM: Duration = Duration::from_secs(15);
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) struct Lease {
-    client: Client,
+    holder: Holder,
     /// When the last renewal that succeeded was begun.
     renewed: Watched<Instant>,
     renewing: Option<Task<()>>,
 }
 
+#[derive(Clone)]
 struct Holder {
     client: Client,
     /// All that it writes begins with this.
@@ -34,16 +36,12 @@ struct Holder {
 
 impl Holder {
     async fn look(&self) -> io::Result<Option<Reply>> {
-        match self.client.call(LOCK_OBJECT, Call::Get(None)).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            found => found.map(Some),
-        }
+        self.client.find(LOCK_OBJECT).await
     }
 
     /// Replaces what it has `seen`. Returns whether the lock is now its own.
     async fn write(&self, seen: Option<Reply>) -> io::Result<bool> {
-        let condition: Condition =
-            seen.map_or(("if-none-match", "*".into()), |it| ("if-match", it.tag));
+        let condition = unchanged(seen);
         let contents =
             [&self.name[..], format!(" {:016x}\n", self.client.runtime.random()).as_bytes()]
                 .concat();
@@ -60,20 +58,34 @@ impl Holder {
         Ok(self.look().await?.filter(|lock| lock.body.starts_with(&self.name)))
     }
 
-    /// Returns once the lock is gone, or abandoned. Fails if its holder shows life.
+    /// Returns once the lock is free, or abandoned. Fails if its holder shows life.
     async fn outwait(&self) -> io::Result<Option<Reply>> {
-        let Some(first) = self.look().await? else { return Ok(None) };
+        let first = match self.look().await? {
+            Some(lock) if !lock.body.is_empty() => lock,
+            free => return Ok(free),
+        };
         tracing::warn!("another command has locked it; waiting to see whether that still runs");
         let (runtime, since) = (&self.client.runtime, self.client.runtime.now());
         while runtime.now() - since < ABANDONED_AFTER {
             runtime.sleep(RENEWAL_PERIOD / 2).await;
             match self.look().await? {
-                None => return Ok(None),
-                Some(lock) if lock.body != first.body => return Err(in_use(&lock.body)),
-                Some(_) => {}
+                Some(lock) if lock.body == first.body => {}
+                Some(lock) if !lock.body.is_empty() => return Err(in_use(&lock.body)),
+                free => return Ok(free),
             }
         }
         Ok(Some(first))
+    }
+
+    /// It blocks the thread.
+    fn release(&self) -> io::Result<()> {
+        self.client.close();
+        let lock = self.client.send(LOCK_OBJECT, Call::Get(None))?;
+        if lock.body.starts_with(&self.name) {
+            let emptying = Call::Put(Default::default(), Some(unchanged(Some(lock))));
+            self.client.send(LOCK_OBJECT, emptying)?;
+        }
+        Ok(())
     }
 }
 
@@ -86,23 +98,23 @@ impl Lease {
         if !holder.write(abandoned).await? {
             return Err(in_use(&holder.look().await?.map(|lock| lock.body).unwrap_or_default()));
         }
-        let noted = renewed.clone();
+        let (noted, renewer) = (renewed.clone(), holder.clone());
         let renewing = client.runtime.spawn_owned(async move {
             loop {
                 runtime.sleep(RENEWAL_PERIOD).await;
                 let began = runtime.now();
-                if let Ok(own @ Some(_)) = holder.own().await
-                    && let Ok(true) = holder.write(own).await
+                if let Ok(own @ Some(_)) = renewer.own().await
+                    && let Ok(true) = renewer.write(own).await
                 {
                     noted.set(began);
                 }
             }
         });
-        Ok(Self { client: client.clone(), renewed, renewing: Some(renewing) })
+        Ok(Self { holder, renewed, renewing: Some(renewing) })
     }
 
     pub fn require(&self) -> io::Result<()> {
-        let holds = self.client.runtime.now() - self.renewed.get() < TERM;
+        let holds = self.holder.client.runtime.now() - self.renewed.get() < TERM;
         holds
             .then_some(())
             .ok_or_else(|| io::Error::other("its lock could not be renewed; run the command again"))
@@ -113,6 +125,6 @@ impl Drop for Lease {
     fn drop(&mut self) {
         drop(self.renewing.take());
         // One that stays behind is taken over by the next command.
-        drop(self.client.close_with(LOCK_OBJECT, Call::Delete, || self.require()));
+        drop(self.holder.release());
     }
 }

@@ -13,8 +13,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rusty_s3::actions::ListObjectsV2;
 
-use self::client::{Call, Client};
+use self::client::{Call, Client, unchanged};
 use self::lease::{LOCK_OBJECT, Lease};
+use crate::manifest::MANIFEST;
 use crate::{Access, Store};
 
 /// It uses the machine directly, so it is not for simulations.
@@ -43,6 +44,19 @@ impl Bucket {
     async fn change(&self, name: String, call: Call) -> io::Result<()> {
         let is_allowed = || self.lease.as_ref().map_or(Ok(()), Lease::require);
         self.client.call_while(&name, call, is_allowed).await.map(drop)
+    }
+
+    /// However late this write arrives, it cannot undo that of the lock's next holder.
+    async fn replace(&self, name: String, contents: Bytes) -> io::Result<()> {
+        let condition = unchanged(self.client.find(&name).await?);
+        match self.change(name.clone(), Call::Put(contents.clone(), Some(condition))).await {
+            // An earlier attempt may have succeeded unheard.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                let found = self.client.find(&name).await?;
+                found.filter(|it| it.body == contents).map(drop).ok_or(error)
+            }
+            outcome => outcome,
+        }
     }
 }
 
@@ -74,7 +88,11 @@ impl Store for Bucket {
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
-        self.change(name, Call::Put(contents, None)).boxed()
+        // An old version of any other file does no harm.
+        match name == MANIFEST {
+            true => self.replace(name, contents).boxed(),
+            false => self.change(name, Call::Put(contents, None)).boxed(),
+        }
     }
 
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
