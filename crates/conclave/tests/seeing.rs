@@ -44,7 +44,7 @@ fn every_alert_is_valid_tested_and_explained() {
 #[test]
 fn the_units_are_valid_and_the_completions_know_the_commands() {
     let directory = tempfile::tempdir().unwrap();
-    for kind in ["disk", "instance"] {
+    for kind in ["archive", "disk", "instance"] {
         let unit =
             std::fs::read_to_string(format!("{ROOT}/deploy/conclave-{kind}@.service")).unwrap();
         let path = directory.path().join(format!("conclave-{kind}@.service"));
