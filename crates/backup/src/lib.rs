@@ -150,6 +150,15 @@ pub enum Error {
         "segment {segment} of stream {stream:016x} is missing from the archive, which is whole only up to {reach}"
     )]
     Gap { stream: u64, segment: u64, reach: Time },
+    #[error(
+        "the file `{end}` is missing or damaged, so the archive may have lost its end; it is whole up to {0}",
+        end = archive::END
+    )]
+    Endless(Time),
+    #[error(
+        "the archive goes on after a break, but has no backup from after that; it is whole only up to {0}"
+    )]
+    Baseless(Time),
     #[error("from backup {base}, the archive reaches only up to {reach}")]
     BeyondArchive { base: u64, reach: Time },
     #[error("that is too early: the first moment that can be restored is {0}")]

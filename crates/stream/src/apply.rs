@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{Database, Error, Result};
-use conclave_tree::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
-use conclave_types::codec;
+use conclave_tree::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
+use conclave_types::{Direction, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -101,13 +101,12 @@ impl Applier {
             turns: Semaphore::new(tasks),
             rows_per_commit,
         };
-        let list = async move { Ok(forest.trees().await?.iter().map(|tree| tree.id).collect()) };
         Self {
             writer: writer.into(),
             batch: BTreeMap::new(),
             bytes: 0,
             batch_bytes: settings.batch_bytes,
-            writing: runtime.spawn_owned(list),
+            writing: runtime.spawn_owned(whole_trees(forest)),
         }
     }
 
@@ -141,6 +140,21 @@ impl Applier {
         self.submit().await?;
         outcome_of(self.writing).await.map(drop)
     }
+}
+
+/// An earlier attempt may have been cut short while it destroyed a tree, which can then take no rows.
+async fn whole_trees(forest: Forest) -> Result<BTreeSet<TreeId>> {
+    let mut whole = BTreeSet::new();
+    for TreeEntry { id, .. } in forest.trees().await? {
+        match forest.borrow_leaves(id, &[], None, Direction::Forward, 1).await {
+            Err(conclave_tree::Error::Destroyed(_)) => {
+                forest.pages().runtime().probe("applier: a tree was found half destroyed");
+                forest.destroy(id).await?;
+            }
+            leaves => whole.extend([leaves.map(|_| id)?]),
+        }
+    }
+    Ok(whole)
 }
 
 async fn outcome_of<T, E>(task: impl Future<Output = Result<Result<T>, E>>) -> Result<T> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use conclave_runs::RunId;
-use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{DiskGroup, File, Options, Priority};
 use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
@@ -128,8 +128,7 @@ impl Appender {
             file: SpoolFile { spool, index, first: opening.link.number + 1, size },
             offset: 0,
         };
-        // It must leave the space that payments are about to need.
-        let (group, name) = (group.for_purpose(Purpose::Tidying), place.file.name());
+        let name = place.file.name();
         let file = group.create(&name, size, Options::database()).await.map_err(for_now)?;
         Self { file, place }.append(&frame).await
     }

@@ -3,6 +3,7 @@
 //! ```text
 //! stream/STREAM-FIRST-LAST-CLOSED      a volume: the segments with these numbers, one after the other
 //! stream/STREAM-SEGMENT-run-RUN-INDEX  a slice of a run that this segment attaches
+//! end-of-stream                        names the last volume, so that the loss of the last ones shows
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,14 +13,21 @@ use bytes::Bytes;
 use conclave_runs::RunId;
 use conclave_stream::{Link, Segment, Time};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 
+use crate::manifest::{self, Description};
 use crate::{Error, Manifest, Result, Store};
 
 pub(crate) const FOLDER: &str = "stream/";
 
+pub(crate) const END: &str = "end-of-stream";
+
+/// An archiver may replace [`END`] while it is being read.
+const READINGS_OF_THE_END: usize = 16;
+
 const REMOVALS_AT_ONCE: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Volume {
     pub stream: u64,
     pub first: u64,
@@ -28,7 +36,28 @@ pub(super) struct Volume {
     pub closed: Time,
 }
 
+impl Description for Volume {
+    const FORMAT: u32 = 6;
+}
+
 impl Volume {
+    /// The last that an archiver has reported. It was durable by then.
+    pub async fn at_end(store: &dyn Store) -> Result<Option<Self>> {
+        let mut found = Ok(None);
+        for reading in 0..READINGS_OF_THE_END {
+            found = manifest::read(store, &store.list().await?, END).await;
+            if found.as_ref().is_ok_and(|end| end.is_some() || reading > 0) {
+                break;
+            }
+        }
+        found
+    }
+
+    pub async fn save(self, store: &dyn Store, segments: Bytes) -> Result<()> {
+        store.put(self.name(), segments).await?;
+        Ok(store.put(END.into(), manifest::encode(&self)).await?)
+    }
+
     pub fn name(self) -> String {
         let Self { stream, first, last, closed: Time(closed) } = self;
         format!("{FOLDER}{stream:016x}-{first:012}-{last:012}-{closed}")
@@ -163,6 +192,17 @@ mod tests {
             slice_name(Link::start_of(77), conclave_types::codec::decode(&[2, 3, 4]).unwrap(), 5);
         assert_eq!(slice, "stream/000000000000004d-000000000000-run-2.3.0000000000000004-5");
         assert_eq!((Volume::of(&slice), place_of(&slice)), (None, Some((77, 0))));
+    }
+
+    #[test]
+    fn golden_bytes_of_the_end() {
+        let end = manifest::encode(&Volume { stream: 77, first: 3, last: 12, closed: Time(1008) });
+        assert_eq!(end[..end.len() - 4], *b"CONCLAVE BACKUP\n\x06\0\0\0\x4d\x03\x0c\xf0\x07");
+    }
+
+    #[test]
+    fn fuzz_ends() {
+        conclave_simulator::fuzz_codec!(Volume);
     }
 
     #[test]

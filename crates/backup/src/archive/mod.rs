@@ -15,7 +15,7 @@ use bytes::Bytes;
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Delivery, Link, Order, Request, Segment, Slice, Start, Time};
 
-pub(crate) use self::files::{FOLDER, prune};
+pub(crate) use self::files::{END, FOLDER, prune};
 use self::files::{Shelf, Volume, slice_name};
 pub(crate) use self::replay::roll_forward;
 pub use self::route::{Goal, Route};
@@ -107,6 +107,9 @@ impl Archiver {
         self.job.earlier_draft().await?;
         let (series, shelf) = (Series::read(store).await?, Shelf::list(store).await?);
         let latest = series.latest().filter(|it| may_go_back && shelf.last_of(it.id).is_none());
+        // One that has its place in an earlier stream can lead into no other.
+        let latest =
+            latest.filter(|it| it.anchor().is_some_and(|(start, _)| start.stream == it.id));
         let cut =
             latest.and_then(|it| it.cut.clone().map(|cut| (it.id, cut.cursors, cut.founding_id)));
         let after = last_link(store, &shelf, shelf.newest().filter(|_| may_go_back)).await?;
@@ -172,7 +175,7 @@ impl Archiver {
         if self.job.runtime.planted(Bug::ArchiveConfirmsEarly) {
             self.job.ask_stream::<()>(confirm.clone()).await?;
         }
-        self.job.store.put(volume.name(), bytes).await?;
+        volume.save(&*self.job.store, bytes).await?;
         self.standing.update(|it| (it.through, it.trouble) = (through, None));
         self.job.ask_stream::<()>(confirm).await?;
         if let Some(volume) = outdated {

@@ -61,9 +61,31 @@ impl<'a> Reach<'a> {
         reach
     }
 
-    /// Whichever leads further. A later backup does, unless it has found no place in the stream.
+    /// Whichever leads further. A later backup does, unless the archive does not lead on from it.
     fn or_later(self, later: Self) -> Self {
-        if later.volumes.is_empty() && self.time > later.time { self } else { later }
+        let (_, through) = later.base.anchor().unwrap_or_default();
+        let leads_on = later.volumes.iter().any(|volume| volume.last >= through.number);
+        if !leads_on && self.time > later.time { self } else { later }
+    }
+
+    /// Fails unless it has all of its stream that was ever archived.
+    fn require_whole(&self, end: Option<Volume>) -> Result<()> {
+        let (Link { stream, number, .. }, _) = self.base.anchor().unwrap_or_default();
+        let reached = self.volumes.last().map_or(number, |volume| volume.last);
+        match end {
+            _ if self.gap.is_some() => Err(self.shortfall()),
+            Some(end) if end.stream == stream && end.last > reached => {
+                Err(Error::Gap { stream, segment: reached + 1, reach: self.time })
+            }
+            None if !self.volumes.is_empty() => Err(Error::Endless(self.time)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the archive has gone on after a break, where it cannot follow.
+    fn is_cut_off_from(&self, end: Volume) -> bool {
+        let (after, _) = self.base.anchor().unwrap_or_default();
+        end.stream != after.stream && end.closed > self.time
     }
 
     fn shortfall(&self) -> Error {
@@ -101,6 +123,11 @@ impl<'a> Reach<'a> {
 impl Route {
     /// It begins at the backup with this `number`, or else at the latest from which the goal can be reached.
     pub async fn plan(store: &dyn Store, number: Option<u64>, goal: Goal) -> Result<Self> {
+        let end = if goal == Goal::Latest { Volume::at_end(store).await } else { Ok(None) };
+        let end = match end {
+            Err(Error::Damaged(_)) => None,
+            end => end?,
+        };
         let (series, shelf) = (Series::read(store).await?, Shelf::list_steadily(store).await?);
         let bases = series.backups().filter(|it| number.is_none_or(|number| it.number == number));
         let mut reaches = Vec::from_iter(bases.map(|base| Reach::of(base, &shelf)));
@@ -112,9 +139,10 @@ impl Route {
             // A damaged backup may have led further.
             Manifest::open_number(store, number).await?;
             let furthest = reaches.into_iter().reduce(Reach::or_later).expect("there is one");
-            return match furthest.gap {
-                Some(_) => Err(furthest.shortfall()),
-                None => Ok(furthest.route_to(goal, shelf)),
+            furthest.require_whole(end)?;
+            return match number.is_none() && end.is_some_and(|end| furthest.is_cut_off_from(end)) {
+                true => Err(Error::Baseless(furthest.time)),
+                false => Ok(furthest.route_to(goal, shelf)),
             };
         };
         reaches.retain(|reach| Time::from(reach.base.instant) <= time);

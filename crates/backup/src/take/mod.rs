@@ -102,7 +102,8 @@ impl Job {
     /// It fails if the store holds anything but this database's backups.
     pub async fn earlier_draft(&self) -> Result<Option<Draft>> {
         let files = self.store.list().await?;
-        if let Some(foreign) = files.keys().find(|name| !is_ours(name)) {
+        let is_foreign = |name: &&String| !is_ours(name) && !name.starts_with(crate::archive::END);
+        if let Some(foreign) = files.keys().find(is_foreign) {
             return Err(Error::Occupied(foreign.clone()));
         }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {

@@ -17,11 +17,11 @@ use crate::archives::Archive;
 use crate::drains::{self, ask, connect};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 
-async fn run(cluster: &SimulatedCluster, instance: u16, sql: &str) {
+pub async fn run(cluster: &SimulatedCluster, instance: u16, sql: &str) {
     assert_eq!(ask(&mut connect(cluster, instance).await.unwrap(), sql).await.error, None, "{sql}");
 }
 
-async fn start(
+pub async fn start(
     world: &World,
     instances: u16,
     change: impl FnOnce(&mut Settings),

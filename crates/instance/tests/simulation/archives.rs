@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,13 +38,18 @@ const BUGS_OF_A_RESTORE: [Bug; 3] =
 #[derive(Clone)]
 pub struct Archive {
     cluster: SimulatedCluster,
+    name: &'static str,
     pub files: Arc<MemoryStore>,
 }
 
 impl Archive {
     /// Returns once it has a backup.
     pub async fn begin(cluster: &SimulatedCluster) -> Self {
-        let archive = Self { cluster: cluster.clone(), files: Arc::default() };
+        Self::begin_as(cluster, "a").await
+    }
+
+    pub async fn begin_as(cluster: &SimulatedCluster, name: &'static str) -> Self {
+        let archive = Self { cluster: cluster.clone(), name, files: Arc::default() };
         if cluster.world.chance(0.5) {
             drop(crate::backups::take_into(cluster, &archive.files, &Watched::default()).await);
         }
@@ -81,7 +87,7 @@ impl Archive {
             }
         };
         let archiver =
-            Archiver::new(&runtime, source.clone(), (store.clone(), "a".into()), &settings);
+            Archiver::new(&runtime, source.clone(), (store.clone(), self.name.into()), &settings);
         let back_up =
             || conclave_backup::take(&runtime, source.clone(), store.clone(), &settings, &progress);
         tokio::select! {
@@ -106,7 +112,7 @@ impl Archive {
     pub fn last_break(&self) -> Option<Break> {
         let instances = &self.cluster.deployment.config.instances;
         let status = instances.iter().find_map(|it| self.cluster.stack(it.id.0)?.stream.status());
-        Some(status.expect("a control node").readers.get("a")?.last_break?.1)
+        Some(status.expect("a control node").readers.get(self.name)?.last_break?.1)
     }
 
     /// Demands that the archive of a cluster at rest leads to just its trees. Unless it has been broken, it must do
@@ -195,6 +201,8 @@ impl Store for Archive {
 async fn trees_of(cluster: &SimulatedCluster) -> Trees {
     let read = async || {
         let (database, mut trees) = (cluster.stack(1)?.database, Trees::new());
+        // Rows that have expired go whenever a merge meets them.
+        let catalog = cluster.stack(1)?.engine.current_catalog().await.ok()?;
         let listed = database.forest().trees().await.ok()?;
         for tree in listed.iter().map(|it| it.id).chain([TreeId::ROOT]) {
             if tree != TreeId::ROOT && !database.is_kept(tree).await.ok()? {
@@ -204,7 +212,8 @@ async fn trees_of(cluster: &SimulatedCluster) -> Trees {
                 Cursor::prefix(tree, &[], Direction::Forward, Intent::Read),
                 trees.entry(tree).or_default(),
             );
-            while let rows = database.scan_still(&mut cursor, None).await.ok()?
+            while let rows =
+                database.scan_still(&mut cursor, catalog.horizons().of(tree)).await.ok()?
                 && !rows.is_empty()
             {
                 all.extend(rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
@@ -225,7 +234,7 @@ async fn trees_of(cluster: &SimulatedCluster) -> Trees {
 }
 
 /// Restores into a cluster of any shape, with interruptions and power cuts, and starts it.
-async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
+pub async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
     let mut shape = with_runs(Shape::draw(&world));
     shape.settings.backup = draw_settings(&world);
     if world.chance(0.5) {
@@ -285,6 +294,55 @@ async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
     run
 }
 
+/// Demands a cause for each break of an archive.
+#[derive(Clone, Default)]
+struct Inquest {
+    /// Whether an instance has shown a time far below one that any had shown.
+    has_time_fallen: Watched<bool>,
+    /// Whether half a ring has been written without a segment.
+    was_outrun: Watched<bool>,
+}
+
+impl Inquest {
+    async fn watch(self, run: Run) {
+        let (mut latest, mut rings) = (Time(0), BTreeMap::new());
+        loop {
+            for stack in run.instances().filter_map(|id| run.cluster.stack(id)) {
+                let now = Time::from(stack.database.runtime().wall_clock());
+                latest = latest.max(now);
+                self.has_time_fallen.update(|it| *it |= latest.since(now) > 59 * SECOND);
+
+                let (count, log) = (
+                    run.world.probe_count("stream: a segment was written"),
+                    stack.pages.statistics(),
+                );
+                let (segments, used, written) =
+                    rings.entry(stack.database.me().node).or_insert((0, 0, 0));
+                let more = log.redo_bytes.saturating_sub(replace(used, log.redo_bytes));
+                *written = if replace(segments, count) == count { *written + more } else { 0 };
+                self.was_outrun.update(|it| *it |= *written > log.redo_capacity / 2);
+            }
+            let statuses = run.instances().filter_map(|id| run.cluster.stack(id)?.stream.status());
+            for reader in statuses.flat_map(|status| status.readers.into_values()) {
+                self.judge(&run, reader.last_break.map(|(_, why)| why));
+            }
+            run.runtime.sleep(5 * MILLISECOND).await;
+        }
+    }
+
+    fn judge(&self, run: &Run, why: Option<Break>) {
+        let [is_damaged, is_full] =
+            [Trouble::Corruption, Trouble::FullGroup].map(|it| run.expects(it));
+        let has_cause = why.is_none_or(|why| match why {
+            Break::Lost | Break::Forked => is_damaged,
+            Break::NoRoom | Break::TooFarBehind => is_full,
+            Break::RedoLost => is_damaged || self.was_outrun.get(),
+            Break::ClockWentBack => self.has_time_fallen.get(),
+        });
+        assert!(has_cause, "the archive was broken without a cause: {why:?}");
+    }
+}
+
 /// Keeps an archive of a whole run.
 pub struct Keeper {
     archive: Archive,
@@ -292,24 +350,32 @@ pub struct Keeper {
     /// Stands in the ledger's history for the moment that will be restored.
     report: usize,
     keeping: Task<()>,
+    inquest: Inquest,
+    _watching: Task<()>,
 }
 
 impl Keeper {
     pub async fn start(ledger: &Ledger) -> Self {
         let report = ledger.history.lock().begin(None);
         let archive = Archive::begin(&ledger.run.cluster).await;
-        Self { first: archive.base().await, report, keeping: archive.keep(), archive }
+        let inquest = Inquest::default();
+        let _watching = ledger.run.runtime.spawn_owned(inquest.clone().watch(ledger.run.clone()));
+        Self {
+            first: archive.base().await,
+            report,
+            keeping: archive.keep(),
+            archive,
+            inquest,
+            _watching,
+        }
     }
 
     pub async fn verify(self, ledger: &Ledger) {
-        let (Self { archive, first, report, keeping }, run) = (self, &ledger.run);
+        let (Self { archive, first, report, keeping, inquest, _watching }, run) =
+            (self, &ledger.run);
         drop(keeping);
         archive.verify(first).await;
-        let has_cause = match archive.last_break() {
-            Some(Break::Lost | Break::Forked) => run.expects(Trouble::Corruption),
-            _ => true,
-        };
-        assert!(has_cause, "the archive was broken: {:?}", archive.last_break());
+        inquest.judge(run, archive.last_break());
         if archive.last_break().is_none() {
             run.runtime.probe("archive: it led through a whole run");
         }

@@ -9,6 +9,7 @@
 //! watches every disk write, lock and extent.
 
 mod age;
+mod archive_events;
 mod archive_rules;
 mod archives;
 mod backlog;

@@ -253,10 +253,14 @@ impl Collector {
             Some(appender) => appender,
             None => {
                 output.last_index += 1;
-                let room = self.measure_room().await?.file_bytes.max(frame.padded_length());
+                let room = self.measure_room().await?;
+                let (group, bytes) = (
+                    self.group().for_purpose(room.purpose()),
+                    room.file_bytes.max(frame.padded_length()),
+                );
                 let (name, tip) =
                     ((output.spool, output.last_index), self.with_live(|it| it.tip.clone()));
-                let appender = Appender::create(self.group(), name, &tip, room).await?;
+                let appender = Appender::create(&group, name, &tip, bytes).await?;
                 self.with_live(|live| live.files.push_back(appender.place.file));
                 appender
             }

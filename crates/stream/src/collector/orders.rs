@@ -151,7 +151,8 @@ impl Collector {
         let (spool, link) = (runtime.random(), Link::start_of(stream));
         let progress = Progress { cursors, ..Progress::default() };
         let opening = Opening { link, progress, ..Opening::default() };
-        Appender::create(self.group(), (spool, 0), &opening, 0).await?;
+        let group = self.group().for_purpose(self.measure_room().await?.purpose());
+        Appender::create(&group, (spool, 0), &opening, 0).await?;
         tracing::info!(stream = format_args!("{stream:016x}"), "the change stream begins");
         Ok((spool, link))
     }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use conclave_runs::RunId;
+use conclave_storage::Purpose;
 
 use super::{Collector, Live};
 use crate::{Break, Result, for_now};
@@ -26,6 +27,14 @@ pub(super) struct Room {
     limit_bytes: u64,
     pub file_bytes: u64,
     is_short: bool,
+}
+
+impl Room {
+    /// A file of the spool must leave the last space to payments. Otherwise it must not queue behind those of
+    /// compactions, since the rings wrap meanwhile.
+    pub fn purpose(&self) -> Purpose {
+        if self.is_short { Purpose::Tidying } else { Purpose::Growth }
+    }
 }
 
 impl Collector {
