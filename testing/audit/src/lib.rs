@@ -137,8 +137,13 @@ impl Round {
             if !paths.contains("sql: an interactive transaction moved to the hub") {
                 stage.crowd.object(Claim::Exercised, "no interactive transaction ran on the hub");
             }
+            if !paths.contains("sql: a hub went on with a chain") {
+                stage.crowd.object(Claim::Exercised, "no calls of a pipeline were chained");
+            }
+            let cut_chains =
+                stage.cluster.trail().iter().filter(|it| it.starts_with("sql: a hub died")).count();
             stage.remarks.push(format!(
-                "{:?} work took {} rare paths.",
+                "{:?} work took {} rare paths. At least {cut_chains} chains lost their hub.",
                 self.placement,
                 paths.len()
             ));

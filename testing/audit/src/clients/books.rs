@@ -23,19 +23,12 @@ const DWELL_MAX: Duration = Duration::from_secs(3);
 /// between two answers is a time for which some rows could not be written.
 pub async fn settle(mut client: Client, is_hot: bool) {
     let crowd = client.crowd.clone();
-    let account =
-        || random_range(0..if is_hot && random_bool(0.6) { HOT_ACCOUNTS } else { ACCOUNTS });
     let mut reference = 0;
     while client.rest(crowd.load.thinking).await {
         reference += 1;
-        let contested = contested_key(crowd.now());
-        let key =
-            if is_hot && random_bool(0.1) { contested } else { (client.id.into(), reference) };
-        let (payer, payee) = (account(), account());
-        let excess = if random_bool(0.03) { 2 * OPENING_BALANCE } else { 0 };
-        while payer != payee && crowd.is_working() {
-            let transfer =
-                Transfer { key, payer, payee, amount: excess + random_range(1..1_000_000) };
+        let Some(attempt) = draw_payment(&client, reference, is_hot) else { continue };
+        while crowd.is_working() {
+            let transfer = attempt();
             let outcome = client.ask(&request_for(transfer), |_| Work::Transfer(transfer)).await;
             if outcome == Outcome::Committed {
                 crowd.settled[usize::from(client.instance - 1)].fetch_add(1, Ordering::Relaxed);
@@ -46,6 +39,23 @@ pub async fn settle(mut client: Client, is_hot: bool) {
             }
         }
     }
+}
+
+/// Gives attempts at one payment, which differ in their amounts.
+pub fn draw_payment(
+    client: &Client,
+    reference: i64,
+    is_hot: bool,
+) -> Option<impl Fn() -> Transfer + use<>> {
+    let account =
+        || random_range(0..if is_hot && random_bool(0.6) { HOT_ACCOUNTS } else { ACCOUNTS });
+    let contested = contested_key(client.crowd.now());
+    let key = if is_hot && random_bool(0.1) { contested } else { (client.id.into(), reference) };
+    let (payer, payee) = (account(), account());
+    let excess = if random_bool(0.03) { 2 * OPENING_BALANCE } else { 0 };
+    let attempt =
+        move || Transfer { key, payer, payee, amount: excess + random_range(1..1_000_000) };
+    (payer != payee).then_some(attempt)
 }
 
 /// A few keys are sent by many clients, on all instances, at about the same time.
@@ -98,7 +108,7 @@ pub fn request_for(transfer: Transfer) -> Request {
     request_in(any_form(), transfer)
 }
 
-fn request_in(form: Form, transfer: Transfer) -> Request {
+pub fn request_in(form: Form, transfer: Transfer) -> Request {
     let Transfer { key: (bank, reference), payer, payee, amount } = transfer;
     let all = [bank, reference, payer, payee, amount];
     if form == Form::Routine {

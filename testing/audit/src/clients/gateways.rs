@@ -1,17 +1,48 @@
-//! Pipelines the calls of [`conclave_rivals::tabs`].
+//! Pipelines payments, and the calls of [`conclave_rivals::tabs`].
 
 use std::time::Duration;
 
 use conclave_rivals::tabs::{Answer, Tab};
 use rand::random_range;
 
+use super::books::{draw_payment, request_in};
 use super::{Client, RETRY_PERIOD, only_row};
 use crate::Claim;
-use crate::record::{CHECK_VIOLATED, DRAINED, NOT_SERVING, Outcome};
+use crate::record::{CHECK_VIOLATED, DRAINED, Form, NOT_SERVING, Outcome, Work};
 use crate::session::Statement;
 
 const CALLS_MAX: usize = 24;
 const PAUSE: Duration = Duration::from_millis(50);
+
+/// Sends each payment once. Those that are unanswered when the server says that it hangs up must have had no effect.
+pub async fn pay(mut client: Client) {
+    let (crowd, mut references) = (client.crowd.clone(), 1..);
+    while client.rest(PAUSE.max(CALLS_MAX as u32 * crowd.load.thinking / 4)).await {
+        if client.log_in().await.is_err() {
+            continue;
+        }
+        let references = references.by_ref().take(random_range(1..=CALLS_MAX));
+        let transfers =
+            Vec::from_iter(references.filter_map(|it| Some(draw_payment(&client, it, true)?())));
+        let calls = Vec::from_iter(
+            transfers.iter().flat_map(|&it| request_in(Form::Routine, it).statements),
+        );
+        let (sent, session) = (crowd.now(), client.session.as_mut().expect("it has logged in"));
+        let patience = || crowd.patience_with(client.instance, crowd.load.patience);
+        let answers = session.ask_each(&client.runtime, &calls, patience).await;
+        client.session.take_if(|session| !session.is_usable());
+        let unanswered = match answers.last() {
+            None => continue,
+            Some((last, _)) if last.code() == Some(DRAINED) => last.clone(),
+            Some(_) => Outcome::Unknown,
+        };
+        let outcomes = answers.into_iter().map(|it| it.0).chain(std::iter::repeat(unanswered));
+        for (transfer, outcome) in transfers.into_iter().zip(outcomes) {
+            crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
+            client.note(Form::Routine, sent, outcome, Work::Transfer(transfer));
+        }
+    }
+}
 
 pub async fn pipeline(mut client: Client) {
     while client.rest(RETRY_PERIOD).await {

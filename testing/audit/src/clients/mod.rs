@@ -341,6 +341,7 @@ impl Crowd {
             }
             roles.extend([client(), client()].map(|it| history::revisit(it).boxed()));
             roles.extend([client(), client()].map(|it| rivals::compete(it).boxed()));
+            roles.push(gateways::pay(client()).boxed());
             roles.push(gateways::pipeline(client()).boxed());
             roles.push(lists::shift_schema(client()).boxed());
             roles.push(books::report(client()).boxed());
