@@ -108,7 +108,7 @@ pub struct Session {
     is_lost: bool,
     /// Of the round trips of the last request.
     pub longest_wait: Duration,
-    /// When each result of the last request came.
+    /// When each result of the last request came, or each answer of the last pipeline.
     pub arrivals: Vec<Instant>,
 }
 
@@ -176,9 +176,10 @@ impl Session {
             self.bind_and_execute(statement);
             self.connection.send(Some(b'S'), |_| ());
         }
-        self.may_commit = true;
+        (self.may_commit, self.arrivals) = (true, Vec::new());
         while answers.len() < statements.len() && !self.is_lost {
             let end = patience().bear(runtime, self.round_trip("")).await;
+            self.arrivals.push(Instant::now());
             answers.push((self.outcome_of(end), self.results.drain(..).map(|it| it.1).collect()));
         }
         answers

@@ -30,6 +30,8 @@ pub async fn pay(mut client: Client) {
         let (sent, session) = (crowd.now(), client.session.as_mut().expect("it has logged in"));
         let patience = || crowd.patience_with(client.instance, crowd.load.patience);
         let answers = session.ask_each(&client.runtime, &calls, patience).await;
+        let (mut arrivals, mut answered) =
+            (std::mem::take(&mut session.arrivals).into_iter(), sent);
         client.session.take_if(|session| !session.is_usable());
         let unanswered = match answers.last() {
             None => continue,
@@ -39,7 +41,10 @@ pub async fn pay(mut client: Client) {
         let outcomes = answers.into_iter().map(|it| it.0).chain(std::iter::repeat(unanswered));
         for (transfer, outcome) in transfers.into_iter().zip(outcomes) {
             crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
-            client.note(Form::Routine, sent, outcome, Work::Transfer(transfer));
+            client.longest_wait =
+                arrivals.next().map_or(Duration::ZERO, |at| at - crowd.origin - answered);
+            answered += client.longest_wait;
+            client.note_span(Form::Routine, sent..answered, outcome, Work::Transfer(transfer));
         }
     }
 }

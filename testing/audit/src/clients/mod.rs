@@ -18,6 +18,7 @@ mod tables;
 mod trades;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -414,8 +415,12 @@ impl Client {
     }
 
     fn note(&self, form: Form, sent: Moment, outcome: Outcome, work: Work) {
-        let (client, instance, answered) = (self.id, self.instance, self.crowd.now());
-        let longest_wait = self.longest_wait;
+        self.note_span(form, sent..self.crowd.now(), outcome, work);
+    }
+
+    fn note_span(&self, form: Form, span: Range<Moment>, outcome: Outcome, work: Work) {
+        let (client, instance, longest_wait) = (self.id, self.instance, self.longest_wait);
+        let Range { start: sent, end: answered } = span;
         let exchange =
             Exchange { client, instance, form, sent, answered, longest_wait, outcome, work };
         self.crowd.record.lock().exchanges.push(exchange);

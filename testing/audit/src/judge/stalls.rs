@@ -23,13 +23,16 @@ struct Gap {
 }
 
 fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
-    let mut waiting_since = BTreeMap::new();
+    let (mut waiting_since, mut last_answers) = (BTreeMap::new(), BTreeMap::new());
     let mut gaps = Vec::new();
     for exchange in
         record.exchanges.iter().filter(|it| is_of_kind(&it.work) && it.form != Form::Dawdling)
     {
         let start = *waiting_since.entry(exchange.client).or_insert(exchange.sent);
         if !exchange.outcome.is_inconclusive() {
+            // In a pipeline, the last answer came after this one was sent.
+            let start = start
+                .max(last_answers.insert(exchange.client, exchange.answered).unwrap_or_default());
             gaps.push(Gap { instance: exchange.instance, span: start..exchange.answered });
             waiting_since.remove(&exchange.client);
         }
