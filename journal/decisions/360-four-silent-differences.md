@@ -27,5 +27,5 @@ Whole transactions, and those that name nothing, pay nothing. `RESET default_tra
 
 - **A change of schema does not wait for plain readers.** A `READ ONLY` one keeps its snapshot, which is what it would have read before the change. Any other is run
   again at its next statement, and gets 40001 unless all its answers and rows are the same. That is PostgreSQL's result had it begun after the change, but for values that it has drawn.
-  So a program that uses `TRUNCATE` or `ALTER TABLE` of one table as the gate for serial keys of *another* can still miss a row. It must use `LOCK`. Waiting would let any report hold up a migration.
+  So a program that uses `TRUNCATE` or `ALTER TABLE` of one table as the gate for serial keys of *another* could miss a row. [So such readers are now waited for](../bugs/schema-change-passes-a-reader-that-has-drawn.md). Waiting for all would let any report hold up a migration.
 - **A whole transaction takes its snapshot at its commit,** whatever it names. Its client sees nothing before that, so PostgreSQL could have begun it then.

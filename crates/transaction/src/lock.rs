@@ -17,6 +17,9 @@ pub enum LockKind {
     Advisory,
     /// While a bulk change has a tree's gate, nobody gets a new lock on a row or a key there.
     Gate,
+    /// Open transactions that have read a table and drawn a value share this, and a change of the table waits for it.
+    /// `LOCK` never opposes it, and a dump does not take it, so neither holds up those who wait here.
+    Definition,
 }
 
 /// The name of a lock.
@@ -50,6 +53,10 @@ impl Lock {
 
     pub fn gate(tree: TreeId) -> Self {
         Self { kind: LockKind::Gate, tree, key: KeyBuffer::new() }
+    }
+
+    pub fn definition(tree: TreeId) -> Self {
+        Self { kind: LockKind::Definition, tree, key: KeyBuffer::new() }
     }
 
     pub fn is_of_row_or_key(&self) -> bool {

@@ -58,8 +58,8 @@ pub struct Notes {
     /// These count only from a draw or the commit on.
     deferred: Vec<Note>,
     has_deferred_rows: bool,
-    /// Those of tables, with their positions.
-    tables: SmallVec<[(TreeId, LockMode, usize); 4]>,
+    /// Those of tables, with their positions. That of a table's definition has no mode.
+    tables: SmallVec<[(TreeId, Option<LockMode>, usize); 4]>,
     /// So many of the first have been made real.
     pub real: usize,
     /// So many of the first are as they were when answers last left.
@@ -124,7 +124,7 @@ impl Notes {
             if self.has_table(lock.tree, *mode) {
                 return;
             }
-            self.tables.push((lock.tree, *mode, self.list.len()));
+            self.tables.push((lock.tree, Some(*mode), self.list.len()));
         } else if self
             .list
             .iter()
@@ -150,7 +150,21 @@ impl Notes {
 
     #[inline]
     fn has_table(&self, tree: TreeId, mode: LockMode) -> bool {
-        self.tables.iter().any(|it| (it.0, it.1) == (tree, mode))
+        self.tables.iter().any(|it| (it.0, it.1) == (tree, Some(mode)))
+    }
+
+    /// Whether it has locked any table or sequence, as a report has not.
+    pub fn has_tables(&self) -> bool {
+        self.tables.iter().any(|it| it.1 > Some(LockMode::AccessShare))
+    }
+
+    /// Shares the table's definition, unless it has a lock there for which every change of that waits.
+    pub fn add_definition(&mut self, tree: TreeId) {
+        let mode = LockMode::AccessShare;
+        if !self.tables.iter().any(|it| it.0 == tree && it.1 != Some(mode)) {
+            self.tables.push((tree, None, self.list.len()));
+            self.list.push(Note { lock: Lock::definition(tree), mode, tenure: Tenure::Lasting });
+        }
     }
 
     pub fn defer(&mut self, note: Note) {

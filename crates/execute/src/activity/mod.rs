@@ -378,7 +378,8 @@ impl Report {
     pub fn wait_event(&self) -> Option<(&'static str, &'static str)> {
         Some(match self.blockage.or(self.idle.map(|_| Blockage::Client))? {
             Blockage::Lock(LockKind::Row | LockKind::Key) => ("Lock", "transactionid"),
-            Blockage::Table(_) | Blockage::Lock(LockKind::Table | LockKind::Gate) => {
+            Blockage::Table(_)
+            | Blockage::Lock(LockKind::Table | LockKind::Gate | LockKind::Definition) => {
                 ("Lock", "relation")
             }
             Blockage::Lock(LockKind::Advisory) => ("Lock", "advisory"),

@@ -6,7 +6,6 @@ use conclave_plan::catalog::{Audience, Catalog, Object, PUBLIC, Routine, Table};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ObjectKind, ObjectName};
-use conclave_transaction::LockMode;
 use conclave_value::{DeclaredType, Result, SqlError};
 
 use super::Definer;
@@ -172,7 +171,7 @@ impl Definer<'_, '_> {
     pub(super) async fn remove(&mut self, object: &Object) -> Flow<()> {
         match object {
             Object::Table(table) => {
-                self.executor.locking().lock_table(table, LockMode::AccessExclusive).await?;
+                self.executor.locking().lock_to_remove(table).await?;
                 self.executor.await_access(table).await?;
                 self.changer().refuse_if_pending(table)?;
                 self.changer().refuse_if_unsettled(table)?;

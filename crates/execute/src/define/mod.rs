@@ -119,16 +119,30 @@ impl Definer<'_, '_> {
         Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
     }
 
-    /// In PostgreSQL these statements wait for their table's open writers. So a migration may take it that no row with
+    /// In PostgreSQL these statements wait for their table's open writers, and most for its readers. So a migration may take it that no row with
     /// an earlier serial key is yet to come. Here the commit waits, and then checks what the transaction has read.
     fn outwait_writers(&mut self, statement: &Statement, before: &Catalog) {
-        let name = match statement {
-            Statement::AlterTable(alter) => &alter.name,
-            Statement::CreateIndex(create) => &create.table,
-            Statement::CreateTrigger(create) => &create.table,
+        use conclave_syntax::ast::AlterAction::*;
+        let passes_readers = |action| {
+            matches!(
+                action,
+                &(ValidateConstraint(_)
+                    | Tune(_)
+                    | SetRetention(_)
+                    | ResetRetention
+                    | EnableTrigger { .. })
+            )
+        };
+        let (name, passes_readers) = match statement {
+            Statement::AlterTable(alter) => (&alter.name, alter.actions.iter().all(passes_readers)),
+            Statement::CreateIndex(create) => (&create.table, true),
+            Statement::CreateTrigger(create) => (&create.table, true),
             _ => return,
         };
         if let Some(table) = before.table(name).ok().filter(|it| self.executor.needs_locks(it)) {
+            if !passes_readers {
+                self.executor.work.transaction.outwait_sharers_of(table.storage_id());
+            }
             self.executor.work.transaction.outwait_lockers_of(table.storage_id());
         }
     }

@@ -9,7 +9,7 @@ use conclave_plan::protocol::Outcome;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ConstraintKind, Privilege, ReferentialAction};
-use conclave_transaction::{Allowance, LockMode};
+use conclave_transaction::Allowance;
 use conclave_value::{Collation, Context, DeclaredType, Result, SqlError, SqlState, Type, Value};
 
 use super::{Definer, invent_name};
@@ -304,7 +304,7 @@ impl Definer<'_, '_> {
                 self.executor.notice(conclave_plan::protocol::Severity::Notice, notice)?;
                 names.push(referrer.child.name.clone());
             }
-            self.executor.locking().lock_table(&table, LockMode::AccessExclusive).await?;
+            self.executor.locking().lock_to_remove(&table).await?;
             self.executor.await_access(&table).await?;
             self.changer().refuse_if_pending(&table)?;
             self.changer().refuse_if_unsettled(&table)?;

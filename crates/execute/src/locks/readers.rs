@@ -4,6 +4,9 @@
 //! reader only lists itself on its instance. A `LOCK` in `ACCESS EXCLUSIVE` mode first gives *notice* to all members.
 //! They take the lock for the readers that are listed, and new readers take it themselves. Once the table is held,
 //! which has the same effect, it asks again, since a member may have joined meanwhile.
+//!
+//! A change of schema passes readers, which then run again as if they had begun after it. That is not so for one that
+//! keeps a value which it has drawn. It has real locks anyway, and so locks the *definitions* of the tables too.
 
 use std::sync::{Arc, Weak};
 
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::Engine;
 use crate::activity::{give_notice, withdraw_notice};
 use crate::locks::taking::Locking;
+use crate::work::Work;
 
 /// Those of one instance.
 #[derive(Default)]
@@ -119,6 +123,16 @@ impl Readers {
         let notices = &mut self.0.lock().notices;
         notices.retain(|it| !engine.database().has_evicted(it.session.origin));
         notices.iter().any(|it| it.tables.contains(&tree))
+    }
+}
+
+impl Work {
+    /// Must precede each answer of a transaction that stays open.
+    pub(super) fn share_definitions(&mut self) {
+        let notes = self.transaction.notes_mut();
+        if notes.has_tables() && self.tape.has_ordered_draws() {
+            self.locks.choices.read.iter().for_each(|&(_, tree)| notes.add_definition(tree));
+        }
     }
 }
 

@@ -22,6 +22,15 @@ impl Locking<'_, '_> {
         Ok(())
     }
 
+    /// For `TRUNCATE` and `DROP`. The definition comes first, since its sharers may go on to write the table.
+    pub(crate) async fn lock_to_remove(&mut self, table: &Table) -> Flow<()> {
+        let mode = LockMode::AccessExclusive;
+        if self.executor.needs_locks(table) {
+            Box::pin(self.lock_now(Lock::definition(table.storage_id()), mode, true)).await?;
+        }
+        self.lock_table(table, mode).await
+    }
+
     /// Whether another session has written or locked in the table, and is still open.
     pub(crate) async fn has_other_lockers(&mut self, table: &Table) -> Flow<bool> {
         let locker =

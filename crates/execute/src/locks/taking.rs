@@ -99,6 +99,8 @@ impl Locking<'_, '_> {
         let work = &mut *self.executor.work;
         if commits {
             work.transaction.notes_mut().add_deferred(Tenure::Momentary);
+        } else if stays_open {
+            work.share_definitions();
         }
         let is_checked =
             !work.transaction.is_on_snapshot() || (commits && work.is_draft_with_changes());

@@ -167,6 +167,11 @@ impl Tape {
             && !self.draws.tracks.iter().any(is_setting)
     }
 
+    /// Whether it has values, from a sequence or the clock, that place it in time.
+    pub(crate) fn has_ordered_draws(&self) -> bool {
+        self.draws.tracks.iter().any(|it| matches!(it.source, Source::Clock | Source::Sequence(_)))
+    }
+
     /// Whether another instance could run the transaction from its draws alone.
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()

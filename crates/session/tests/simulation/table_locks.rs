@@ -122,6 +122,46 @@ fn a_change_of_a_table_commits_only_after_its_open_writers() {
     }
 }
 
+const CLOSINGS: [&str; 4] = [
+    "TRUNCATE gate",
+    "DROP TABLE gate; CREATE TABLE gate ()",
+    "ALTER TABLE gate ADD COLUMN more int",
+    "ALTER TABLE gate RENAME TO old; CREATE TABLE gate ()",
+];
+
+/// It has only read the gate, but has the lower key in another table.
+#[test]
+fn a_change_of_a_table_commits_only_after_its_open_readers_that_have_drawn() {
+    simulate(0..4, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; CREATE TABLE gate ()")).await;
+        for change in CLOSINGS {
+            a.run("BEGIN; SELECT FROM gate").await;
+            a.run(&format!("{INSERT}; SAVEPOINT p")).await;
+            a.run("ROLLBACK TO p").await;
+            assert_eq!(verdict(&mut b, "LOCK gate IN EXCLUSIVE MODE NOWAIT").await, '.');
+            let last = b.run(INSERT).await;
+            let count = format!("SELECT count(*) FROM t WHERE id <= {last}");
+            let end = a.run("INSERT INTO gate SELECT WHERE false; COMMIT");
+            let counted = waits_for(&world, b.run(&format!("{change}; {count}")), end).await;
+            assert_eq!(counted, b.run(&count).await, "{change}");
+        }
+    });
+}
+
+#[test]
+fn no_change_of_a_table_waits_for_a_report() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        b.run("CREATE TABLE gate (); SET lock_timeout = 5000").await;
+        for change in CLOSINGS {
+            a.run("BEGIN; SELECT count(*), clock_timestamp() FROM gate").await;
+            b.run(change).await;
+            a.run("ROLLBACK").await;
+        }
+    });
+}
+
 #[test]
 fn truncate_and_drop_wait_for_open_writers_and_lockers() {
     let uses = [INSERT, "SELECT FROM t FOR SHARE", "LOCK t IN ACCESS SHARE MODE"];

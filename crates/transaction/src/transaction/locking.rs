@@ -45,6 +45,12 @@ impl Transaction {
         self.notes_mut().defer(Note { lock, mode, tenure: Tenure::Momentary });
     }
 
+    /// The same for all who share its definition.
+    pub fn outwait_sharers_of(&mut self, tree: TreeId) {
+        let (lock, mode) = (Lock::definition(tree), LockMode::AccessExclusive);
+        self.notes_mut().defer(Note { lock, mode, tenure: Tenure::Momentary });
+    }
+
     /// Must precede taking a real lock. Its answers then set the pace for others, so they wait for no more than they must.
     pub fn note_holding(&mut self) {
         let shared = &self.database.0;
