@@ -15,6 +15,8 @@ use super::hot::READS_PER_WRITE_MAX;
 
 /// The share of a group's transactions that may use another's trees. Each takes leaves from that one's home.
 const CROSSING_MAX: f64 = 0.05;
+/// Those that have been joined part only below this. Each parting, and each joining, moves all their pages.
+const CROSSING_OF_PARTING: f64 = CROSSING_MAX / 2.0;
 
 /// How much of a running average is left after an interval.
 const FADING: f64 = 0.9;
@@ -27,6 +29,8 @@ const FOOTPRINTS_MAX: usize = 4096;
 pub(super) struct Ties {
     pub transactions: Averages,
     pub pipelines: Averages,
+    /// The place of each tree's group in the last interval.
+    last_groups: BTreeMap<TreeId, usize>,
 }
 
 /// How many transactions have each footprint in an interval, as a running average.
@@ -50,7 +54,13 @@ impl Group {
 impl Ties {
     /// The groups, from the busiest on.
     pub fn close_interval(&mut self) -> Vec<Group> {
-        groups_of(&self.transactions.close_interval(), &self.pipelines.close_interval())
+        let Self { transactions, pipelines, last_groups } = self;
+        let groups =
+            groups_of(&transactions.close_interval(), &pipelines.close_interval(), last_groups);
+        let places = groups.iter().enumerate();
+        *last_groups =
+            places.flat_map(|(place, it)| it.trees().map(move |tree| (tree, place))).collect();
+        groups
     }
 }
 
@@ -71,7 +81,11 @@ impl Averages {
     }
 }
 
-fn groups_of(footprints: &[(Footprint, f64)], pipelines: &[(Footprint, f64)]) -> Vec<Group> {
+fn groups_of(
+    footprints: &[(Footprint, f64)],
+    pipelines: &[(Footprint, f64)],
+    last_groups: &BTreeMap<TreeId, usize>,
+) -> Vec<Group> {
     let mut uses = BTreeMap::<TreeId, (f64, f64)>::new();
     for (footprint, load) in footprints {
         for &(tree, intent) in footprint {
@@ -91,7 +105,9 @@ fn groups_of(footprints: &[(Footprint, f64)], pipelines: &[(Footprint, f64)]) ->
         .map(|(it, load)| (Vec::from_iter(it.iter().filter_map(if_it_ties)), *load));
     let ties = Vec::from_iter(ties);
     let mut forest = Leaders(Vec::from_iter(0..trees.len()));
-    while forest.join_those_that_cross(&ties) {}
+    let last_group = |index: usize| last_groups.get(&trees[index].0);
+    let were_joined = |a, b| last_group(a).is_some() && last_group(a) == last_group(b);
+    while forest.join_those_that_cross(&ties, were_joined) {}
 
     let mut groups = BTreeMap::<usize, Group>::new();
     for (tied, load) in &ties[..footprints.len()] {
@@ -126,7 +142,11 @@ impl Leaders {
     }
 
     /// Returns whether there were any.
-    fn join_those_that_cross(&mut self, ties: &[(Vec<usize>, f64)]) -> bool {
+    fn join_those_that_cross(
+        &mut self,
+        ties: &[(Vec<usize>, f64)],
+        were_joined: impl Fn(usize, usize) -> bool,
+    ) -> bool {
         // Each group's load, and the part of it that crosses.
         let mut loads = vec![(0.0, 0.0); self.0.len()];
         let mut ties_of = vec![Vec::new(); self.0.len()];
@@ -142,8 +162,11 @@ impl Leaders {
         }
         let mut has_joined = false;
         for (group, &(load, crossing)) in loads.iter().enumerate() {
-            if crossing > load * CROSSING_MAX {
-                let (own, other) = (self.of(group), self.of(partner(group, &ties_of[group])));
+            if crossing > load * CROSSING_OF_PARTING
+                && let partner = partner(group, &ties_of[group])
+                && (crossing > load * CROSSING_MAX || were_joined(group, partner))
+            {
+                let (own, other) = (self.of(group), self.of(partner));
                 (self.0[own], has_joined) = (other, true);
             }
         }

@@ -311,10 +311,9 @@ mod tests {
                 let traffic = ledgers(&vec![1000; count]);
                 assert_eq!(rig.run(1, &traffic), 0);
                 rig.run(29, &traffic);
-                assert_eq!(
-                    rig.groups_of_each(),
-                    vec![count / usize::from(members); members.into()]
-                );
+                // It evens out loads, and their wavering adds up to one ledger in sixteen.
+                let (share, shares) = (count / usize::from(members), rig.groups_of_each());
+                assert!(shares.iter().all(|it| it.abs_diff(share) <= share / 16), "{shares:?}");
                 assert_eq!(rig.run(100, &traffic), 0);
             });
         }
@@ -343,6 +342,18 @@ mod tests {
                 BTreeSet::from_iter((0..8).map(|it| rig.map.home_of(tree(it), &[]))).len(),
                 1
             );
+        });
+    }
+
+    #[test]
+    fn ledgers_that_cross_now_more_and_now_less_than_the_limit_stay_together() {
+        with_members(2, |rig| {
+            let crossing =
+                |load| [ledgers(&[1000; 2]), vec![(footprint(&[0, 2], &[]), load)]].concat();
+            assert_eq!(rig.run(10, &crossing(40)), 1);
+            let changes = (0..10).map(|_| rig.run(3, &crossing(65)) + rig.run(3, &crossing(40)));
+            assert_eq!(changes.sum::<usize>(), 1);
+            assert_eq!(rig.run(10, &crossing(10)), 1);
         });
     }
 
