@@ -14,7 +14,7 @@ use crate::connection::{Connection, extended};
 use crate::remote_sessions::heat;
 
 /// With the real limits, since a hub declines long answers.
-async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+pub async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
     world.configure(|it| it.buggify = false);
     let open = async |runtime, database| {
         conclave_session::start(runtime, Router::small(&database), Default::default())
@@ -85,5 +85,26 @@ fn a_batch_that_waits_for_a_lock_leaves_the_lane() {
         join(batches, release).await;
         assert_eq!(holder.run("SELECT n FROM t WHERE id = 2").await, "3001");
         assert_eq!(world.probe_count("transaction: gave up waiting for the lane"), 0);
+    });
+}
+
+#[test]
+fn a_slow_transaction_loses_its_place_in_the_lane() {
+    simulate(0..1, |world| async move {
+        let (_cluster, a, _) = hot_table(&world).await;
+        let enter = async || {
+            let mut transaction = a.engine.as_ref().unwrap().database().begin();
+            transaction.enter_lane().await;
+            transaction
+        };
+        let (slow, began) = (enter().await, world.elapsed());
+        for _ in 0..10 {
+            enter().await;
+        }
+        assert!(world.elapsed() - began < Duration::from_millis(500), "each has waited for it");
+        drop(slow);
+        let _next = enter().await;
+        let beside = world.runtime().timeout(Duration::from_millis(100), enter()).await;
+        assert!(beside.is_err(), "the lane has two places");
     });
 }

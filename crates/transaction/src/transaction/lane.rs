@@ -11,13 +11,13 @@ use std::sync::atomic::{AtomicI32, AtomicU64};
 use std::time::Duration;
 
 use conclave_profile::Wait;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::Transaction;
 
-/// Nobody waits behind one that is slower than this,
+/// One that keeps another waiting for so long loses its place, and goes on beside the lane.
 const STANDSTILL: Duration = Duration::from_millis(250);
-/// nor for longer than so many times that.
+/// Nobody waits for longer than so many times that.
 const LOOKS_MAX: usize = 12;
 
 /// For each that has lost outside the lane, so many enter it without trying. The next shows whether that is still needed.
@@ -26,16 +26,40 @@ const FOLLOWERS: i32 = 15;
 const FOLLOWERS_PER_LOSS: i32 = 4;
 
 pub(crate) struct Lane {
-    place: Arc<Semaphore>,
+    place: Arc<Place>,
     entries: AtomicU64,
     followers: AtomicI32,
 }
 
-pub(crate) type InLane = OwnedSemaphorePermit;
+struct Place {
+    vacancy: Semaphore,
+    /// The number of the entry that has it, from 1.
+    holder: AtomicU64,
+}
+
+pub(crate) struct InLane {
+    place: Arc<Place>,
+    entry: u64,
+}
+
+impl Place {
+    fn take_from(&self, entry: u64) {
+        if entry > 0 && self.holder.compare_exchange(entry, 0, Relaxed, Relaxed).is_ok() {
+            self.vacancy.add_permits(1);
+        }
+    }
+}
+
+impl Drop for InLane {
+    fn drop(&mut self) {
+        self.place.take_from(self.entry);
+    }
+}
 
 impl Default for Lane {
     fn default() -> Self {
-        Self { place: Arc::new(Semaphore::new(1)), entries: 0.into(), followers: 0.into() }
+        let place = Arc::new(Place { vacancy: Semaphore::new(1), holder: 0.into() });
+        Self { place, entries: 0.into(), followers: 0.into() }
     }
 }
 
@@ -52,7 +76,7 @@ impl Transaction {
         let lane = &self.database.0.turns.lane;
         let take_one = |count: i32| (count > 0).then_some(count - 1);
         if lane.followers.fetch_update(Relaxed, Relaxed, take_one).is_ok()
-            && lane.place.available_permits() == 0
+            && lane.place.vacancy.available_permits() == 0
         {
             self.await_lane().await;
         }
@@ -72,17 +96,18 @@ impl Transaction {
 
     async fn await_lane(&mut self) {
         let (runtime, lane) = (&self.database.0.runtime, &self.database.0.turns.lane);
-        let (mut place, _waiting) =
-            (pin!(lane.place.clone().acquire_owned()), self.stopwatch.wait(Wait::Conflict));
+        let (mut vacancy, _waiting) =
+            (pin!(lane.place.vacancy.acquire()), self.stopwatch.wait(Wait::Conflict));
         for _ in 0..LOOKS_MAX {
-            let before = lane.entries.load(Relaxed);
-            if let Ok(place) = runtime.timeout(STANDSTILL, &mut place).await {
-                lane.entries.fetch_add(1, Relaxed);
-                self.lane = place.ok();
+            let holder = lane.place.holder.load(Relaxed);
+            if let Ok(permit) = runtime.timeout(STANDSTILL, &mut vacancy).await {
+                permit.expect("it is never closed").forget();
+                let entry = 1 + lane.entries.fetch_add(1, Relaxed);
+                lane.place.holder.store(entry, Relaxed);
+                self.lane = Some(InLane { place: lane.place.clone(), entry });
                 return runtime.probe("transaction: entered the lane");
-            } else if lane.entries.load(Relaxed) == before {
-                break;
             }
+            lane.place.take_from(holder);
         }
         runtime.probe("transaction: gave up waiting for the lane");
     }
