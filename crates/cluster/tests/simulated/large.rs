@@ -87,3 +87,19 @@ fn among_many_a_slow_node_is_out_within_three_seconds() {
         assert_eq!(evictions_after(&cluster, epoch), [(victim, Reason::Slow(limp.slowness()))]);
     });
 }
+
+/// The others judge less often, and only the ends of a link can tell that it is cut.
+#[test]
+fn at_each_tempo_a_cut_link_and_the_silence_of_all_alert_members_are_found_in_time() {
+    simulate(0..3, |world| async move {
+        let nodes = [9, 17, 25][world.seed() as usize % 3];
+        let cluster = start_many(&world, nodes, 6).await;
+        settle_in(&cluster).await;
+        world.partition(&[cluster.node(nodes - 1)], &[cluster.node(nodes)]);
+        world.within(seconds(3), cluster.members(1..nodes)).await;
+        world.heal_and_demand(seconds(30), cluster.whole()).await;
+        settle_in(&cluster).await;
+        (1..=4).for_each(|node| cluster.node(node).pause());
+        world.within(seconds(3), cluster.members(5..=nodes)).await;
+    });
+}
