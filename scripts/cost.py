@@ -57,7 +57,7 @@ def main():
         sys.exit(__doc__)
     directory, flags = sys.argv[1], sys.argv[2:]
     seconds_before, counts_before = totals(directory)
-    bench = subprocess.run([CONCLAVE, "bench", "--dir", directory, "--steps", "run", "--quiet", *flags])
+    bench = subprocess.run([CONCLAVE, "bench", "--dir", directory, "--steps", "run", "--quiet", *flags], check=False)
     seconds_after, counts_after = totals(directory)
     seconds, counts = seconds_after - seconds_before, counts_after - counts_before
     commits = counts["commits"] or sys.exit("nothing was committed")

@@ -157,6 +157,11 @@ impl Router {
         self.forwarder.inbox.is_long()
     }
 
+    /// Whether a request of another role is waiting for a worker.
+    pub fn has_rival_of(&self, request: &Forwarded) -> bool {
+        self.forwarder.inbox.has_other_role_than(request.role)
+    }
+
     /// Waits in line with forwarded work. A transaction that others are waiting for does not.
     pub async fn give_way(
         &self,

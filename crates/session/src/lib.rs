@@ -439,7 +439,9 @@ impl Session {
             _ => self.new_script(engine),
         };
         script.extend(steps, closes);
-        let began = self.chaining.waiting_since.take().unwrap_or_else(|| engine.runtime().now());
+        let now = engine.runtime().now();
+        let began = self.chaining.waiting_since.take().unwrap_or(now);
+        script.start_timeout(began, now);
         self.identity.deadline.start(began);
         engine.database().yield_to_congestion().await;
         let stopwatch = engine.router().profiler().time_request(began.as_nanos());

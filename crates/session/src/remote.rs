@@ -98,7 +98,9 @@ impl Script {
         let after = |span: Option<Duration>| span.map(|span| runtime.now() + span);
         let configuration = &self.work.attempt.configuration;
         Deadlines {
-            statement: after(configuration.statement_timeout),
+            statement: after(
+                configuration.statement_timeout.map(|it| it.saturating_sub(self.time_in_chain)),
+            ),
             lock: after(configuration.lock_timeout),
         }
     }

@@ -181,6 +181,11 @@ impl Connection {
 
     /// Queues the statements before one Sync. One that has not been prepared goes as the unnamed one.
     pub fn queue_prepared(&mut self, statements: &[Statement]) {
+        self.queue_without_sync(statements);
+        self.send(b'S', &[]);
+    }
+
+    pub fn queue_without_sync(&mut self, statements: &[Statement]) {
         for Statement { text, values } in statements {
             let number = self.prepared.iter().position(|known| known == text);
             let name = number.map_or(String::new(), |number| format!("s{number}"));
@@ -196,7 +201,6 @@ impl Connection {
             self.send(b'B', &[&body, &[0; 2]]);
             self.send(b'E', &[&[0; 5]]);
         }
-        self.send(b'S', &[]);
     }
 
     pub async fn reply(&mut self) -> io::Result<Reply> {

@@ -349,3 +349,19 @@ fn a_call_that_is_sent_again_keeps_its_deadline() {
     });
     coverage.assert_reached(&[DIED]);
 }
+
+#[test]
+fn queries_between_an_error_and_its_sync_are_passed_over() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut connection) = warmed_up(&world).await;
+        let divide = |by| [Statement::new("SELECT 1 / $1", &[by])];
+        for _ in 0..4 {
+            assert_eq!(connection.pipeline(&divide(1)).await.unwrap().error, None);
+        }
+        connection.queue_without_sync(&divide(0));
+        queue_increments(&mut connection, [9, 9]);
+        connection.queue_prepared(&[]);
+        assert_eq!(code(&connection.reply().await.unwrap()), Some("22012"));
+        assert_eq!(ask(&mut connection, "SELECT sum(n) FROM counts").await.results, [[[8]]]);
+    });
+}

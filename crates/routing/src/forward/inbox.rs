@@ -107,6 +107,11 @@ impl Inbox {
         self.is_long.load(Relaxed)
     }
 
+    pub fn has_other_role_than(&self, role: u32) -> bool {
+        let state = self.state.0.lock();
+        !state.is_one_called && state.queue.has_other_role_than(role)
+    }
+
     /// Waits for a turn among the requests.
     pub async fn give_way(&self, terms: Terms) -> Result<(), Refusal> {
         let (place, reached) = oneshot::channel();

@@ -63,6 +63,7 @@ pub struct Forwarded {
     pub origin: Member,
     pub id: RequestId,
     pub(crate) kind: Kind,
+    pub(crate) role: u32,
     pub request: Bytes,
     pub arrived_at: Instant,
     /// That of its group. Only one request of a group is ever under way.
@@ -272,6 +273,7 @@ impl Forwarder {
             origin,
             id,
             kind,
+            role: terms.role,
             request,
             arrived_at,
             age: None,

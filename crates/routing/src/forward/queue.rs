@@ -83,6 +83,10 @@ impl<T> FairQueue<T> {
         self.length
     }
 
+    pub fn has_other_role_than(&self, role: u32) -> bool {
+        self.order.iter().any(|&Reverse((_, (waiting, _)))| waiting != role)
+    }
+
     /// `bytes` is the memory that the item keeps.
     pub fn push(&mut self, item: T, terms: Terms, bytes: usize, now: Instant) {
         if self.lines.len() > self.order.len() + IDLE_LINES_MAX {

@@ -36,6 +36,8 @@ const STATEMENTS_MAX: usize = 32;
 const STEPS_MAX: usize = 16;
 /// With the findings. Those of one call may go beyond it.
 const MESSAGE_BYTES_MAX: usize = 128 << 10;
+/// The hub bounds its answers, but these are described here, and wait in memory as long.
+const DESCRIBED_COLUMNS_MAX: usize = 8192;
 
 /// With so many calls waiting, a pipeline would be slow if each went to another home.
 const LONG_PIPELINE: usize = 6;
@@ -50,6 +52,7 @@ pub struct Chain {
     /// The statements of all its calls, in order.
     pub(super) steps: SmallVec<[Pending; 2]>,
     pub(super) call_count: usize,
+    described_columns: usize,
     /// One of them replaces the unnamed statement, or drops it.
     changes_unnamed: bool,
     /// The next call has another home. Its access set follows theirs.
@@ -167,6 +170,7 @@ impl Session {
             statements: SmallVec::new(),
             steps: SmallVec::new(),
             call_count: 0,
+            described_columns: 0,
             changes_unnamed: false,
             is_cut_short: false,
             buffers: None,
@@ -179,6 +183,7 @@ impl Session {
         // Nothing interrupts this.
         while chain.call_count < limit
             && burnt <= PREDICTING_FUEL
+            && chain.described_columns <= DESCRIBED_COLUMNS_MAX
             && self.add_part(&mut chain, &part, &around, &mut buffers).is_some()
             && let Some(next) = parts.next()
         {
@@ -243,6 +248,8 @@ impl Session {
                 self.add_step(chain, Source::Portal(portal), around, buffers)?;
             }
             CallForm::Query(text) => {
+                // After an error of a portal, all up to the next `Sync` must be passed over, queries included.
+                chain.open_steps().is_empty().then_some(())?;
                 let count = self.names.lift(text)?;
                 let sent = if count == 1 { Sent::AsQuery } else { Sent::InBlock };
                 chain.changes_unnamed = true;
@@ -311,12 +318,16 @@ impl Session {
             (arguments.len() <= REQUEST_BYTES_MAX && plan.is_none_or(is_predicted)).then_some(())?;
         }
         let portal = if let Source::Portal(portal) = source { Some(portal) } else { None };
+        let is_described = portal.is_some_and(|it| it.is_described);
+        if is_described {
+            chain.described_columns += plan.and_then(|it| it.fields.as_ref()).map_or(0, Vec::len);
+        }
         chain.steps.push(Pending {
             bytes: 0,
             argument_bytes: (arguments.len() - start) as u32,
             statement: statement as u8,
             is_parsed: portal.is_some_and(|it| it.parse.is_some()),
-            is_described: portal.is_some_and(|it| it.is_described),
+            is_described,
             is_last: false,
         });
         Some(())

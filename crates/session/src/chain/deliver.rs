@@ -121,7 +121,10 @@ impl Session {
             role: engine.role().unwrap_or_default(),
             calls: chain.steps.len() as u32,
             is_new: locker.is_none(),
-            timeout: self.configuration.statement_timeout,
+            timeout: self
+                .configuration
+                .statement_timeout
+                .map(|it| it.saturating_sub(identity.deadline.spent(now))),
         };
         let reply = engine.router().forward_chain(chain.home, &buffers.message, terms, stopwatch);
         buffers.give_back();

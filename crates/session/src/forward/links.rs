@@ -24,6 +24,10 @@ use crate::script::{Ending, Script, Site};
 
 /// Only its first call may go on after a chain has run for so long.
 const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
+/// After so long it ends at its next pause, if another role is waiting.
+const TURN: Duration = Duration::from_millis(2);
+/// The log and the links need its thread too, however long its calls are.
+const PAUSE_INTERVAL: Duration = Duration::from_micros(500);
 /// A call that would wait longer for a lock or a held table goes back to its session, which knows its timeouts.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// A chain ends once it has so many bytes of answers. They wait in memory, and some go into a redo record.
@@ -46,22 +50,13 @@ impl Runner {
         open: &mut OpenChain,
         pauses: &Pauses,
     ) -> Chain {
-        let Ground { engine, catalog, configuration, .. } = &self.stage.grounds[open.ground];
-        let mut script = self.script.take().unwrap_or_else(|| {
-            Box::new(Script::new(Work::new(
-                engine.database().begin(),
-                catalog.clone(),
-                configuration.clone(),
-                0,
-            )))
-        });
-        let chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
-        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, open.occasion.version));
+        let mut script = self.script_for(forwarded, open);
         let (mut deadline, mut place, mut position) = (
             forwarded.arrived_at + Duration::from_millis(open.occasion.time_left.into()),
             open.staged.start,
             0,
         );
+        let (mut turn_ends, mut next_pause) = Default::default();
         let outcome = loop {
             let outcome =
                 self.run_call(&mut script, (forwarded, open), (place, position), deadline).await;
@@ -77,9 +72,12 @@ impl Runner {
             runtime.probe("sql: a hub went on with a chain");
             if position == 1 {
                 deadline = deadline.min(now + CHAIN_TIME_MAX);
+                (turn_ends, next_pause) = (now + TURN, now + PAUSE_INTERVAL);
             }
+            let is_pause_due = place == open.staged.end || now >= next_pause;
             let answer_bytes = script.chain().as_ref().map_or(0, Chain::answer_bytes);
             if now >= deadline
+                || (is_pause_due && now >= turn_ends && engine.router().has_rival_of(forwarded))
                 || answer_bytes > ANSWER_BYTES_MAX.min(engine.settings().stream_chunk_bytes)
             {
                 runtime.probe("sql: a hub ended a chain early");
@@ -87,8 +85,11 @@ impl Runner {
             } else if runtime.buggify("sql: dawdle within a chain") {
                 runtime.sleep(Duration::from_millis(1)).await;
             }
-            if place == open.staged.end {
+            if is_pause_due {
                 pauses.take_one(runtime).await;
+                next_pause = runtime.now() + PAUSE_INTERVAL;
+            }
+            if place == open.staged.end {
                 self.stage.advance(forwarded, open);
                 place = open.staged.start;
             }
@@ -107,6 +108,18 @@ impl Runner {
             }
         }
         chain
+    }
+
+    #[inline]
+    fn script_for(&mut self, forwarded: &Forwarded, open: &OpenChain) -> Box<Script> {
+        let Ground { engine, catalog, configuration, .. } = &self.stage.grounds[open.ground];
+        let mut script = self.script.take().unwrap_or_else(|| {
+            let transaction = engine.database().begin();
+            Box::new(Script::new(Work::new(transaction, catalog.clone(), configuration.clone(), 0)))
+        });
+        let chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
+        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, open.occasion.version));
+        script
     }
 
     /// Runs the call at this `place` on the stage, and at this `position` in its chain.

@@ -40,12 +40,14 @@ impl Script {
         turn.map_err(|refusal| Stop::Abort(Abort::Lost(refused(refusal))))
     }
 
-    /// Has the first new statement's timeout count all that it waits for before it runs.
-    pub(crate) fn start_timeout(&mut self, engine: &Engine) {
+    /// Has the first new statement's timeout count all that it waits for before it runs. It `began` before `now` if it
+    /// has been in a chain.
+    pub(crate) fn start_timeout(&mut self, began: Instant, now: Instant) {
+        self.time_in_chain = now - began;
         if self.work.attempt.configuration.statement_timeout.is_some()
             && let Some(step) = self.new_steps().iter().position(|step| !step.is_framing())
         {
-            self.work.tape.spending.begin_step(step, engine.runtime().now());
+            self.work.tape.spending.begin_step(step, began);
         }
     }
 }

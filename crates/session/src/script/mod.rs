@@ -45,6 +45,8 @@ pub(super) struct Script {
     patience: Patience,
     /// The answers that had left before the new steps, if there was a savepoint then.
     guarded: Option<Digest>,
+    /// What a chain has spent in vain of the first new statement's timeout.
+    pub time_in_chain: Duration,
     pub site: Site,
     pub phase: Phase,
 }
@@ -125,6 +127,7 @@ impl Script {
             closes: false,
             patience: Patience::default(),
             guarded: None,
+            time_in_chain: Duration::ZERO,
             site: Site::Local(None),
             phase: Phase::Running,
         }
@@ -144,9 +147,20 @@ impl Script {
 
     /// Begins a whole transaction of these steps, in exchange for its own. Its work must be renewed too.
     pub fn renew(&mut self, new: &mut Vec<Step>) {
-        let Self { block, steps, first, closes, patience, guarded, phase, work: _, site: _ } = self;
+        let Self {
+            block,
+            steps,
+            first,
+            closes,
+            patience,
+            guarded,
+            time_in_chain,
+            phase,
+            work: _,
+            site: _,
+        } = self;
         std::mem::swap(steps, new);
-        (*block, *first, *patience, *guarded) = Default::default();
+        (*block, *first, *patience, *guarded, *time_in_chain) = Default::default();
         (*closes, *phase) = (true, Phase::Behind);
     }
 

@@ -24,7 +24,6 @@ impl Script {
         access_set: &mut AccessSet,
     ) -> Flow<Ended> {
         access_set.clear();
-        self.start_timeout(engine);
         if self.first > 0 {
             self.heed_leading_timeouts(origin.identity);
         }

@@ -148,7 +148,11 @@ impl Connection {
         (self.inbox.tags, self.inbox.status) = Default::default();
         while self.inbox.status.is_none() {
             let call = CallPart { bytes: 1, form: CallForm::Query(text.as_bytes()), is_last: true };
-            let Some(mut chain) = self.session.begin_chain(&engine, [call].into_iter()) else {
+            let chain = self
+                .session
+                .is_idle()
+                .then(|| self.session.begin_chain(&engine, [call].into_iter()));
+            let Some(mut chain) = chain.flatten() else {
                 return self.query(text).await;
             };
             self.session.run_chain(&engine, &mut chain, &mut self.inbox).await;

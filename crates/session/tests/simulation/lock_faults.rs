@@ -200,17 +200,25 @@ fn values_that_are_drawn_under_a_noted_lock_are_in_the_order_of_their_commits() 
 }
 
 /// The holder's session ends while its commit lies on the hub, for want of room in the log.
-async fn leave_a_commit_in_doubt(world: World) {
+async fn leave_a_commit_in_doubt(world: World, is_chained: bool) {
+    const CALL: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
     world.configure(|settings| settings.buggify = false);
     let (cluster, mut holder, _) = crate::remote_sessions::hot_table(&world).await;
     let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
     let mut next = connect(&cluster, hub).await;
-    holder.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)").await;
+    if is_chained {
+        holder.run("SELECT pg_advisory_lock(1)").await;
+        for _ in 0..6 {
+            holder.call(CALL).await.unwrap();
+        }
+    } else {
+        holder.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)").await;
+    }
     let pages = cluster.next_life(hub).await.layers.database().forest().pages().clone();
     let full_log = pages.hold_log();
     tokio::select! {
         biased;
-        outcome = holder.query("COMMIT") => panic!("it was not held up: {outcome:?}"),
+        outcome = holder.call(if is_chained { CALL } else { "COMMIT" }) => panic!("it was not held up: {outcome:?}"),
         () = world.sleep(Duration::from_millis(100)) => {}
     }
     drop(holder);
@@ -226,9 +234,11 @@ async fn leave_a_commit_in_doubt(world: World) {
 
 #[test]
 fn a_lock_is_kept_until_a_commit_in_doubt_can_no_longer_happen() {
-    simulate(0..3, leave_a_commit_in_doubt)
-        .assert_reached(&["sql: a hub abandoned a commit in doubt"]);
-    catch_bug(Bug::LocksReleasedInDoubt, 0..3, leave_a_commit_in_doubt);
+    for is_chained in [false, true] {
+        let scenario = move |world| leave_a_commit_in_doubt(world, is_chained);
+        simulate(0..3, scenario).assert_reached(&["sql: a hub abandoned a commit in doubt"]);
+        catch_bug(Bug::LocksReleasedInDoubt, 0..3, scenario);
+    }
 }
 
 #[test]

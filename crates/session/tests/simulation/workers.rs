@@ -1,8 +1,10 @@
 //! A hub's workers run the calls of many sessions in the same memory.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
+use conclave_session::{CallForm, CallPart, PortalCall};
 use conclave_simulator::{World, catch_bug, simulate};
 use futures::future::{join, join_all};
 
@@ -88,4 +90,132 @@ fn calls_keep_their_arguments_through_waits_and_changes_of_schema() {
         assert_eq!(a.run("SELECT n / 40.0 = 156 - 12 * (id - 1) FROM t WHERE id < 3").await, "t t");
     })
     .assert_reached(&["forward: a worker passed on the rest of its group"]);
+}
+
+/// Neither the origin nor the worker has heard of the change when the next call is staged.
+#[test]
+fn the_next_call_heeds_what_another_instance_has_changed() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, _) = hot_table(&world).await;
+        a.run(
+            "CREATE ROLE guest LOGIN; CREATE TABLE own AS SELECT 1 AS n; GRANT SELECT ON t, own TO guest;
+             CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 0'; GRANT EXECUTE ON FUNCTION fee TO guest",
+        )
+        .await;
+        let call = [
+            "SELECT n + fee() FROM own",
+            "SELECT own.n + fee() FROM own, t WHERE t.id = 1",
+        ][world.seed() as usize % 2];
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        guest.run("SELECT").await;
+        for (change, expected) in [
+            ("SELECT", Ok("1")),
+            ("CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'", Ok("2")),
+            ("CREATE SCHEMA guest; CREATE TABLE guest.own AS SELECT 5 AS n", Ok("2")),
+            ("GRANT USAGE ON SCHEMA guest TO guest", Err("42501")),
+            ("GRANT SELECT ON guest.own TO guest", Ok("6")),
+            ("REVOKE USAGE ON SCHEMA guest FROM guest", Ok("2")),
+            ("REVOKE SELECT ON own FROM guest", Err("42501")),
+        ] {
+            a.run(change).await;
+            for _ in 0..6 {
+                let answer = guest.call(call).await.map(|rows| rows.concat());
+                assert_eq!(answer.as_deref().map_err(String::as_str), expected, "{change}");
+            }
+        }
+    })
+    .assert_reached(&["sql: a hub declined a call of a chain"]);
+}
+
+#[test]
+fn a_chain_describes_a_bounded_number_of_columns() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = crate::batches::hot_table(&world).await;
+        let columns = Vec::from_iter((0..500).map(|it| format!("c{it} int")));
+        a.run(&format!("CREATE TABLE wide ({})", columns.join(", "))).await;
+        let call = || {
+            let (parameter_formats, parameters, result_formats) = Default::default();
+            let portal = PortalCall {
+                parse: Some((b"TABLE wide", Default::default())),
+                statement: b"",
+                parameter_formats,
+                parameters,
+                result_formats,
+                is_described: true,
+            };
+            CallPart { bytes: 1, form: CallForm::Portal(portal), is_last: true }
+        };
+        let engine = a.engine.clone().unwrap();
+        for _ in 0..3 {
+            assert!(a.session.begin_chain(&engine, [call()].into_iter()).is_none());
+            a.run("TABLE wide").await;
+        }
+        let mut chain = a.session.begin_chain(&engine, (0..500).map(|_| call())).unwrap();
+        let answered = a.session.run_chain(&engine, &mut chain, &mut a.inbox).await;
+        assert!((2..20).contains(&answered), "{answered}");
+    });
+}
+
+/// Only its pauses take simulated time.
+#[test]
+fn a_long_chain_makes_way_for_another_role() {
+    simulate(0..2, |world| async move {
+        world.configure(|it| it.parallelism = 1);
+        let (cluster, mut quiet, _) = crate::batches::hot_table(&world).await;
+        quiet.run("CREATE ROLE gateway LOGIN").await;
+        cluster.node(1).overload(Duration::from_millis(2));
+        let mut usual_wait = async || {
+            let began = world.elapsed();
+            for _ in 0..40 {
+                quiet.call("SELECT 1").await.unwrap();
+            }
+            (world.elapsed() - began) / 40
+        };
+        usual_wait().await;
+        let (alone, is_over) = (usual_wait().await, Cell::new(false));
+        let gateways = join_all((0..4).map(async |_| {
+            let mut client = Connection::new(cluster.next_life(1).await.layers, "gateway", false);
+            for _ in 0..5 {
+                client.call("SELECT").await.unwrap();
+            }
+            let Connection { session, engine: Some(engine), inbox, .. } = &mut client else {
+                panic!()
+            };
+            while !is_over.get() {
+                let call =
+                    || CallPart { bytes: 1, form: CallForm::Query(b"SELECT"), is_last: true };
+                let mut chain = session.begin_chain(engine, std::iter::repeat_with(call)).unwrap();
+                session.run_chain(engine, &mut chain, inbox).await;
+            }
+        }));
+        let watcher = async {
+            world.sleep(Duration::from_millis(500)).await;
+            (usual_wait().await, is_over.set(true)).0
+        };
+        let (_, beside) = join(gateways, watcher).await;
+        assert!(beside < alone + Duration::from_millis(10), "{beside:?}, and {alone:?} alone");
+    });
+}
+
+#[test]
+fn the_timeout_of_a_declined_call_counts_its_time_in_the_chain() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = crate::batches::hot_table(&world).await;
+        const CALL: &str = "UPDATE own SET n = n + 1 WHERE id = 1";
+        a.run("CREATE TABLE own (id int PRIMARY KEY, n int); INSERT INTO own VALUES (1, 0)").await;
+        for _ in 0..5 {
+            a.call(CALL).await.unwrap();
+        }
+        let mut holder = connect(&cluster, 1).await;
+        holder.run(&format!("BEGIN; {CALL}")).await;
+        a.run("SET statement_timeout = 40").await;
+        let began = world.elapsed();
+        assert_eq!(a.call(CALL).await.unwrap_err(), "57014");
+        assert!(
+            world.elapsed() - began < Duration::from_millis(50),
+            "{:?}",
+            world.elapsed() - began
+        );
+    })
+    .assert_reached(&["sql: a hub declined a call of a chain"]);
 }
