@@ -425,7 +425,8 @@ fn withstand(what: &str, attack: impl Fn(&mut Peer, usize, usize) + Sync) -> u64
         ready.wait();
         sleep(Duration::from_secs(3));
         let (commits, longest) = commits_beside(&mut victim);
-        growth = peak_mebibytes(&cluster, Process::Instance(1)) - before;
+        // The kernel only estimates a peak, so it can fall a little.
+        growth = peak_mebibytes(&cluster, Process::Instance(1)).saturating_sub(before);
         eprintln!("{what}: {commits} commits, the longest in {longest:?}; {growth} MiB more");
         assert!(commits >= 20, "{what} starved another client");
         assert_eq!(cluster.status().instances[0].incarnation, life);
