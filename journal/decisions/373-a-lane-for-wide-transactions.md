@@ -21,3 +21,5 @@ A quiet 32-core machine, 8 instances, 32 connections, closed loops of 2 s, three
 
 **The target of 100,000 is missed.** In one lane it needs 10 µs for a call, commit included, and a call took 24. Keeping the leaves of all its calls, not only of the first sixteen rows, was added afterwards,
 and was not measured alone. With it, and cheaper trees and logs, the rates were 46,300, 61,600 and 61,450, and the books verified. Batches beside a heavy load of single calls were not measured.
+
+An independent review found that each waiter paid those 250 ms again. The slow one now [loses its place](../bugs/waits-behind-chains-and-the-lane.md).
