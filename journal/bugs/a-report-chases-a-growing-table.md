@@ -77,3 +77,11 @@ The table grew before other keys, and the split just after that place had never 
 
 My first guess was that the last key is noted too late. Noting it before the parent's children left 2 of 100 seeds failing, and was not kept. The walk now notes one more
 leaf from the gap's end with each batch, and skips what has since been added after any of them. 200 of 200 seeds pass.
+
+## An old copy of a parent
+
+`a_slow_report_passes_rows…` ran out of time with every split posted. The reader's cached parent lacked thousands of leaves between two that it listed. They had left the writer's cache,
+so pursuits found nothing. Each was fetched by a search of its own, in 135 ms, and a search replaces its parent only at its second link.
+
+A batch that keeps missing now fetches the parent again, and ends if that names a leaf which it lacks, so that the next fetches them together. With that alone 31 of 32 seeds pass.
+The scout also goes on with batches of the scan's size, since all that is added before it passes the growth must be read. With both, 32 of 32 pass. Unposted splits remain a known issue.

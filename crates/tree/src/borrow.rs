@@ -164,6 +164,18 @@ impl Forest {
                     found = find(&fetched);
                 }
             }
+            if found.is_none()
+                && count >= PURSUED_BATCH_MIN
+                && misses > 1
+                && misses.is_power_of_two()
+            {
+                // The cached parent may lack a long row of nodes that the next batch could fetch together.
+                let named = Box::pin(self.descend(want, Descent::Fresh)).await?;
+                if copies.iter().chain(&fetched).all(|copy| copy.page() != named) {
+                    self.0.runtime.probe("tree: a batch ended for a newer parent");
+                    break;
+                }
+            }
             misses = if found.is_some() { 0 } else { misses + 1 };
             let copy = match found {
                 Some(index) => fetched.drain(index..).next().expect("the copy was just seen"),

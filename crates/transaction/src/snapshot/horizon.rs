@@ -97,7 +97,9 @@ impl Snapshot {
         };
         let is_ahead = |scout: &Cursor| !scout.rest.is_empty() && scout.rest.overlaps(&scan.rest);
         let new = || Cursor::over(scan.tree, scan.rest.clone(), back, scan.intent);
-        let mut scout = horizon.scout.take().filter(is_ahead).unwrap_or_else(new);
+        // All that is added before it has passed the place of growth must be read, so it goes on at the scan's pace.
+        let hasten = |scout| Cursor { read_ahead: scan.read_ahead, ..scout };
+        let mut scout = horizon.scout.take().filter(is_ahead).map_or_else(new, hasten);
         let (mut far, rows) = next_batch(database, &mut scout).await?;
         let (rows, _) = self.as_of_cut((scan.tree, back), &far, rows).await?;
         let mut near = far.clone();
