@@ -9,6 +9,9 @@ const DECLINED: &str = "sql: a hub declined a transaction";
 #[test]
 fn a_hub_leaves_long_answers_of_any_kind_to_the_origin() {
     simulate(0..2, |world| async move {
+        // Nothing is sent to a hub while its table is forgotten, or its role is being handed on.
+        world.force_buggify("placement: hand the role on for no reason", 0.0);
+        world.force_buggify("placement: forget the hot trees for no reason", 0.0);
         let (_cluster, mut a, mut b) = hot_table(&world).await;
         let raise = "CREATE PROCEDURE complain() LANGUAGE plpgsql AS 'BEGIN
             UPDATE t SET n = 1 WHERE id = 1; RAISE EXCEPTION ''%'', repeat(''x'', 200000); END'";
