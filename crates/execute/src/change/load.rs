@@ -9,11 +9,11 @@ use conclave_plan::catalog::{ForeignKey, Object, Path, Table};
 use conclave_plan::memory::size_of_values;
 use conclave_plan::plan::{Action, CopyIn, Modify, Node, Plan};
 use conclave_plan::protocol::{Format, Response};
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
-use conclave_transaction::{BulkLoad, Error, FreshTree, Patch, Purpose};
+use conclave_transaction::{BulkLoad, Error, FreshTree, Intent, Lock, Patch, Purpose};
+use conclave_value::Value;
 use conclave_value::copy::{CopyFormat, CopyOptions};
-use conclave_value::{Context, Value};
 
 use super::Changer;
 use super::modify::{Changes, Staged, Staging};
@@ -82,16 +82,17 @@ impl Loader {
         let age = table.age_of(row);
         for (path, load) in &mut self.loads {
             let (path, tree) = (*path, table.tree_of(*path));
-            let explain = |error| explain(table, path, error, &work.context);
             let Path::Index(position) = path else {
                 check_key_length(table, path, row_key)?;
                 if let Some(row) = new {
                     table.encode_value(table.check_types(row)?, buffer);
                 }
                 let pieces = old.map_or(0, |_| work.transaction.pieces_of(tree, row_key));
-                load.replace(row_key, pieces, new.map(|_| &buffer[..]), age)
-                    .await
-                    .map_err(explain)?;
+                if let Err(error) =
+                    load.replace(row_key, pieces, new.map(|_| &buffer[..]), age).await
+                {
+                    return Box::pin(fail_with(error, table, path, executor)).await;
+                }
                 continue;
             };
             let index = &table.indexes[position];
@@ -102,12 +103,16 @@ impl Loader {
             if had.is_some() && has.is_some() && old_key == buffer {
                 continue;
             }
+            let mut outcome = Ok(());
             if let Some(value) = had {
-                load.remove(old_key, value, age).await.map_err(explain)?;
+                outcome = load.remove(old_key, value, age).await;
             }
-            if let Some(value) = has {
+            if let (Some(value), Ok(())) = (has, &outcome) {
                 check_key_length(table, path, buffer)?;
-                load.replace(buffer, 0, Some(value), age).await.map_err(explain)?;
+                outcome = load.replace(buffer, 0, Some(value), age).await;
+            }
+            if let Err(error) = outcome {
+                return Box::pin(fail_with(error, table, path, executor)).await;
             }
         }
         Ok(())
@@ -132,21 +137,32 @@ impl Loader {
         executor.enter_stage(Stage::Merging);
         for (path, task) in Vec::from_iter(self.loads.into_iter().map(start)) {
             let outcome = executor.await_workers(task).await?.map_err(|_| Error::Unavailable)?;
-            built.push(
-                outcome
-                    .map_err(|error| explain(&self.table, path, error, &executor.work.context))?,
-            );
+            match outcome {
+                Ok(it) => built.push(it),
+                Err(error) => return Box::pin(fail_with(error, &self.table, path, executor)).await,
+            }
         }
         executor.enter_stage(Stage::Running);
         Ok(built)
     }
 }
 
-fn explain(table: &Table, path: Path, error: Error, context: &Context) -> Stop {
-    match error {
-        Error::DuplicateKey(key) => table.duplicate_key(path, &key, context).into(),
-        other => other.into(),
+/// If the table has a key that came twice, another may be removing it, and the outcome of that counts.
+async fn fail_with<T>(
+    error: Error,
+    table: &Table,
+    path: Path,
+    executor: &mut Executor<'_>,
+) -> Flow<T> {
+    let Error::DuplicateKey(key) = error else { return Err(error.into()) };
+    let tree = table.tree_of(path);
+    if tree != Table::NO_TREE
+        && executor.needs_locks(table)
+        && executor.work.transaction.get(tree, &key, Intent::Read).await?.is_some()
+    {
+        executor.locking().note_obstacle(table, Lock::key(tree, &key));
     }
+    Err(table.duplicate_key(path, &key, &executor.work.context).into())
 }
 
 pub fn copy_format(options: &CopyOptions) -> Format {
@@ -299,6 +315,14 @@ impl Changer<'_, '_> {
         // An insert that can be computed again is better off finding at its commit that nobody has come.
         if !modify.is_insert() || matches!(modify.source, Node::CopyIn(_)) {
             self.executor.holding().hold(std::slice::from_ref(table)).await?;
+        }
+        if matches!(modify.source, Node::CopyIn(_))
+            && !is_cheap
+            && self.executor.locking().has_other_lockers(table).await?
+        {
+            // One of them may be removing a key that it brings. The load is then lost, and must be made again.
+            let work = &mut *self.executor.work;
+            work.tape.copy_data(work.attempt.statement).may_be_spent = false;
         }
         Ok(false)
     }

@@ -28,8 +28,10 @@ pub struct TransactionLocks {
     pub are_told: bool,
     /// Once it may hold a row, it must not rest with it.
     pub(super) has_asked_for_rows: bool,
-    /// Since answers last left, it has let go in a deadlock.
+    /// Since answers last left, it has let go in a deadlock, which may not be over.
     pub(super) has_yielded: bool,
+    /// The token of the hold that it has begun to wait for, until it has seen that go.
+    awaited_hold: Option<u64>,
     released: Release,
     pub choices: LockChoices,
     charge: Charge,
@@ -119,6 +121,12 @@ impl TransactionLocks {
         self.note_release(locker.release_untold());
         self.has_yielded = true;
         true
+    }
+
+    /// Letting go for one holder says nothing of whether it would help with the next.
+    pub(super) fn note_awaited_hold(&mut self, token: Option<u64>) {
+        let earlier = std::mem::replace(&mut self.awaited_hold, token);
+        self.has_yielded &= earlier.is_none() || earlier == token;
     }
 
     /// Gives up what only lost attempts have taken.

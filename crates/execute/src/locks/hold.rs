@@ -195,6 +195,7 @@ impl Holding<'_, '_> {
         self.executor.work.transaction.confirm().await?;
         let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::HeldTable);
         let mut wait = self.executor.locking().begin_waiting();
+        self.executor.work.locks.note_awaited_hold(Some(hold.holder.token));
         let mut catalog = engine.current_catalog().await?;
         while catalog.hold_on(hold.target) == Some(hold) {
             if !engine.database().is_member(hold.holder.member).await? {
@@ -209,6 +210,7 @@ impl Holding<'_, '_> {
             self.executor.locking().go_on_waiting(&mut wait, pause).await?;
             catalog = engine.catalogs().poll(engine).await?;
         }
+        self.executor.work.locks.note_awaited_hold(None);
         Err(Stop::Retry(Retry::Conflict))
     }
 
@@ -560,6 +562,6 @@ impl Holding<'_, '_> {
     }
 }
 
-fn poll_pause(waited: Duration) -> Duration {
+pub(super) fn poll_pause(waited: Duration) -> Duration {
     (waited / 8).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX)
 }

@@ -9,6 +9,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
 use futures::FutureExt;
 
+use super::hold::poll_pause;
 use crate::activity::Blockage;
 use crate::executor::{Executor, interruptible};
 
@@ -163,6 +164,13 @@ impl Locking<'_, '_> {
         let may_yield = !work.locks.are_told && work.strategy.is_replayable;
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let outcome = self.ask(&locker, claims, manner).await?;
+        if outcome == Err(Refusal::Deadlock)
+            && (self.executor.work.locks.has_yielded || !locker.has_untold())
+            && self.can_give_up_all()
+        {
+            Box::pin(self.outlast_cycle(&locker, claims, manner)).await?;
+            return Err(Stop::Retry(Retry::Again));
+        }
         let work = &mut *self.executor.work;
         let has_yielded = work.locks.has_yielded;
         if outcome == Err(Refusal::Deadlock)
@@ -177,6 +185,43 @@ impl Locking<'_, '_> {
             return Err(Stop::Retry(Retry::Again));
         }
         self.judge_outcome(outcome)
+    }
+
+    /// Whether it is at its origin, and its session need keep nothing that another could wait for.
+    fn can_give_up_all(&self) -> bool {
+        let work = &*self.executor.work;
+        work.strategy.is_replayable
+            && !work.locks.are_told
+            && !work.tape.has_holds()
+            && work.locks.choices.read.is_empty()
+            && self.executor.origin.as_ref().is_some_and(|it| it.identity.locks.is_empty())
+    }
+
+    /// Waits, with no locks, until the claims close no cycle. One that outlasts letting go rests on what the session
+    /// has left at a hub, and ends with the release of that. The transaction must then run again.
+    async fn outlast_cycle(
+        &mut self,
+        locker: &Locker,
+        claims: &[Claim],
+        manner: Manner,
+    ) -> Flow<()> {
+        let (runtime, identity) = (self.executor.engine.runtime(), self.executor.identity()?);
+        runtime.probe("sql: waited for a cycle to end");
+        self.executor.work.transaction.let_go();
+        let mut wait = self.begin_waiting();
+        let waiting = async {
+            let mut outcome = Err(Refusal::Deadlock);
+            while outcome == Err(Refusal::Deadlock) {
+                self.executor.work.locks.yield_untold(false);
+                let pause = poll_pause(runtime.now() - wait.started);
+                self.go_on_waiting(&mut wait, pause).await?;
+                outcome = self.ask(locker, claims, manner).await?;
+            }
+            // The next run takes them in their order.
+            self.executor.work.locks.yield_untold(false);
+            self.judge_outcome(outcome).map(drop)
+        };
+        identity.deadline.suspended(runtime, waiting).await
     }
 
     pub(super) fn judge_outcome(&self, outcome: Result<Taken, Refusal>) -> Flow<Option<Taken>> {

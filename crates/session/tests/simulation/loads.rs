@@ -8,7 +8,7 @@ use conclave_simulator::simulate;
 use futures::future::{join, join_all};
 
 use crate::connection::Connection;
-use crate::{Router, assert_sound, connect, pair, small_settings, start, testing};
+use crate::{Router, assert_sound, connect, pair, small_settings, start, testing, waits_for};
 
 async fn copy(connection: &mut Connection, table: &str, ids: Range<i32>) -> Result<String, String> {
     connection.supply(ids.map(|id| format!("{id}\tname {id}")), true);
@@ -342,4 +342,29 @@ fn loads_that_queue_for_one_table_are_no_deadlock_however_long_they_wait() {
         });
         join_all(loads).await;
     });
+}
+
+#[test]
+fn a_load_waits_for_whoever_is_removing_its_duplicate() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        let insert = "INSERT INTO a SELECT g, 'name ' || g FROM generate_series(0, 999) g";
+        for (row, is_copy) in [("7, ''", true), ("-1, 'name 7'", true), ("7, ''", false)] {
+            for (end, error, count) in [("COMMIT", None, "1000"), ("ROLLBACK", Some("23505"), "1")]
+            {
+                a.run(&format!("{} INSERT INTO a VALUES ({row})", table("a"))).await;
+                b.run("BEGIN; DELETE FROM a").await;
+                let load = async {
+                    match is_copy {
+                        true => copy(&mut a, "a", 0..1000).await.err(),
+                        false => a.query(insert).await.err(),
+                    }
+                };
+                assert_eq!(waits_for(&world, load, b.run(end)).await.as_deref(), error);
+                assert_eq!(a.run("SELECT count(*) FROM a").await, count);
+                a.run("DROP TABLE a").await;
+            }
+        }
+    })
+    .assert_reached(&["sql: turned an insert into a bulk load"]);
 }

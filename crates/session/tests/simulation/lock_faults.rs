@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_locks::{Claim, Manner};
 use conclave_runtime::Bug;
 use conclave_session::Engine;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::Cluster;
+use conclave_transaction::{Lock, LockMode, SessionId};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
@@ -285,4 +287,35 @@ fn a_sessions_lock_is_kept_while_its_batch_is_in_doubt() {
         assert_eq!(next.run("SELECT; SELECT count(*) FROM t WHERE id = 10").await, seen);
     })
     .assert_reached(&["sql: a hub abandoned a commit in doubt"]);
+}
+
+/// The test's own locker stands for one that the session has left at a hub, and whose release is held up.
+#[test]
+fn a_cycle_through_what_a_session_has_left_behind_is_waited_out() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 1).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 1).await);
+        let engine = cluster.next_life(1).await.layers;
+        let pid = a.run("SELECT pg_backend_pid()").await.parse().unwrap();
+        let session = SessionId { pid, origin: engine.database().me() };
+        let lock = |key| format!("SELECT pg_advisory_xact_lock({key});");
+        for locks in [lock(3) + &lock(1), lock(1)] {
+            let left = engine.locks().for_transaction(session);
+            let claim = Claim::real(Lock::advisory(&2_i64.to_be_bytes()), LockMode::Exclusive);
+            left.take(&[claim], Manner::default()).await.unwrap();
+            b.run(&format!("BEGIN; {}", lock(1))).await;
+            let close_cycle = async {
+                world.sleep(Duration::from_millis(100)).await;
+                let impatient = format!("SET LOCAL lock_timeout = 500; {locks}");
+                assert_eq!(a.refusal(&impatient).await, "55P03");
+                a.run(&locks).await;
+            };
+            let release = async {
+                world.sleep(Duration::from_secs(15)).await;
+                drop(left);
+            };
+            join(b.run(&(lock(2) + "COMMIT")), join(close_cycle, release)).await;
+        }
+    })
+    .assert_reached(&["sql: waited for a cycle to end"]);
 }
