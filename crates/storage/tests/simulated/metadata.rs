@@ -403,3 +403,28 @@ fn the_last_current_vote_disk_can_refill_the_others() {
         assert_eq!(file_count(&cluster).await, 1);
     });
 }
+
+/// Where its fillers should be it has zeros, which look like damage.
+#[test]
+#[should_panic(expected = "too few vote disks can tell whether its log ends")]
+fn known_issue_three_vote_disks_outlast_dropped_fillers_while_one_is_away() {
+    simulate(0..1, |world| async move {
+        let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
+        let (drive, earlier) = (cluster.drive(1), world.drive("an earlier image"));
+        earlier.restore(drive.snapshot());
+        cluster.disk(3).kill();
+        for number in 0..20 {
+            cluster
+                .group(1)
+                .await
+                .create(&format!("file{number}"), 0, Options::database())
+                .await
+                .unwrap();
+        }
+        cluster.stop_everything();
+        for offset in drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES) {
+            drive.poke(offset, &earlier.peek(offset, BLOCK_SIZE));
+        }
+        assert_eq!(refusal_to_open(&cluster).await, None);
+    });
+}
