@@ -7,3 +7,6 @@ Each owner now reads and mends all that is needed on every online seat, and then
 until a checkpoint cuts it. So a vote moves later by the time that it takes to read the longest log, which was not measured. A block written between that second look and the move's epoch is not checked.
 
 Tests: `a_seat_that_moves_does_not_take_the_last_copy_of_a_commit_along`, and `a_disk_that_stays_away_keeps_its_seat_while_…`.
+
+The same could happen to a sheet of marks, beyond the budget. A new seat is given nothing on one disk's word, so the old one's sheet was freed uncopied, and a page that was set aside stayed so for good.
+A vote now stays on an online disk whose failure group alone has such a part, until a repair has written that sheet anew: `nor_does_one_move_at_an_order_until_its_disk_is_stopped`.

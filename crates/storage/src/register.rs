@@ -61,6 +61,8 @@ pub struct Heard {
     /// Whether each part is sound in two failure groups. Only then is it sure to lack no finished write.
     pub is_certain: bool,
     pub is_part_certain: [bool; PARTS],
+    /// The failure groups that alone have some part sound.
+    pub lone_groups: Vec<u16>,
     /// Whether the copies differ, or are damaged.
     pub is_flawed: bool,
     pub has_copy_away: bool,
@@ -149,7 +151,8 @@ impl<'a> Register<'a> {
     fn judge(&self, number: u64, answers: &Answers, position: usize) -> Heard {
         let block = |copy: usize| &answers.copies[copy].1[position * BLOCK_SIZE..][..BLOCK_SIZE];
         let (count, mut newest) = (answers.copies.len(), Edition::default());
-        let (mut is_part_certain, mut is_flawed) = ([false; PARTS], false);
+        let (mut is_part_certain, mut is_flawed, mut lone_groups) =
+            ([false; PARTS], false, Vec::new());
         // Equal copies need only one checksum.
         let are_equal = (1..count).all(|copy| block(copy) == block(0));
         for (index, is_certain) in is_part_certain.iter_mut().enumerate() {
@@ -159,7 +162,11 @@ impl<'a> Register<'a> {
                 parts.push(known.unwrap_or_else(|| self.part_of((number, index), block(copy))));
             }
             let sound = answers.copies.iter().zip(&parts).filter(|(_, part)| part.is_some());
-            *is_certain = span_of(sound.map(|((group, _), _)| *group)) >= answers.groups_needed;
+            let groups = sound.map(|((group, _), _)| *group);
+            *is_certain = span_of(groups.clone()) >= answers.groups_needed;
+            if !*is_certain {
+                lone_groups.extend(groups);
+            }
             let best = parts.iter().flatten().copied().max_by_key(|(version, _)| *version);
             is_flawed |= best.is_none() || !are_equal && parts.iter().any(|part| *part != best);
             if let Some((version, part)) = best {
@@ -168,7 +175,7 @@ impl<'a> Register<'a> {
         }
         let (is_certain, has_copy_away) =
             (!is_part_certain.contains(&false), answers.has_copy_away);
-        Heard { newest, is_certain, is_part_certain, is_flawed, has_copy_away }
+        Heard { newest, is_certain, is_part_certain, lone_groups, is_flawed, has_copy_away }
     }
 
     /// Judges all that were read, from block `first` on. Doubt is an error while a failing disk may yet settle it.

@@ -267,6 +267,10 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
         );
         return;
     }
+    if is_beyond_budget {
+        // A vote does not move while marks are sound on one disk alone.
+        rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
+    }
     await_move(&rig).await;
     rig.stop_clients().await;
 

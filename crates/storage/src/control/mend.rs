@@ -141,6 +141,35 @@ impl Control {
         Ok(true)
     }
 
+    /// Whether part of a register is sound only in the failure group of the seat on `disk`. No new seat is given that.
+    pub(super) async fn has_lone_registers(
+        &self,
+        view: &View,
+        disk: DiskId,
+    ) -> Result<bool, Error> {
+        let seat = view.seats().into_iter().find(|seat| seat.disk == disk).expect("it votes");
+        let step = self.node.root.extent_size / BLOCK_SIZE as u64;
+        let mut maps = self.list();
+        maps.retain(|map| map.is_register());
+        for map in maps {
+            let file = match File::from_id(&self.node, map.id).await {
+                Err(Error::NotFound(_)) => continue,
+                file => file?,
+            };
+            let end = map.size.div_ceil(BLOCK_SIZE as u64);
+            for first in (0..end).step_by(step as usize) {
+                match file.read_editions(first..end.min(first + step), Priority::Background).await {
+                    Ok(heard) if heard.iter().any(|it| it.lone_groups.contains(&seat.group)) => {
+                        return Ok(true);
+                    }
+                    Ok(_) | Err(Error::NotFound(_) | Error::PastEnd { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether the online copies of extent `index` lack nothing that an absent one may have.
     pub(super) async fn vouches_for(&self, file: &File, index: u64) -> Result<bool, Error> {
         let is_vouched_for = match self.examine(file, index).await {

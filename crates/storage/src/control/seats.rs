@@ -66,14 +66,14 @@ impl Control {
                 return Err(Obstacle::Away(disk).into());
             }
         }
-        let (leaving, is_ordered) = (self.leaving(), self.goal().is_some());
-        let unasked = seated
-            .difference(&votes)
-            .find(|it| !(is_ordered && view.has_online_seat(**it) || leaving.contains(it)));
-        if let Some(&disk) = unasked
-            && !self.vouches_for_seats().await?
-        {
-            return Err(Obstacle::LastCopy(disk).into());
+        for &disk in seated.difference(&votes) {
+            if view.has_online_seat(disk) {
+                if self.has_lone_registers(view, disk).await? {
+                    return Err(Obstacle::Doubt(disk).into());
+                }
+            } else if !self.leaving().contains(&disk) && !self.vouches_for_seats().await? {
+                return Err(Obstacle::LastCopy(disk).into());
+            }
         }
         // A disk that is rolled back to before the copying must not pass for one that has it.
         node.stamps.raise().await?;

@@ -116,6 +116,10 @@ pub enum Obstacle {
         "disk {0} may have the last sound copy of some data; bring it back, or give it up with `conclave disks remove {0}`"
     )]
     LastCopy(DiskId),
+    #[error(
+        "disk {0} may have the only sound copy of some marks or checksums; mend what `conclave check --repair` names, or stop that disk and remove it"
+    )]
+    Doubt(DiskId),
     #[error("{0}")]
     Other(String),
 }

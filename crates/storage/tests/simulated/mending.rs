@@ -126,7 +126,28 @@ fn no_vote_returns_while_checksums_are_sound_on_one_disk_alone() {
         [1, 6].iter().for_each(|disk| cluster.disk(*disk).revive());
         world.sleep(20 * SECOND).await;
         assert!(cluster.whole().await.vote_disks().eq(before.vote_disks()));
-        assert!(world.probe_count("storage: an absent disk may have the last sound copy") > 0);
+        write_block(&cluster.file(1, "file").await, 0, 8).await;
+        view_where(&cluster, PATIENCE, |view| voting_groups(view) == 5).await;
+    });
+}
+
+#[test]
+fn nor_does_one_move_at_an_order_until_its_disk_is_stopped() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let (group, disk) = (cluster.group(1).await, DiskId(1));
+        write_block(&group.create("file", BLOCK, Options::plain()).await.unwrap(), 0, 7).await;
+        let maps = group.list_all().await.unwrap();
+        let sums = maps.iter().find(|map| map.name != "file").unwrap();
+        for copy in sums.extents().next().unwrap().into_iter().filter(|copy| copy.disk != disk) {
+            cluster.drive(copy.disk.0).poke(device_offset(&group, copy), &[0xa5; BLOCK_SIZE]);
+        }
+        group.reshape(Reshape { remove: Some(disk), ..Reshape::default() }).await.unwrap();
+        world.sleep(5 * SECOND).await;
+        let rebalancing = cluster.group(1).await.status().await.unwrap().rebalancing;
+        assert_eq!(rebalancing.and_then(|it| it.obstacle), Some(Obstacle::Doubt(disk)));
+        cluster.disk(disk.0).kill();
+        view_where(&cluster, PATIENCE, |view| view.vote_disks().all(|it| it != disk)).await;
     });
 }
 
