@@ -226,6 +226,30 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Converting old backups, and calling none good that cannot be served](decisions/341-converting-old-backups.md)
 - [350. The database's name, and an empty `postgres`](decisions/350-the-databases-name.md)
 - [What serial keys cost](decisions/293-what-serial-keys-cost.md)
+- [Four differences from PostgreSQL that were silent](decisions/360-four-silent-differences.md)
+- [Pipelines as chains, and the short way for a call](decisions/361-chains.md)
+- [Counting instructions](decisions/370-counting-instructions.md)
+- [The hub's queue under overload](decisions/371-the-hubs-queue.md)
+- [The hub's workers](decisions/372-the-hubs-workers.md)
+- [A lane for wide transactions](decisions/373-a-lane-for-wide-transactions.md)
+- [One executor, made cheaper](decisions/380-one-executor-made-cheap.md)
+- [Draws without shared cache lines](decisions/381-draws-without-shared-lines.md)
+- [From 0.2.0 to 0.3.0 with one stop](decisions/390-from-0.2-with-one-stop.md)
+- [Finding leaves together, and searching once](decisions/391-searching-once.md)
+- [Cheap prefix ends, and runs that stay shallow](decisions/392-prefix-ends-and-depth.md)
+- [Pages that tear: a doublewrite in the disk server](decisions/400-doublewrite-in-the-disk-server.md)
+- [The size of a log](decisions/401-the-size-of-a-log.md)
+- [Pacing a log by how long its writes take](decisions/402-pacing-by-latency.md)
+- [A log for many workers](decisions/403-a-log-for-many-workers.md)
+- [Pipelines, batches, ledgers and tenants in the bench](decisions/410-pipelines-ledgers-and-tenants-in-the-bench.md)
+- [Heartbeats in a large cluster](decisions/411-heartbeats-in-a-large-cluster.md)
+- [Homes for groups of trees](decisions/412-homes-for-groups-of-trees.md)
+- [The cluster mends itself](decisions/420-the-cluster-mends-itself.md)
+- [A disk that restarts without its mirror](decisions/421-receipts.md)
+- [Recovery beside busy logs, and without a standby](decisions/422-recovery-without-a-standby.md)
+- [Collecting the change stream](decisions/430-collecting-the-change-stream.md)
+- [Applying the stream](decisions/431-applying-the-stream.md)
+- [Retention by a horizon](decisions/440-retention.md)
 
 ## Checks of 0.2.0
 
@@ -237,6 +261,10 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Fault tests that changed for 0.2.0](checks/changed-tests-0.2.0.md)
 - [A review of masters, locks and sequences](checks/review-of-locks-and-sequences.md)
 - [What 0.2.0 costs](checks/what-0.2.0-costs.md)
+- [Review of chains, workers and homes](checks/review-of-chains-and-homes.md)
+- [Review of disks, votes, logs and recovery for 0.3.0](checks/review-of-disks-and-recovery.md)
+- [Review of the change stream, the archive and retention](checks/review-of-the-stream-and-retention.md)
+- [Fault tests that changed for 0.3.0](checks/changed-tests-0.3.0.md)
 
 ## Bugs
 
@@ -588,3 +616,22 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Locks that were not taken, kept or blamed](bugs/locks-that-were-not-taken-or-not-blamed.md)
 - [Zeros pass for checksums](bugs/zeros-pass-for-checksums.md)
 - [An empty record spun while the log was held](bugs/an-empty-record-spun-on-a-held-log.md)
+- [A chain could run an old unnamed statement](bugs/a-chain-ran-an-old-unnamed-statement.md)
+- [A restore could not go on from a half-destroyed tree](bugs/a-restore-could-not-go-on-from-a-half-destroyed-tree.md)
+- [A restore hung while it saved its bookmark](bugs/a-restore-hung-while-saving-its-bookmark.md)
+- [A seat took the last copy of a commit along](bugs/a-seat-took-the-last-copy-along.md)
+- [An upgrade believed the copies of a lone copy](bugs/an-upgrade-believed-copies-of-a-lone-copy.md)
+- [Children outlived their parents](bugs/children-outlived-their-parents.md)
+- [Deadlocks that were none, and a duplicate that was going](bugs/deadlocks-that-were-none.md)
+- [Keys that come and go](bugs/keys-that-come-and-go.md)
+- [Late requests to S3 undid a backup, and freed another command's lock](bugs/late-requests-to-s3-undid-a-backup.md)
+- [`--to-time latest` passed over the lost end of an archive](bugs/latest-passed-over-a-lost-end.md)
+- [Pages were written without a receipt](bugs/pages-were-written-without-a-receipt.md)
+- [Queries ran between an error and its `Sync`](bugs/queries-run-behind-a-failed-portal.md)
+- [Rival drafts used up the identifiers](bugs/rival-drafts-used-up-identifiers.md)
+- [A change of schema passed an open reader that had drawn](bugs/schema-change-passes-a-reader-that-has-drawn.md)
+- [A tail hid the rows of a newer layer](bugs/tail-hides-a-newer-layer.md)
+- [The bench overlooked a drain's 57P01](bugs/the-bench-overlooked-a-drains-farewell.md)
+- [Timers gave up last copies](bugs/timers-gave-up-last-copies.md)
+- [Waits behind chains and the lane, and homes that flapped](bugs/waits-behind-chains-and-the-lane.md)
+- [A transaction yielded its locks a thousand times in one instant](bugs/yielding-without-end.md)
