@@ -13,4 +13,4 @@ and key 1 was committed afterwards. PostgreSQL waits, and gives `2|2`. `ALTER TA
 
 **Cost.** An interactive transaction with a serial key takes one more lock for each table that it only reads. That was not timed. Whole transactions and reports pay nothing.
 
-**Left.** One that has only read and been shown `clock_timestamp()` cannot be told from a report, and is passed. If it then stores that time, the time is older than the change.
+One that has only been shown `clock_timestamp()` may yet store it, and so is waited for too, unless it is `READ ONLY`. `now()` does not count: in PostgreSQL too it precedes the lock on the gate.

@@ -153,11 +153,6 @@ impl Notes {
         self.tables.iter().any(|it| (it.0, it.1) == (tree, Some(mode)))
     }
 
-    /// Whether it has locked any table or sequence, as a report has not.
-    pub fn has_tables(&self) -> bool {
-        self.tables.iter().any(|it| it.1 > Some(LockMode::AccessShare))
-    }
-
     /// Shares the table's definition, unless it has a lock there for which every change of that waits.
     pub fn add_definition(&mut self, tree: TreeId) {
         let mode = LockMode::AccessShare;

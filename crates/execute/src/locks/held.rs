@@ -168,8 +168,8 @@ impl TransactionLocks {
     }
 
     pub(crate) fn forget_readings_after(&mut self, statement: u32) {
+        self.choices.read.retain(|it| it.0 <= statement);
         if let Some(reader) = &self.reader {
-            self.choices.read.retain(|it| it.0 <= statement);
             self.note_release(reader.set_tables(self.choices.read.iter().map(|it| it.1)));
         }
     }

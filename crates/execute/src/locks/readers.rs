@@ -6,7 +6,7 @@
 //! which has the same effect, it asks again, since a member may have joined meanwhile.
 //!
 //! A change of schema passes readers, which then run again as if they had begun after it. That is not so for one that
-//! keeps a value which it has drawn. It has real locks anyway, and so locks the *definitions* of the tables too.
+//! keeps a value which it has drawn. So it locks the *definitions* of the tables, unless it is `READ ONLY`.
 
 use std::sync::{Arc, Weak};
 
@@ -130,7 +130,7 @@ impl Work {
     /// Must precede each answer of a transaction that stays open.
     pub(super) fn share_definitions(&mut self) {
         let notes = self.transaction.notes_mut();
-        if notes.has_tables() && self.tape.has_ordered_draws() {
+        if !self.attempt.configuration.is_read_only && self.tape.has_ordered_draws() {
             self.locks.choices.read.iter().for_each(|&(_, tree)| notes.add_definition(tree));
         }
     }

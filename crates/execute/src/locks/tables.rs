@@ -57,6 +57,10 @@ impl Locking<'_, '_> {
                 true => self.lock_table(table, mode).await?,
                 false => self.lock_table_or_fail(table, mode).await?,
             }
+            // No notice finds a reader whose first answer is still on its way from a hub.
+            if mode == LockMode::AccessExclusive && self.executor.needs_locks(table) {
+                self.executor.work.transaction.outwait_sharers_of(table.storage_id());
+            }
         }
         if mode >= LockMode::Share {
             self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;

@@ -592,7 +592,7 @@ fn a_role_pays_for_many_cursors_portals_and_plans_of_which_each_is_small() {
         client = bank();
         let portals = |count| (0..count).flat_map(open).chain([Request::Sync]);
         client.send([parse].into_iter().chain(portals(10))).await.unwrap();
-        let has_portals = client.send(portals(400)).await.is_ok();
+        assert_eq!(client.send(portals(400)).await.unwrap_err(), "53200");
 
         let (mut client, mut prepared) = (bank(), 0);
         let parse = |n: usize| {
@@ -605,7 +605,7 @@ fn a_role_pays_for_many_cursors_portals_and_plans_of_which_each_is_small() {
         {
             prepared += 1;
         }
-        assert_eq!([held < 500, !has_portals, prepared < 5000], [true; 3], "{held} {prepared}");
+        assert_eq!([held < 500, prepared < 5000], [true; 2], "{held} {prepared}");
     });
 }
 

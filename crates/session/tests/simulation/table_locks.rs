@@ -126,7 +126,7 @@ const CLOSINGS: [&str; 4] = [
     "TRUNCATE gate",
     "DROP TABLE gate; CREATE TABLE gate ()",
     "ALTER TABLE gate ADD COLUMN more int",
-    "ALTER TABLE gate RENAME TO old; CREATE TABLE gate ()",
+    "DROP TABLE IF EXISTS old; ALTER TABLE gate RENAME TO old; CREATE TABLE gate ()",
 ];
 
 /// It has only read the gate, but has the lower key in another table.
@@ -154,10 +154,17 @@ fn no_change_of_a_table_waits_for_a_report() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         b.run("CREATE TABLE gate (); SET lock_timeout = 5000").await;
+        for begin in ["BEGIN; SELECT now()", "BEGIN READ ONLY; SELECT clock_timestamp()"] {
+            for change in CLOSINGS {
+                a.run(&format!("{begin}, count(*) FROM gate")).await;
+                b.run(change).await;
+                a.run("ROLLBACK").await;
+            }
+        }
+        // This one may yet store its time.
         for change in CLOSINGS {
-            a.run("BEGIN; SELECT count(*), clock_timestamp() FROM gate").await;
-            b.run(change).await;
-            a.run("ROLLBACK").await;
+            a.run("BEGIN; SELECT clock_timestamp(), count(*) FROM gate").await;
+            waits_for(&world, b.run(change), a.run("COMMIT")).await;
         }
     });
 }
