@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""Loads one fresh cluster, makes several runs on it, verifies the books, and prints a line for each.
+
+    scripts/figures.py '--case banks' 'flat: --duration 10s' 'fault KILL: --rate 40000 --duration 9s'
+
+A run is a name, a colon, and flags of `conclave bench`. If its name ends in KILL or STOP, the hub is
+killed, or paused for 3 s, 5 s after the bench starts. A line gives the transfers settled a second,
+then p50/p99/longest wait in ms.
+
+CONCLAVE serves and BENCH sends (default target/release/conclave). UP_FLAGS is as for compare.sh.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+SERVER = os.environ.get("CONCLAVE", "target/release/conclave")
+BENCH = os.environ.get("BENCH", "target/release/conclave")
+
+
+def ask(arguments: str) -> str:
+    command = [SERVER, *arguments.split()]
+    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=60).stdout
+
+
+def status() -> Any:
+    return json.loads(ask("status --json"))
+
+
+def bench(flags: str) -> str:
+    command = [BENCH, "bench", "--quiet", *flags.split()]
+    done = subprocess.run(command, capture_output=True, text=True, check=False, timeout=900)
+    if done.returncode:
+        print("FAILED", (done.stdout + done.stderr).strip()[-110:], flush=True)
+    return done.stdout
+
+
+def disturb_hub(how: str) -> None:
+    roles = json.loads(ask("top --once --json --interval 100ms"))["instances"]
+    hub = next(it["id"] for it in roles if it["is_hub"])
+    pid = next(it["pid"] for it in status()["instances"] if it["id"] == hub)
+    os.kill(pid, signal.Signals[f"SIG{how}"])
+    print(f"({how} {hub})", end=" ")
+    if how == "STOP":
+        time.sleep(3)
+        os.kill(pid, signal.SIGCONT)
+
+
+def measure(name: str, flags: str, results: Path) -> None:
+    fault = threading.Timer(5, disturb_hub, [name[-4:]])
+    if name.endswith(("KILL", "STOP")):
+        fault.start()
+    bench(f"{flags} --steps run --json {results}")
+    if fault.is_alive():
+        fault.join()
+    run = json.loads(results.read_text())["run"]
+    waits = "{p50_ms:.1f}/{p99_ms:.1f}/{max_ms:.0f}".format(**run["latency"])
+    lost = [f"{it}={run['counts'][it]}" for it in ("unsent", "unanswered") if run["counts"][it]]
+    print(name, round(run["settled_per_second"]), waits, *lost, flush=True)
+
+
+def main(workload: str, runs: list[str], scratch: Path) -> None:
+    began = time.monotonic()
+    if "loaded" not in bench(f"{workload} --steps load"):
+        sys.exit(1)
+    files = [scratch / f"{number}.json" for number in range(len(runs))]
+    for run, results in zip(runs, files, strict=True):
+        name, flags = run.split(":", 1)
+        measure(name, f"{workload} {flags}", results)
+    books = bench(f"{workload} --steps verify --acknowledged {' '.join(map(str, files))}")
+    is_right = "verified:" in books
+    print("verified" if is_right else "NOT VERIFIED", f"{time.monotonic() - began:.0f}s", flush=True)
+    sys.exit(not is_right)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("cut off"))
+    with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
+        os.environ["CONCLAVE_DIR"] = f"{directory}/data"
+        try:
+            ask(f"up --detach --port 21000 {os.environ.get('UP_FLAGS', '--instances 8 --disks 24')}")
+            main(sys.argv[1], sys.argv[2:], Path(directory))
+        except (OSError, subprocess.SubprocessError) as error:
+            sys.exit(f"FAILED {str(error)[-100:]}")
+        finally:
+            # A clean stop would first write out the caches, to disks that are about to be deleted.
+            with contextlib.suppress(OSError, subprocess.SubprocessError):
+                for instance in status()["instances"]:
+                    if instance.get("pid"):
+                        os.kill(instance["pid"], signal.SIGKILL)
+            ask("down")
