@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Loads one fresh cluster, makes several runs on it, verifies the books, and prints a line for each.
+"""Loads one fresh cluster, makes several runs on it, prints a line for each, and verifies the books.
 
     scripts/figures.py '--case banks' 'flat: --duration 10s' 'fault KILL: --rate 40000 --duration 9s'
 
 A run is a name, a colon, and flags of `conclave bench`. If its name ends in KILL or STOP, the hub is
 killed, or paused for 3 s, 5 s after the bench starts. A line gives the transfers settled a second,
-then p50/p99/longest wait in ms.
+then p50/p99/longest wait in ms, and the depth of runs afterwards.
 
 CONCLAVE serves and BENCH sends (default target/release/conclave). UP_FLAGS is as for compare.sh.
 """
@@ -64,7 +64,8 @@ def measure(name: str, flags: str, results: Path) -> None:
     run = json.loads(results.read_text())["run"]
     waits = "{p50_ms:.1f}/{p99_ms:.1f}/{max_ms:.0f}".format(**run["latency"])
     lost = [f"{it}={run['counts'][it]}" for it in ("unsent", "unanswered") if run["counts"][it]]
-    print(name, round(run["settled_per_second"]), waits, *lost, flush=True)
+    depth = (status().get("runs") or {}).get("depth")
+    print(name, round(run["settled_per_second"]), waits, *lost, f"depth={depth}", flush=True)
 
 
 def main(workload: str, runs: list[str], scratch: Path) -> None:
