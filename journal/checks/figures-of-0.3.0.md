@@ -82,3 +82,37 @@ functions  240752 12.2/20.4/31       221197 13.2/24.1/35       238209 12.4/20.5/
 - A new log writes fillers for its first 6.5 million payments. Only `200k`, `p300k` and `c16` lie wholly beyond that.
 - **Two wrong guesses.** Earlier runs of 4 s, with 3 million accounts and 6,000 connections, had held 200,000 at a p99 of 21 ms, and runs of 3 s had settled 370,000 to 416,000 in pipelines.
   So 200,000 single calls and 300,000 pipelined ones were expected to keep 25 ms. With 10 million accounts, later and for longer, both lie at what the cluster does flat out. Which of those differences matters was not examined.
+
+## A history, and the rest
+
+fc41b670 alone, once, on a fresh machine of the same kind, with 1,130 s for everything.
+
+```sh
+D=--duration; H='--history 100000000'
+scripts/figures.py "$H" "120k:--rate 120000 $D 210s" "150k:--rate 150000 $D 60s" "200k:--rate 200000 $D 20s" "flat:$D 30s"
+UP_FLAGS='--instances 8 --disks 24 --cache 256MiB' scripts/figures.py "--case even --accounts 1000000 $H" "even:--rate 40000 $D 60s"
+scripts/instructions.py target/release/conclave
+scripts/homes.py scaling target/release/conclave --rounds 1 --seconds 10
+```
+
+```text
+120k 66991 38010.9/94896.1/98042 unsent=11403981 depth=8
+150k 10459 30670.8/58720.3/60031 unsent=8713191 depth=8
+200k 7756 11075.6/20971.5/21234 unsent=3998908 depth=8
+flat 7233 19.8/1753.1/2114 depth=3
+verified 653s
+```
+
+120,000 was chosen as a rate that would surely hold. It did not, and the cluster stayed slow to the end, even in a closed loop whose median wait was 20 ms.
+**The cause was not found,** since no logs, timeline or `top` were kept. In those 664 s the processors worked for 8,256 s and waited for the host for 1,003 s,
+against at most 24 s in a round above. So the host or its device may be to blame, or compaction, or caches that have filled.
+Next: repeat it in turn with 20d960c, keeping `--chart`, `conclave top` and the device's latencies.
+
+| the rest, in order | result |
+|---|---|
+| *even* behind 256 MiB | Cut off after 280 s, before its run had ended. It is not known whether its load had. |
+| a timeout of 25 ms under overload | Not run: the machine lacks psycopg. |
+| the hub killed with 600 MB of redo; *even* on 2 million accounts, 6 instances, 6 disks, caches of 96 MiB | It had no standby. A survivor's client waited **901 ms**, where 500 are allowed. Recovery read 518 MB of logs (`opened=567ms`), and rebuilt 3,346 pages in 231 ms. |
+| `scripts/instructions.py` | Not run: it needs psycopg too. The manual quotes the limits in `scripts/instruction-limits.json`. |
+| `scripts/homes.py scaling` | Cut off after 81 s, and no figure kept. [412](../decisions/412-homes-for-groups-of-trees.md) has earlier single runs. |
+| `scripts/retire.sh 20`; a young ledger at 150,000, and at 200,000 in pipelines; *banks* on the history | No time was left. |
