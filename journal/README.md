@@ -266,6 +266,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Review of disks, votes, logs and recovery for 0.3.0](checks/review-of-disks-and-recovery.md)
 - [Review of the change stream, the archive and retention](checks/review-of-the-stream-and-retention.md)
 - [Fault tests that changed for 0.3.0](checks/changed-tests-0.3.0.md)
+- [Review of the speed work in the executor, transactions, trees and runs](checks/review-of-the-executor-and-trees.md)
 
 ## Bugs
 

@@ -90,3 +90,7 @@ None had an effect, but such a client must take them for unknown.
 ## Not run
 
 `loiter`, `hundreds-of-epochs` and `thousands-of-epochs`; `--sync-hosts`; the three scenarios; more than four instances; a release build; an idle machine; S3; power cuts, and so torn pages; separate machines.
+
+## Fresh seeds
+
+On the last change of the server (6b53ceca), the whole stack passed 580 fresh seeds: 300 of every promise, 120 of retention, 120 of locks and draws, and 40 of homes.
