@@ -11,7 +11,7 @@ use crate::{Config, Error, Event, Membership, NodeState, ProposeError, Timeline,
 /// Makes the caller the only member of a stopped cluster of [`Level::LEGACY`], as node [`FORMATTER`].
 /// To the old program its epochs are one more cold start, until [`Membership::finish_upgrade`].
 ///
-/// At [`Level::PREVIOUS`] there is nothing to convert, so the epoch that admits the caller raises the level.
+/// At [`Level::V0_2`] there is nothing to convert, so the epoch that admits the caller raises the level.
 pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let deadline = runtime.now() + PATIENCE;
     let level = loop {
@@ -24,7 +24,7 @@ pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membe
     };
     let joining = Membership::obtain(runtime, config, FORMATTER, None);
     let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
-    if level == Level::PREVIOUS {
+    if level == Level::V0_2 {
         return Ok(membership);
     }
     let view = membership.view();
@@ -56,7 +56,7 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<L
             }
         }
     }
-    let view = seen.view.filter(|view| seen.formatted && view.level < Level::CURRENT);
+    let view = seen.view.filter(|view| seen.formatted && view.level < Level::PREVIOUS);
     let view = view.ok_or(Error::NothingToUpgrade)?;
     if let Some(disk) = view.disks_away().next().filter(|_| view.level == Level::LEGACY) {
         return Err(Error::DiskBehind(disk));

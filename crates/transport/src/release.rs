@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Release 0.1 spoke protocols up to 36. Since then each level has one.
 const PROTOCOL_OF_LEVEL_0: u16 = 35;
 
-/// What this release offers, on its own. Any change to a message needs a new [`Level`].
+/// The newest that this release offers. Any change to a message needs a new [`Level`].
 pub const PROTOCOL_VERSION: u16 = PROTOCOL_OF_LEVEL_0 + Level::CURRENT.0;
 
 /// A range of protocols. On the wire it is the newest, and then how many older ones, in a byte each.
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn offers_keep_their_bytes_and_meet_only_if_they_overlap() {
         let offer = |oldest, newest| Offer::of(Level(oldest), Level(newest));
-        assert_eq!(offer(3, 3).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
+        assert_eq!(offer(4, 4).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
         assert_eq!((offer(2, 3).to_bytes(), Offer::from_bytes([38, 1])), ([38, 1], offer(2, 3)));
         assert!(offer(2, 2).meet(offer(2, 3)).is_ok() && offer(3, 4).meet(offer(2, 3)).is_ok());
         assert!(offer(2, 2).meet(offer(3, 3)).unwrap_err().is_later());

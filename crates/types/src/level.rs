@@ -12,9 +12,13 @@ impl Level {
     /// That of release 0.1, which cannot run beside any other.
     pub const LEGACY: Self = Self(1);
     /// That of release 0.2, whose stored formats this one reads, but whose messages it does not.
-    pub const PREVIOUS: Self = Self(2);
+    pub const V0_2: Self = Self(2);
+    /// What release 0.4 has added to the messages and formats is used only from this level on.
+    pub const V0_4: Self = Self(4);
+    /// The oldest that this release can serve at, and so roll from.
+    pub const PREVIOUS: Self = Self(3);
     /// That of this release.
-    pub const CURRENT: Self = Self(3);
+    pub const CURRENT: Self = Self::V0_4;
 
     /// Names the release that brought it.
     pub fn release(self) -> String {

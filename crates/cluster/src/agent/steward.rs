@@ -26,7 +26,7 @@ impl Agent {
                 continue;
             };
             // Until all disks have had their time, this may be the record of one that missed the upgrade.
-            if base.view.level < Level::CURRENT
+            if base.view.level < Level::PREVIOUS
                 && self.know(|knowledge| knowledge.node) != FORMATTER
                 && evidence.disks.steady_for >= self.settings().disk_timeout
             {

@@ -62,7 +62,7 @@ pub(crate) fn judge(
         record.note(Event::ColdStart);
     }
     // Only an upgrade is admitted at that level, and it has nothing to convert.
-    if base.view.level == Level::PREVIOUS {
+    if base.view.level == Level::V0_2 {
         record.view.level = Level::CURRENT;
         record.note(Event::LevelRaised(Level::CURRENT));
     }

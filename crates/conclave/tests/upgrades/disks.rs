@@ -218,7 +218,7 @@ fn the_disks_of_0_2_are_refused_by_name_until_they_are_upgraded() {
     cluster.succeed(["upgrade"]);
     assert!(data_of(&cluster) == before, "something was converted");
     assert_opens_whole(&cluster, &fixture, "clean");
-    assert_eq!(cluster.status().level, Some(conclave_types::Level(3)));
+    assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
     cluster.succeed(["upgrade", "finalize"]);
 }
 
