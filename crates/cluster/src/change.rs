@@ -58,6 +58,7 @@ pub enum Change {
         level: Level,
         instances: BTreeSet<NodeId>,
     },
+    Role(crate::RoleChange),
 }
 
 /// Why a change cannot be made.
@@ -97,6 +98,10 @@ pub enum Refusal {
     InstanceLacksLevel(NodeId, Level),
     #[error("disk {0} is not in use with a release that has level {1}; start one, or remove it")]
     DiskLacksLevel(DiskId, Level),
+    #[error("the cluster is still at the level of release 0.3; see `conclave upgrade finalize`")]
+    NotFinalized,
+    #[error("the cluster's role or timeline has changed meanwhile")]
+    RoleChanged,
 }
 
 impl Change {
@@ -130,6 +135,7 @@ impl Change {
             }
             Self::RemoveDisk(disk) => remove_disk(draft, disk),
             Self::SetVoteDisks(ref disks) => set_vote_disks(draft, disks),
+            Self::Role(ref change) => change.edit(draft),
             Self::RaiseLevel { level, ref instances } => {
                 raise_level(draft, evidence, level, instances)
             }

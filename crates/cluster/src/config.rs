@@ -96,6 +96,8 @@ pub struct Settings {
     pub given_up_disks: Option<MissingDisks>,
     /// And with `--give-up-damaged-log-ends`. The layers above read this.
     pub given_up_log_ends: Vec<LogEnd>,
+    /// That of a cluster which is formatted. Only tests lower it, to stand for one that is being upgraded.
+    pub first_level: conclave_types::Level,
     pub disk: conclave_disk::Settings,
     pub mesh: conclave_mesh::Settings,
 }
@@ -127,6 +129,7 @@ impl Default for Settings {
             failed_disk_rest: Duration::from_secs(5),
             given_up_disks: None,
             given_up_log_ends: Vec::new(),
+            first_level: conclave_types::Level::CURRENT,
             disk: conclave_disk::Settings::default(),
             mesh: conclave_mesh::Settings::default(),
         }

@@ -48,6 +48,7 @@ async fn resume(runtime: &Runtime, config: &Config, is_restore: bool) -> Result<
     check_vote_count(vote_disks).map_err(ProposeError::from)?;
     let surveys = survey_every_disk(runtime, config).await?;
     let mut base = Record { is_restore, ..Record::genesis(blank_disks(config, &surveys)) };
+    base.view.level = config.settings.first_level;
     for (&disk, survey) in &surveys {
         let Some(fence) = &survey.record else { continue };
         let record = Record::decode(&fence.payload)?;
@@ -85,14 +86,16 @@ impl Membership {
 
     /// Ends what [`format()`] began, and leaves the cluster to the nodes.
     pub async fn finish_format(&self) -> Result<(), ProposeError> {
-        self.finish_format_after(BTreeMap::new()).await
+        self.finish_format_after(BTreeMap::new(), None).await
     }
 
     /// Like [`Membership::finish_format`], for data that comes from another cluster and may name
-    /// its members. Here the lives up to `lives` count as evicted, and are never given out.
+    /// its members. Here the lives up to `lives` count as evicted, and are never given out. With a
+    /// `followed` timeline, it is a standby.
     pub async fn finish_format_after(
         &self,
         lives: BTreeMap<NodeId, Incarnation>,
+        followed: Option<u64>,
     ) -> Result<(), ProposeError> {
         let finish = move |draft: &mut Record, _: &_| {
             if !std::mem::replace(&mut draft.formatted, true) {
@@ -103,6 +106,9 @@ impl Membership {
                     draft.seats.insert(node, Seat { member, token, addresses: None, newest_level });
                 }
                 draft.view.timeline = Timeline::first(&draft.view);
+                if let Some(followed) = followed {
+                    draft.become_standby(followed, draft.view.timeline.id, &lives);
+                }
                 draft.note(Event::Formatted);
             }
             Ok(())

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::Role;
 use crate::record::FORMATTER;
 
 /// How many epochs the record remembers.
@@ -92,6 +93,8 @@ pub enum Event {
     Formatted,
     Draining(Member),
     LevelRaised(Level),
+    RoleChanged(Role),
+    LivesPassedOver,
 }
 
 /// Why a member was evicted.
@@ -152,6 +155,10 @@ impl fmt::Display for Event {
             Self::LevelRaised(level) => {
                 write!(formatter, "the cluster was upgraded to level {level}")
             }
+            Self::RoleChanged(Role::Primary) => write!(formatter, "the cluster was promoted"),
+            Self::RoleChanged(Role::Demoted) => write!(formatter, "the cluster was demoted"),
+            Self::RoleChanged(Role::Standby) => write!(formatter, "the cluster became a standby"),
+            Self::LivesPassedOver => write!(formatter, "the primary's incarnations were set aside"),
             Self::Formatted => write!(formatter, "the disks were formatted"),
         }
     }

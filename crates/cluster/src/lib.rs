@@ -96,6 +96,7 @@ mod model;
 mod observe;
 mod record;
 mod report;
+mod role;
 mod seats;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -118,6 +119,7 @@ pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowne
 pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
+pub use role::{Lives, Role, RoleChange};
 pub use seats::VoteSeat;
 pub use upgrade::join_to_upgrade;
 pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};

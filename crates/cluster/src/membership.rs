@@ -113,6 +113,12 @@ impl Membership {
         Epoch(self.agent().epoch.load(Ordering::Acquire))
     }
 
+    /// Whether that view's role is [`crate::Role::Primary`]. It takes no lock either.
+    #[inline]
+    pub fn is_primary(&self) -> bool {
+        self.agent().is_primary.load(Ordering::SeqCst)
+    }
+
     /// Waits for a view of a later epoch than `epoch`.
     pub async fn view_after(&self, epoch: Epoch) -> Result<Arc<View>, Evicted> {
         self.agent().view_where(|view| view.epoch > epoch).await

@@ -19,7 +19,7 @@ pub struct View {
     pub level: Level,
     pub epoch: Epoch,
     pub timeline: Timeline,
-    /// Present once this cluster has given its place to another.
+    /// Present unless this cluster is the primary. See [`View::role`].
     pub demotion: Option<Demotion>,
     /// In order of node, with at most one life of each.
     pub members: Vec<Member>,
@@ -33,7 +33,7 @@ pub struct View {
     pub founded: Epoch,
     /// Drawn at random for that cold start. Epochs repeat if all disks are put back from copies.
     pub founding_id: u64,
-    /// The latest life of each node that was ever admitted, member or not.
+    /// The latest life of each node that was ever admitted or [passed over](View::has_passed_over), member or not.
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// It keeps this role for as long as it is a member.
     pub control: Member,

@@ -40,6 +40,10 @@ impl SessionView for Executor<'_> {
         &self.engine.settings().administrator
     }
 
+    fn is_in_recovery(&self) -> bool {
+        !self.engine.database().is_primary()
+    }
+
     fn trigger_depth(&self) -> usize {
         self.trigger_depth
     }

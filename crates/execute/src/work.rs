@@ -253,6 +253,9 @@ impl Work {
 
     /// Must precede a client's change of the mode.
     pub fn permit_mode(&self, is_read_only: bool) -> Flow<()> {
+        if self.attempt.configuration.is_in_recovery && !is_read_only {
+            fail!(FEATURE_NOT_SUPPORTED, "cannot set transaction read-write mode during recovery");
+        }
         if self.attempt.is_mode_fixed && self.attempt.configuration.is_read_only && !is_read_only {
             fail!(
                 ACTIVE_SQL_TRANSACTION,

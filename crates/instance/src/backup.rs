@@ -147,6 +147,6 @@ pub async fn restore<'a>(
         crate::roll_forward::run(&formatting, &mut restoration, settings.clone()).await?;
         provide_ring(first.id, first.redo.0).await?;
     }
-    membership.finish_format_after(restoration.finish().await?).await?;
+    membership.finish_format_after(restoration.finish().await?, None).await?;
     Ok(())
 }

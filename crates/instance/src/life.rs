@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
 use conclave_pages::EmptyCache;
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_types::NodeId;
 
 use crate::departure::{Departure, Stop};
@@ -198,6 +198,12 @@ impl Instance {
         let (membership, mut had_contact) = (&stack.membership, true);
         let period = self.settings.cluster.beat_period;
         while self.runtime.timeout(period, membership.evicted()).await.is_err() {
+            if membership.view().has_passed_over(membership.me())
+                && !self.runtime.planted(Bug::PassedOverMembersStay)
+            {
+                tracing::info!("joining anew, as a member of a standby");
+                return membership.leave().await;
+            }
             let has_contact = membership.in_contact();
             if has_contact != std::mem::replace(&mut had_contact, has_contact) {
                 tracing::warn!(has_contact, "contact with the vote disks changed");

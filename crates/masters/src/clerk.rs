@@ -191,6 +191,7 @@ impl<S: Service> Clerk<S> {
         transaction: &mut Transaction,
         errands: &Errands<S>,
     ) -> Result<News<S>> {
+        transaction.stay_local();
         let store = match self.open(transaction).await? {
             Some(store) => store,
             None => Store::create(&self.database, transaction).await?,

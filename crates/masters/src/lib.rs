@@ -40,3 +40,4 @@ mod views;
 
 pub use handle::Masters;
 pub use service::{Kind, Mastership, Service, Term};
+pub use store::TREE_KEY;

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Mastership, Service, Term};
 
-const TREE_KEY: &[u8] = &[11];
+/// The row of the root tree that names their tree. Each cluster has its own, even if it follows another.
+pub const TREE_KEY: &[u8] = &[11];
 const LAST_TERM_KEY: &[u8] = &[0];
 const BATCH_ROWS: usize = 256;
 

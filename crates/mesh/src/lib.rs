@@ -75,6 +75,7 @@ pub enum Channel {
     Locks,
     Sequences,
     Stream,
+    Standby,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

@@ -168,6 +168,9 @@ pub struct Configuration {
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<RoleId>,
     pub is_read_only: bool,
+    /// The cluster was not the primary when the transaction began.
+    #[serde(skip)]
+    pub is_in_recovery: bool,
     /// The session is in the maintenance database, which has no tables.
     pub is_for_maintenance: bool,
     /// What a transaction counts as having asked for, until it asks.
@@ -316,6 +319,7 @@ impl Configuration {
             _ if name == "is_superuser" => {
                 Ok((name, if self.role.is_none() { "on" } else { "off" }))
             }
+            _ if name == "in_hot_standby" && self.is_in_recovery => Ok((name, "on")),
             _ if name == "transaction_read_only" => {
                 Ok((name, if self.is_read_only { "on" } else { "off" }))
             }
@@ -330,6 +334,12 @@ impl Configuration {
     /// The same, with the session's temporary schema in the search path.
     pub fn with_temporary_schema(&self, schema: Option<&str>) -> Self {
         Self { temporary_schema: schema.map(Arc::from), ..self.clone() }.with_path_parsed()
+    }
+
+    /// The same for the transactions after the cluster has ceased to be the primary, or has become it.
+    pub fn in_recovery(&self, is_in_recovery: bool) -> Self {
+        let by_default = self.show("default_transaction_read_only").is_ok_and(|it| it.1 == "on");
+        Self { is_in_recovery, is_read_only: is_in_recovery || by_default, ..self.clone() }
     }
 
     pub fn search_path(&self) -> &str {
@@ -521,7 +531,8 @@ impl Configuration {
                 let flag = Value::from_text(Type::Bool, value, &Context::default());
                 let is_on = flag.map_err(|_| invalid())?.is_true();
                 if name.ends_with("transaction_read_only") {
-                    self.is_read_only = is_on;
+                    self.is_read_only =
+                        is_on || (self.is_in_recovery && name.starts_with("default"));
                 } else if name == "defer_updates" {
                     self.defers_updates = is_on;
                 }

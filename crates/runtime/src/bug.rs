@@ -325,6 +325,28 @@ bugs! {
     ArchiveConfirmsEarly,
     /// A restore notes how far it has come before those rows are written.
     AppliedBeforeWritten,
+    /// A standby opens snapshots while a batch is half applied.
+    SnapshotOpensWithinBatch,
+    /// A standby validates reads while a batch is half applied.
+    ReadsPassWithinBatch,
+    /// A transaction that began before its cluster was demoted may still commit.
+    DemotedClusterCommits,
+    /// A switchover promotes the standby before that has the last commits.
+    SwitchoverSkipsTheEnd,
+    /// A standby is promoted with a batch half applied.
+    PromotionLeavesBatch,
+    /// A demoted cluster follows a successor that was promoted without its last commits.
+    FollowsAfterLoss,
+    /// The members of a demoted cluster stay, with all that they have in memory.
+    PassedOverMembersStay,
+    /// A standby reclaims trees that the primary is still filling.
+    StandbyReclaimsTrees,
+    /// A standby numbers its scratch trees as the primary does its own.
+    StandbySharesTreeNumbers,
+    /// A standby applies segments without looking whether they follow the last.
+    StandbyIgnoresLinks,
+    /// A standby's members are not told where the roots of new trees are.
+    AdoptedTreesAreUntold,
     /// A restore gives out again the names of members that joined after its backup.
     RestoreRepeatsMembers,
     /// Of several changes of a row in one batch, the applier keeps the first.

@@ -170,6 +170,9 @@ impl Sequences {
         definition: &Definition,
         pause: Option<&Pause>,
     ) -> Result<(Place, Version)> {
+        if !self.0.database.is_primary() {
+            return Ok((Place::in_copy(&self.0.database, definition).await?, Version::default()));
+        }
         match self.0.ask(Request::new(definition, pause, Action::Look)).await? {
             (Answer::Seen(place, version), _) => Ok((place, version)),
             _ => unreachable!("a look gets a place"),

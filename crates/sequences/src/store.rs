@@ -7,7 +7,7 @@
 //! | `2`, a node | the number of that node's last setting |
 //! | `3` | the [`Version`], from a master that has stopped exactly at the ceiling. The next one deletes it |
 
-use conclave_transaction::{Error, Intent, Result, Transaction, TreeId};
+use conclave_transaction::{Database, Error, Intent, Result, Transaction, TreeId};
 use conclave_types::NodeId;
 
 use crate::{Definition, Place, Version};
@@ -35,6 +35,28 @@ impl Place {
             definition,
             transaction.get(definition.tree, CEILING_KEY, Intent::Write).await?,
         )
+    }
+
+    /// A cluster that is not the primary has no masters of sequences, and knows only their ceilings.
+    pub(crate) async fn in_copy(
+        database: &Database,
+        definition: &Definition,
+    ) -> crate::Result<Self> {
+        let mut transaction = database.begin_for_system();
+        transaction.expect_writes();
+        loop {
+            let attempt = async {
+                let place = match transaction.keeps_tree(definition.tree).await? {
+                    true => Some(Self::read(&mut transaction, definition).await?),
+                    false => None,
+                };
+                transaction.confirm().await.map(|()| place)
+            };
+            match attempt.await {
+                Err(Error::Conflict) => transaction.restart().await?,
+                place => return place?.ok_or(crate::Error::Dropped),
+            }
+        }
     }
 
     fn encode(self) -> Vec<u8> {

@@ -200,6 +200,7 @@ impl Session {
 
     /// Makes the session known to those who ask `engine` about its sessions, also while it is idle.
     pub fn list_in(&mut self, engine: &Engine) -> Pid {
+        self.follow_role(engine);
         if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
             self.forfeit_belongings();
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
@@ -207,6 +208,20 @@ impl Session {
             engine.watch(&self.identity.deadline);
         }
         self.identity.pid()
+    }
+
+    /// Between transactions, notes whether the cluster is still the primary, or has become it.
+    #[inline]
+    fn follow_role(&mut self, engine: &Engine) {
+        let is_in_recovery = !engine.database().is_primary();
+        if is_in_recovery != self.configuration.is_in_recovery && matches!(self.state, State::Idle)
+        {
+            self.configuration = self.configuration.in_recovery(is_in_recovery).into();
+            self.identity.startup = self.identity.startup.in_recovery(is_in_recovery).into();
+            if self.identity.listing.is_none() {
+                self.reported = self.configuration.clone();
+            }
+        }
     }
 
     /// A client must not go on believing that it has a lock or a table that ended with an incarnation.

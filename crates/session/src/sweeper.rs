@@ -26,7 +26,9 @@ pub(crate) async fn sweep_temporary_schemas(
     loop {
         let has_ended = runtime.timeout(INTERVAL, tenancies.has_ended.notified()).await.is_ok();
         let Some(engine) = engine.upgrade() else { return };
-        if has_ended {
+        if !engine.database().is_primary() {
+            continue;
+        } else if has_ended {
             // The session's last commit may be news even here.
             _ = engine.current_catalog().await;
         }

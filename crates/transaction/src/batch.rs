@@ -227,7 +227,7 @@ impl Transaction {
             Some(source) => {
                 self.attempt.proposal.reads.add_point((tree, &key), (agrees_with, None), source)
             }
-            None => Box::pin(self.read_stored(tree, &key)).await?,
+            None => Box::pin(self.read_stored(tree, &key, crate::Intent::Write)).await?,
         }
         let (fact, reads) = (
             &self.attempt.proposal.assumptions.last().expect("one is left").fact,

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use conclave_runtime::Bug;
 use conclave_tree::{Allowance, TreeId};
 use conclave_types::{HashMap, codec};
 use parking_lot::Mutex;
@@ -83,9 +84,11 @@ impl FreshTrees {
     }
 }
 
+pub(crate) const REFERENCE_PREFIX: [u8; 2] = [RESERVED, b't'];
+
 /// The row of the root tree that keeps `tree`.
 pub(crate) fn reference_key(tree: TreeId) -> KeyBuffer {
-    let mut key = KeyBuffer::from_slice(&[RESERVED, b't']);
+    let mut key = KeyBuffer::from_slice(&REFERENCE_PREFIX);
     key.extend_from_slice(&codec::encode(&tree));
     key
 }
@@ -170,7 +173,10 @@ impl Database {
     /// The trees that are this instance's to reclaim, if no row keeps them.
     async fn trees_beyond_attaching(&self) -> Result<Vec<TreeId>> {
         let shared = &self.0;
-        let listed = shared.forest.trees().await?;
+        let mut listed = shared.forest.trees().await?;
+        // In a copy, the primary decides what becomes of its trees.
+        let has_say = self.is_primary() || shared.runtime.planted(Bug::StandbyReclaimsTrees);
+        listed.retain(|tree| has_say || tree.id.is_local());
         drop(shared.fresh.making.write().await);
         let is_control = shared.membership.view().control == self.me();
         let mut trees = Vec::new();

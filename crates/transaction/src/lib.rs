@@ -22,6 +22,7 @@
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `stream` | reading commits back from the logs |
+//! | `copy` | what differs in a cluster that is not the primary |
 //! | `retention` | ages and horizons, by which rows expire |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
@@ -63,6 +64,7 @@ mod bulk;
 mod clutter;
 mod cold;
 mod commit;
+mod copy;
 mod database;
 mod draft;
 mod error;
@@ -102,6 +104,7 @@ pub use commit::{Commit, Committer, Confirmation, Validated};
 pub use conclave_runs::{Prefixer, Purpose};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
+pub use copy::{ReplayPause, UNFINISHED_KEY, tree_kept_by};
 pub use database::{Counts, Database, Meters};
 pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};

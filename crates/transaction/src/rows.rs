@@ -230,7 +230,7 @@ impl Cursor {
     }
 
     /// Any keys, reserved ones included.
-    pub(crate) fn over(tree: TreeId, rest: KeyRange, direction: Direction, intent: Intent) -> Self {
+    pub fn over(tree: TreeId, rest: KeyRange, direction: Direction, intent: Intent) -> Self {
         let (copies, next_batch, ready) = Default::default();
         Self {
             tree,

@@ -258,7 +258,9 @@ impl Database {
         Ok(rows)
     }
 
-    pub(crate) async fn scan_still_stored(
+    /// The same, but a long value comes as its header, and its pieces as rows. In a tree that is being
+    /// written, each row is as it was at some instant during the scan.
+    pub async fn scan_still_stored(
         &self,
         cursor: &mut Cursor,
         horizon: Option<RowAge>,

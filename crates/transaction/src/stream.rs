@@ -36,6 +36,7 @@ impl Transaction {
     /// Sets a row to its value as another cluster has stored it, or deletes it. Any key may be written, and a
     /// long value's pieces are rows like others.
     pub fn replay(&mut self, tree: TreeId, key: &[u8], stored: Option<&[u8]>) -> Result<()> {
+        self.stay_local();
         self.write(tree, key, stored)
     }
 }

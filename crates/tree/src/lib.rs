@@ -32,6 +32,7 @@
 //!    root until its last page is free. So a crash leaks nothing.
 //! 7. A [`TreeId`] holds the version that its root page had before, and versions never restart, so
 //!    no id repeats. Once trees of another cluster have been adopted, it is raised above all of theirs.
+//!    While more may come, it is raised above all that any primary gives ([`TreeId::is_local`]).
 //! 8. Latches are awaited only in the order of their pages. Spare pages are merely tried.
 //! 9. No page is used, listed as a spare or pointed at before it has had a change, and the pages
 //!    that have had none are listed exactly. So one that has lost its contents is an error, even if
@@ -129,6 +130,14 @@ impl TreeId {
 
     /// The trees that are never made or destroyed, and never have runs.
     pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
+
+    /// Is added to the births of local trees.
+    const LOCAL_BIRTH: u64 = 1 << 62;
+
+    /// Whether a cluster made it for itself while it was not the primary. No other cluster gets such a tree.
+    pub fn is_local(self) -> bool {
+        self.birth >= Self::LOCAL_BIRTH
+    }
 
     /// Appends its usual encoding, more cheaply.
     #[inline]

@@ -53,33 +53,30 @@ impl Forest {
     }
 
     /// Makes an empty tree with the number and the creator that it has in another cluster, durably.
-    /// It must not exist here. Only a restore may do this, and for one tree at a time.
+    /// It must not exist here, and only one is adopted at a time. Another member must call [`Forest::trees`]
+    /// before it uses the tree.
     pub async fn adopt_tree(&self, tree: TreeEntry) -> Result<()> {
-        let (membership, roots) = (self.pages().membership(), &self.0.inner_cache.roots);
-        let is_alone = membership.is_restore() && membership.view().members == [self.0.me];
-        assert!(is_alone, "other members would not find the tree's root");
-        if tree.id.birth >= roots.birth_floor() {
-            let row = codec::encode(&(self.0.me, Field::BirthFloor(tree.id.birth + 1)));
-            self.write(TreeId::REGISTRY, &[(&codec::encode(&TreeId::REGISTRY), Some(&row))])
-                .await?;
-            roots.raise_birth_floor(tree.id.birth + 1);
-        }
+        self.reserve_number(tree.id).await?;
         self.plant_tree(Allowance::Ordinary, Some(tree)).await.map(drop)
     }
 
+    /// Sees that no tree which is made here gets this number of another cluster's. The conditions are the same.
+    pub async fn reserve_number(&self, tree: TreeId) -> Result<()> {
+        let roots = &self.0.inner_cache.roots;
+        if tree.birth >= roots.birth_floor() && !tree.is_local() {
+            let row = codec::encode(&(self.0.me, Field::BirthFloor(tree.birth + 1)));
+            self.write(TreeId::REGISTRY, &[(&codec::encode(&TreeId::REGISTRY), Some(&row))])
+                .await?;
+            roots.raise_birth_floor(tree.birth + 1);
+        }
+        Ok(())
+    }
+
     pub(crate) async fn find_adopted_trees(&self) -> Result<()> {
-        if !self.pages().membership().is_restore() {
-            return Ok(());
+        let membership = self.pages().membership();
+        if membership.is_restore() || membership.view().timeline.parent.is_some() {
+            self.trees().await?;
         }
-        let (roots, mut adopted) = (&self.0.inner_cache.roots, Vec::new());
-        for (tree, field) in self.registry_rows().await? {
-            match field {
-                Some(Field::Root(page)) => adopted.push((tree.id, page)),
-                Some(Field::BirthFloor(floor)) => roots.raise_birth_floor(floor),
-                None => {}
-            }
-        }
-        roots.add(&adopted);
         Ok(())
     }
 
@@ -128,14 +125,35 @@ impl Forest {
     /// Latches a spare page, and names the tree whose root it would be.
     fn latch_root(&self, root: &mut Supplies) -> Option<(TreeId, WriteLatch<'_>)> {
         let latch = self.latch_spares(&mut root.spares, 1)?.pop()?;
-        let birth = latch.version().0 + self.0.inner_cache.roots.birth_floor();
+        let is_shared = self.pages().membership().is_primary()
+            || self.0.runtime.planted(conclave_runtime::Bug::StandbySharesTreeNumbers);
+        let floor =
+            if is_shared { self.0.inner_cache.roots.birth_floor() } else { TreeId::LOCAL_BIRTH };
+        let birth = latch.version().0 + floor;
         Some((TreeId { root: latch.page(), birth }, latch))
     }
 
     /// Every tree that existed throughout the call, except the fixed ones.
     pub async fn trees(&self) -> Result<Vec<TreeEntry>> {
-        let rows = self.registry_rows().await?.into_iter();
-        Ok(rows.map(|(tree, _)| tree).filter(|tree| tree.id != TreeId::REGISTRY).collect())
+        let (rows, roots) = (self.registry_rows().await?, &self.0.inner_cache.roots);
+        let mut adopted = Vec::new();
+        for (tree, field) in &rows {
+            match *field {
+                Some(Field::Root(page)) if roots.of(tree.id) != page => {
+                    adopted.push((tree.id, page))
+                }
+                Some(Field::BirthFloor(floor)) => roots.raise_birth_floor(floor),
+                _ => {}
+            }
+        }
+        if !adopted.is_empty() {
+            roots.add(&adopted);
+        }
+        Ok(rows
+            .into_iter()
+            .map(|(tree, _)| tree)
+            .filter(|tree| tree.id != TreeId::REGISTRY)
+            .collect())
     }
 
     async fn registry_rows(&self) -> Result<Vec<(TreeEntry, Option<Field>)>> {

@@ -1,7 +1,7 @@
 //! Where the roots are of trees that got their numbers in another cluster.
 //!
-//! Only a restore *adopts* such trees, while it is the only member. So each later member learns them all
-//! when it opens the forest.
+//! A restore or a standby *adopts* such trees. A member learns of them when it opens the forest, and whenever it
+//! lists the trees.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};

@@ -66,8 +66,9 @@ pub(crate) struct Agent {
     /// Set before the first view is published.
     pub admission: OnceLock<(Member, Mesh)>,
     pub standing: Watched<Standing>,
-    /// That of the view in `standing`.
+    /// Those of the view in `standing`.
     pub epoch: AtomicU64,
+    pub is_primary: AtomicBool,
     /// What `standing` has, for those who must take no lock. They are changed under that lock.
     pub view: arc_swap::ArcSwapOption<View>,
     pub has_ended: AtomicBool,
@@ -128,6 +129,7 @@ impl Agent {
             admission: OnceLock::new(),
             standing: Watched::default(),
             epoch: AtomicU64::default(),
+            is_primary: AtomicBool::default(),
             view: Default::default(),
             has_ended: AtomicBool::new(false),
             failure: Mutex::default(),

@@ -78,6 +78,7 @@ impl Agent {
         }
         self.workers.observe(|| Published { member: me, view: view.clone() });
         self.standing.update(|standing| {
+            self.is_primary.store(record.view.demotion.is_none(), Ordering::SeqCst);
             self.epoch.store(view.epoch.0, Ordering::Release);
             self.view.store(Some(view.clone()));
             standing.view = Some(view);

@@ -170,6 +170,7 @@ impl Record {
     /// The name that the next life of `node` will have.
     pub fn next_life(&self, node: NodeId) -> Member {
         let last = self.seats.get(&node).map(|seat| seat.member.incarnation);
+        let last = last.max(self.view.latest_lives.get(&node).copied());
         Member { node, incarnation: last.unwrap_or_default().next() }
     }
 

@@ -197,7 +197,8 @@ impl Holding<'_, '_> {
             }
         }
         let drafts = self.uninformed_in(&seen, &absences);
-        if !drafts.is_empty() {
+        // A copy can tell the primary nothing. There a relation appears when its draft commits.
+        if !drafts.is_empty() && self.executor.engine.database().is_primary() {
             self.leave_remarks(&drafts, &absences).await?;
         }
         seen.settle_absences(&absences);
@@ -286,10 +287,10 @@ pub(crate) fn remarks(catalog: &Catalog, drafts: &[Holder], absences: &[Absence]
 pub async fn remove_void_announcements(engine: &Engine) {
     let void = |catalog: &Catalog| {
         let mut edits = removal_of_all(catalog, |it| engine.database().has_evicted(it.member));
-        // Those on tables are left to their waiters.
-        edits.retain(
-            |it| !matches!(it, Edit::Remove(Object::Hold(hold)) if hold.target.table().is_some()),
-        );
+        // Those that only writers wait for are left to them. A standby's readers can remove nothing.
+        let is_left =
+            |hold: &Hold| hold.target.table().is_some() && hold.excludes < Exclusion::Readers;
+        edits.retain(|it| !matches!(it, Edit::Remove(Object::Hold(hold)) if is_left(hold)));
         edits
     };
     if !void(&engine.latest_catalog()).is_empty() {

@@ -198,7 +198,9 @@ impl Holding<'_, '_> {
         self.executor.work.locks.note_awaited_hold(Some(hold.holder.token));
         let mut catalog = engine.current_catalog().await?;
         while catalog.hold_on(hold.target) == Some(hold) {
-            if !engine.database().is_member(hold.holder.member).await? {
+            // In a copy, only the primary knows whether the holder lives.
+            let database = engine.database();
+            if database.is_primary() && !database.is_member(hold.holder.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
                 change_holds(engine, |catalog| {
                     removal_of_all(catalog, |other| other.member == hold.holder.member)

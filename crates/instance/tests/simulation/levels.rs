@@ -1,4 +1,4 @@
-//! Rolling upgrades between this release and one that poses as the next, under load and kills.
+//! Rolling upgrades between one that poses as the last release and this one, under load and kills.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,13 +14,13 @@ use conclave_types::{DiskId, Level, NodeId};
 use crate::drains::{Clients, start_on};
 use crate::run::{PATIENCE, SECOND};
 
-const OLD: Level = Level::CURRENT;
-const NEW: Level = OLD.next();
+const OLD: Level = Level::PREVIOUS;
+const NEW: Level = Level::CURRENT;
 const REFUSED: &str = "instance: refused as too old";
 
 /// Each process runs the old release, and knows only what it has learnt itself. Commands use the new one.
 async fn start(world: &World) -> SimulatedCluster {
-    let mut cluster = start_on(world, (3, 6), |_| {}).await;
+    let mut cluster = start_on(world, (3, 6), |settings| settings.cluster.first_level = OLD).await;
     processes(&cluster).iter().for_each(|process| cluster.install(process, OLD));
     settle(&cluster).await;
     cluster.deployment.credentials = cluster.deployment.credentials.posing_as(NEW);

@@ -67,7 +67,7 @@ static FUNCTIONS: &[SystemFunction] = {
         "pg_trigger_depth"() -> Int4 => |it, _| it.trigger_depth();
         "inet_client_addr"() -> Inet => |it, _| it.client_host()?
             .and_then(|host| Value::from_text(Inet, &host, it.context()).ok());
-        "pg_is_in_recovery"() -> Bool => |_, _| false;
+        "pg_is_in_recovery"() -> Bool => |it, _| it.is_in_recovery();
         "pg_encoding_to_char"(Int4) -> Name => |_, given| if oid(given) == 6 { "UTF8" } else { "" };
         "getdatabaseencoding" | "pg_client_encoding"() -> Name => |_, _| "UTF8";
         "quote_ident"(Text) -> Text => |_, given| conclave_syntax::quote_identifier(text(given));

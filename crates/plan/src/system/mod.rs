@@ -41,6 +41,7 @@ pub trait SessionView {
     fn rights(&self) -> Rights<'_>;
     fn administrator(&self) -> &str;
     fn trigger_depth(&self) -> usize;
+    fn is_in_recovery(&self) -> bool;
     /// The name of the sequence that a column owns, or null.
     fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value>;
     fn user_name(&self) -> Flow<&str>;

@@ -218,6 +218,7 @@ impl Session {
     }
 
     fn surroundings<'a>(&mut self, engine: &'a Engine) -> Surroundings<'a> {
+        self.follow_role(engine);
         let (mut catalog, kept) = (engine.latest_catalog(), &mut self.chaining.ground);
         kept.take_if(|it| {
             it.version != catalog.version || !Arc::ptr_eq(&it.of, &self.configuration)

@@ -24,7 +24,9 @@ impl Committer<'_> {
         let (shared, request) = (self.shared(), &proposal.request);
         // No recovery ends before this member has its view. Whoever looks after that finds these
         // leaves latched or changed, or else they never will be.
-        if request.origin.is_some_and(|origin| self.0.has_evicted(origin)) {
+        if request.origin.is_some_and(|origin| self.0.has_evicted(origin))
+            || !self.may_apply(proposal)
+        {
             return Err(Obstacle::Orphaned);
         }
         let pages = proposal.placed_writes().map(|(want, _)| latched.leaf(want).page());

@@ -70,7 +70,7 @@ pub(crate) enum Obstacle {
     /// Another may have held one since a value was drawn under it.
     Overtaken,
     Supplies(Needs),
-    /// The instance that forwarded it has been evicted, or has given it up.
+    /// The instance that forwarded it has been evicted, or has given it up. Or the cluster has been demoted.
     Orphaned,
 }
 

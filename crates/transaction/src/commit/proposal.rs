@@ -55,6 +55,8 @@ pub(crate) struct Request {
     /// 0 for an administrator, or the system.
     pub role: u32,
     pub is_of_system: bool,
+    /// See [`crate::Transaction::stay_local`].
+    pub is_local: bool,
     /// The other member whose client it belongs to, if it was forwarded.
     pub origin: Option<Member>,
     /// What that member is to find in the redo record, should this one die.

@@ -41,7 +41,7 @@ impl Transaction {
             None => {
                 self.rely_on_reads();
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);
-                self.database.unless_blocked(self.database.0.snapshots.open(Coverage::All)).await?
+                self.database.unless_blocked(self.database.open_snapshot(Coverage::All)).await?
             }
         };
         self.anchor = Some(Anchor { snapshot, attempts: 0, trees: BTreeSet::new() });

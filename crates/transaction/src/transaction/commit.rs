@@ -157,6 +157,9 @@ impl Transaction {
     async fn propose(&mut self, goal: Goal) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
         self.require_premise()?;
+        if goal == Goal::Check && !self.database.is_primary() {
+            Box::pin(self.require_whole_copy()).await?;
+        }
         let mut renewals = 0..Self::RENEWALS_MAX;
         let is_batch = !self.attempt.proposal.assumptions.is_empty();
         if is_batch {
@@ -233,7 +236,7 @@ impl Transaction {
                 shared.runtime.probe("transaction: a before-image was read from the runs");
                 proposal.located.clear();
                 for (tree, key) in rows {
-                    self.read_stored(tree, &key).await?;
+                    self.read_stored(tree, &key, crate::Intent::Write).await?;
                 }
             }
             Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),

@@ -306,9 +306,14 @@ impl Transaction {
     }
 
     /// Adds a key to the reads, whatever the transaction has written to it.
-    pub(crate) async fn read_stored(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+    pub(crate) async fn read_stored(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        intent: Intent,
+    ) -> Result<()> {
         let lead = self.look_up_here(tree, key, None);
-        self.look_up(tree, key, Intent::Write, lead).await.map(drop)
+        self.look_up(tree, key, intent, lead).await.map(drop)
     }
 
     async fn look_up_on_snapshot(

@@ -37,7 +37,7 @@ impl Transaction {
             (self.attempt.snapshot, self.attempt.unconfirmed) = (given, true);
             return Ok(());
         }
-        let opening = self.database.0.snapshots.open(self.coverage.clone());
+        let opening = self.database.open_snapshot(self.coverage.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
     }
