@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use conclave_runs::{NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
-    Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId, unless_tombstone,
+    Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId,
+    unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf, Step};
 use futures::FutureExt;
@@ -60,17 +61,14 @@ impl Take {
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
     tree: TreeId,
-    flush: Generation,
-    low: Vec<u8>,
-    /// Where the next slice begins, unless this is the last.
-    high: Option<Vec<u8>>,
+    coverage: Coverage,
     entries: Rows,
     take: Take,
     pace: Pace,
 }
 
 impl Compactor {
-    /// A tree is flushed by its home, which has most of its leaves. Rivals would undo each other's work.
+    /// Each range of a tree is flushed by its home, which has most of its leaves. Rivals would undo each other's work.
     pub(crate) async fn keep_flushing(self) {
         let (database, agenda) = (self.database(), Arc::new(Mutex::new(Agenda::default())));
         self.serve_reports(&agenda);
@@ -82,12 +80,20 @@ impl Compactor {
             busy.retain(|_, task| task.now_or_never().is_none());
             agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
             let is_rival = self.runtime().buggify("flush: a rival");
-            let home_of = |tree| self.router.other_owner(tree, &[]).filter(|_| !is_rival);
+            // Each home of a divided tree goes by what it sees itself.
+            let is_elsewhere = |tree| !is_rival && self.router.own_ranges(tree).is_empty();
+            let home_of = |tree| self.router.other_owner(tree, &[]).filter(|_| is_elsewhere(tree));
             let hub = home_of(TreeId::MANIFESTS);
             let is_home = hub.is_none() || self.router.owners().contains(&database.me());
             let reports = {
                 let agenda = &mut *agenda.lock();
-                reporter.next(database, agenda, &self.settings, home_of, hub.filter(|_| !is_home))
+                reporter.next(
+                    &self.router,
+                    agenda,
+                    &self.settings,
+                    home_of,
+                    hub.filter(|_| !is_home),
+                )
             };
             let outlook = is_home.then(|| {
                 self.start_what_is_due(&agenda, &mut busy, &pace, |tree| home_of(tree).is_none());
@@ -156,7 +162,13 @@ impl Compactor {
             Vec::new()
         };
         let pace = if take == Take::AllAndLeaves { Pace::new(OVERSIZED_PACE) } else { pace };
-        match self.flush_at((tree, start), take, pace).await {
+        let mut ranges = self.router.own_ranges(tree);
+        if ranges.is_empty() {
+            // Tests have it be a rival.
+            ranges.push(KeyRange::all());
+        }
+        ranges.iter_mut().for_each(|range| range.advance_to(&start, Direction::Forward));
+        match self.flush_at((tree, ranges), take, pace).await {
             Ok(()) if take == Take::AllAndLeaves => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
                 agenda.lock().usage.forget_misses();
@@ -176,54 +188,70 @@ impl Compactor {
     /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.
     /// It stops early if the disks cannot afford more runs.
     pub async fn flush(&self, tree: TreeId) -> Result<()> {
-        self.flush_at((tree, Vec::new()), Take::All, Pace::new(Pace::UNLIMITED)).await
+        self.flush_range(tree, KeyRange::all()).await
+    }
+
+    /// The same for some of its keys. Other members may flush others meanwhile.
+    pub async fn flush_range(&self, tree: TreeId, keys: KeyRange) -> Result<()> {
+        self.flush_at((tree, vec![keys]), Take::All, Pace::new(Pace::UNLIMITED)).await
     }
 
     /// One slice is copied and written while the one before is published and trimmed.
     async fn flush_at(
         &self,
-        (tree, start): (TreeId, Vec<u8>),
+        (tree, ranges): (TreeId, Vec<KeyRange>),
         take: Take,
         pace: Pace,
     ) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
         let (written, mut to_publish) = mpsc::channel::<Writing>(1);
         let publish_all = async {
-            // It stops at the first that fails, so no slice follows a rival's.
+            let mut own = Vec::new();
             while let Some(writing) = to_publish.recv().await {
-                let (slice, run) = writing.await.map_err(|_| Error::Unavailable)??;
-                self.publish(&slice, &[run]).await?;
-                self.trim(&slice).await?;
+                let (mut slice, run) = writing.await.map_err(|_| Error::Unavailable)??;
+                // Its earlier slices have other keys, whether or not the manifest can tell.
+                while own.binary_search(&slice.coverage.after.next()).is_ok() {
+                    slice.coverage.after = slice.coverage.after.next();
+                }
+                let generation = self.publish(&slice, &[run]).await?;
+                own.push(generation);
+                self.trim(&slice, generation).await?;
             }
             Ok(())
         };
-        tokio::try_join!(biased; publish_all, self.write_slices((tree, start), take, pace, written))
+        tokio::try_join!(biased; publish_all, self.write_slices((tree, ranges), take, pace, written))
             .map(drop)
     }
 
     async fn write_slices(
         &self,
-        (tree, start): (TreeId, Vec<u8>),
+        (tree, ranges): (TreeId, Vec<KeyRange>),
         take: Take,
         pace: Pace,
         written: mpsc::Sender<Writing>,
     ) -> Result<()> {
-        let mut flush = self.database().read_manifest(tree).await?.generation().next();
+        let mut mark = Generation::NONE;
         let owner = |key: &[u8]| self.router.other_owner(tree, key);
-        let (first_owner, mut next) = (owner(&start), Some(start));
+        let first_owner = ranges.iter().find(|it| !it.is_empty()).and_then(|it| owner(&it.low));
         // Going on would take the leaves from another owner.
-        let is_in_place = |key: &Vec<u8>| owner(key).is_none_or(|it| Some(it) == first_owner);
-        while let Some(low) = next.filter(is_in_place) {
-            let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
-            if take == Take::All && self.is_crowded_by_waste().await {
-                self.runtime().probe("flush: put off, as runs are mostly padding");
-                break;
-            }
-            let slice = self.copy((tree, flush), (low, KeyRange::END), take, pace.clone()).await?;
-            next = slice.high.clone();
-            if !slice.entries.is_empty() {
-                place.send(self.runtime().spawn_owned(self.clone().write(slice)));
-                flush = flush.next();
+        let is_in_place = |key: &[u8]| owner(key).is_none_or(|it| Some(it) == first_owner);
+        for mut rest in ranges {
+            while !rest.is_empty() && is_in_place(&rest.low) {
+                let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
+                if take == Take::All && self.is_crowded_by_waste().await {
+                    self.runtime().probe("flush: put off, as runs are mostly padding");
+                    return Ok(());
+                }
+                let after = self.database().read_manifest(tree).await?.generation();
+                // The least generation that the slice can get, as those before it come first.
+                mark = mark.max(after.next());
+                let slice =
+                    self.copy(tree, (after, mark), (&rest, &rest), take, pace.clone()).await?;
+                rest.low = slice.coverage.keys.high.clone();
+                if !slice.entries.is_empty() {
+                    place.send(self.runtime().spawn_owned(self.clone().write(slice)));
+                    mark = mark.next();
+                }
             }
         }
         Ok(())
@@ -247,20 +275,22 @@ impl Compactor {
         range: &KeyRange,
         purpose: Purpose,
     ) -> Result<()> {
-        let (mut next, mut defeats, take) = (Some(range.low.to_vec()), 0, Take::ForDraft(purpose));
-        while let Some(low) = next.clone().filter(|low| low[..] < range.high[..]) {
-            let began = self.runtime().now();
-            let flush = self.database().read_manifest(tree).await?.generation().next();
+        let (mut rest, mut defeats, take) = (range.clone(), 0, Take::ForDraft(purpose));
+        while !rest.is_empty() {
+            let (began, all) = (self.runtime().now(), KeyRange::all());
+            let after = self.database().read_manifest(tree).await?.generation();
             let (slice, run) = match self
-                .copy((tree, flush), (low, &range.high), take, Pace::new(DRAFT_PACE))
+                .copy(tree, (after, after.next()), (&rest, &all), take, Pace::new(DRAFT_PACE))
                 .await?
             {
                 slice if slice.entries.is_empty() => (slice, None),
                 slice => self.clone().write(slice).await.map(|(slice, run)| (slice, Some(run)))?,
             };
             match self.publish(&slice, run.as_slice()).await {
-                Ok(()) if self.trim(&slice).await? => (next, defeats) = (slice.high, 0),
-                Ok(()) | Err(Error::Conflict) if defeats < DEFEATS_MAX => defeats += 1,
+                Ok(generation) if self.trim(&slice, generation).await? => {
+                    (rest.low, defeats) = (slice.coverage.keys.high, 0);
+                }
+                Ok(_) | Err(Error::Conflict) if defeats < DEFEATS_MAX => defeats += 1,
                 outcome => return outcome.and(Err(Error::Conflict)),
             }
             // Two that both insist would otherwise spoil each other's trims for ever.
@@ -271,11 +301,13 @@ impl Compactor {
         Ok(())
     }
 
-    /// Stops at the leaf that has `high`, or earlier.
+    /// Copies the first leaves of the `wanted` keys, whole as far as they are `within` the other range. The
+    /// `mark` is above the generation that it comes `after`.
     async fn copy(
         &self,
-        (tree, flush): (TreeId, Generation),
-        (low, high): (Vec<u8>, &[u8]),
+        tree: TreeId,
+        (after, mark): (Generation, Generation),
+        (wanted, within): (&KeyRange, &KeyRange),
         take: Take,
         pace: Pace,
     ) -> Result<Slice> {
@@ -284,18 +316,25 @@ impl Compactor {
         let is_thrifty = matches!(take, Take::ForDraft(_)) && self.may_be_crowded();
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
         let slice_bytes = self.settings.slice_bytes.max(least);
-        let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));
+        let (mut entries, mut walk) = (Rows::default(), Walk::over(tree, wanted, &pace));
+        let mut keys = within.clone();
         while let Some(key) = walk.next(self).await? {
             let copy = |leaf: &Leaf| {
-                let rest = leaf.range(&key, None).filter(|&(_, value)| {
+                let mut low = &key[..];
+                if low == &wanted.low[..] {
+                    keys.advance_to(leaf.low(), Direction::Forward);
+                    low = &keys.low;
+                }
+                let high =
+                    Some(&within.high[..]).filter(|&it| it < leaf.high().unwrap_or(KeyRange::END));
+                let rest = leaf.range(low, high).filter(|&(_, value)| {
                     take != Take::Tombstones || unless_tombstone(value).is_none()
                 });
                 rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
             };
-            walk.step = forest.mark_copied((tree, &key), flush, copy).await?;
+            walk.step = forest.mark_copied((tree, &key), mark, copy).await?;
             self.runtime().probe("flush: a leaf was marked");
-            let is_beyond = walk.step.next.as_deref().is_some_and(|next| next >= high);
-            if is_beyond || entries.memory_bytes() >= slice_bytes {
+            if entries.memory_bytes() >= slice_bytes {
                 break;
             }
         }
@@ -303,7 +342,8 @@ impl Compactor {
         // Leaves that have stayed empty are merged now, while the others are still full.
         forest.tidy().await;
         self.database().unless_blocked(forest.pages().durable(walk.step.logged_at)).await?;
-        Ok(Slice { tree, flush, low, high: walk.step.next, entries, take, pace })
+        walk.step.next.inspect(|high| keys.advance_to(high, Direction::Backward));
+        Ok(Slice { tree, coverage: Coverage { after, keys }, entries, take, pace })
     }
 
     async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
@@ -326,38 +366,39 @@ impl Compactor {
         Ok((slice, run))
     }
 
-    async fn publish(&self, slice: &Slice, runs: &[NewRun]) -> Result<()> {
+    async fn publish(&self, slice: &Slice, runs: &[NewRun]) -> Result<Generation> {
         if self.runtime().planted(Bug::TrimBeforePublishing) {
-            self.trim(slice).await?;
+            self.trim(slice, slice.coverage.after.next()).await?;
         }
-        if !self.database().publish_flush(slice.tree, slice.flush, runs).await? {
+        let published = self.database().publish_flush(slice.tree, &slice.coverage, runs).await?;
+        let Some(generation) = published else {
             self.runtime().probe("flush: a rival came first");
             for run in runs {
                 self.database().runs().delete(run.meta.id).await?;
             }
             return Err(Error::Conflict);
-        }
+        };
         self.runtime().probe("flush: published");
         self.counters.flushes.fetch_add(1, Relaxed);
         self.counters.flushed_bytes.fetch_add(runs.iter().map(|it| it.meta.bytes()).sum(), Relaxed);
         self.runtime().sleep(self.settings.trim_delay).await;
-        Ok(())
+        Ok(generation)
     }
 
     /// Returns false if a later flush has kept it from some leaf.
-    async fn trim(&self, slice: &Slice) -> Result<bool> {
-        let mut is_whole = true;
+    async fn trim(&self, slice: &Slice, generation: Generation) -> Result<bool> {
+        let (mut is_whole, keys) = (true, &slice.coverage.keys);
         let (forest, mut walk) =
-            (self.database().forest(), Walk::from(slice.tree, &slice.low, &slice.pace));
+            (self.database().forest(), Walk::over(slice.tree, keys, &slice.pace));
         let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
-        let is_inside = |key: &Vec<u8>| slice.high.as_ref().is_none_or(|high| key < high);
-        while let Some(key) = walk.next(self).await?.filter(is_inside) {
+        while let Some(key) = walk.next(self).await? {
             if self.runtime().buggify("flush: a trim is slow") {
                 self.runtime().sleep(self.settings.retry_pause / 8).await;
             }
             let judge = |leaf: &Leaf| slice.judge_from(leaf.low(), ignores_values);
             let is_trimmed;
-            (walk.step, is_trimmed) = forest.trim((slice.tree, &key), slice.flush, judge).await?;
+            (walk.step, is_trimmed) =
+                forest.trim((slice.tree, &key), (generation, keys), judge).await?;
             is_whole &= is_trimmed;
             self.runtime().probe("flush: a leaf was trimmed");
             if slice.take == Take::AllAndLeaves {
@@ -389,9 +430,10 @@ impl Slice {
     }
 }
 
-/// Goes along a tree's leaves, and fetches those that are not here in waves.
+/// Goes along the leaves of a range, and fetches those that are not here in waves.
 pub(crate) struct Walk {
     tree: TreeId,
+    high: Vec<u8>,
     pub step: Step,
     leaves: usize,
     fetched: usize,
@@ -399,16 +441,17 @@ pub(crate) struct Walk {
 }
 
 impl Walk {
-    pub fn from(tree: TreeId, low: &[u8], pace: &Pace) -> Self {
-        let step = Step { next: Some(low.to_vec()), logged_at: Default::default() };
-        Self { tree, step, leaves: 0, fetched: 0, pace: pace.clone() }
+    pub fn over(tree: TreeId, keys: &KeyRange, pace: &Pace) -> Self {
+        let step = Step { next: Some(keys.low.to_vec()), logged_at: Default::default() };
+        Self { tree, high: keys.high.to_vec(), step, leaves: 0, fetched: 0, pace: pace.clone() }
     }
 
     /// A key of the next leaf.
     pub async fn next(&mut self, compactor: &Compactor) -> Result<Option<Vec<u8>>> {
-        let Some(key) = self.step.next.take() else { return Ok(None) };
+        let Some(key) = self.step.next.take_if(|key| *key < self.high) else { return Ok(None) };
         if self.leaves == self.fetched {
-            self.fetched += compactor.database().forest().fetch_for_walk(self.tree, &key).await?;
+            self.fetched +=
+                compactor.database().forest().fetch_for_walk(self.tree, &key, &self.high).await?;
         }
         self.leaves += 1;
         if self.leaves.is_multiple_of(LEAVES_PER_TURN) {

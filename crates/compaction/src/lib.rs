@@ -4,7 +4,7 @@
 //! | module | runs on | idea |
 //! |---|---|---|
 //! | `budget` | each home, for its trees | which tree has grown enough, and is of a kind that gains from runs |
-//! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
+//! | `flush` | the same, for its ranges of them, as it has the leaves | mark and copy, write, publish, trim |
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
@@ -18,7 +18,7 @@
 //! # Invariants
 //!
 //! 1. **No flush, retrieval or compaction changes any answer,** and each may stop at any step. Nobody owns
-//!    a tree: of two rivals, the transaction that publishes lets only one through.
+//!    a tree: of two that have a key in common, the transaction that publishes lets only one through.
 //! 2. **Only what is durable is published:** the redo of the marks, and so of the rows that were copied
 //!    under them, and every copy of the run.
 //! 3. **A leaf is trimmed only by the flush that published its rows,** after that was durable.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_mesh::Channel;
+use conclave_routing::Router;
 use conclave_transaction::{Clutter, Database, Growth, Lookups, TreeId};
 use conclave_types::{Member, codec};
 use parking_lot::Mutex;
@@ -75,12 +76,13 @@ impl Reporter {
     /// homes. One that is no home has its misses go to the `hub`.
     pub fn next(
         &mut self,
-        database: &Database,
+        router: &Router,
         agenda: &mut Agenda,
         settings: &Settings,
         home_of: impl Fn(TreeId) -> Option<Member>,
         hub: Option<Member>,
     ) -> BTreeMap<Member, Report> {
+        let database = router.database();
         let (pages, meters) = (database.forest().pages().statistics(), database.meters());
         let read = pages.pages_read - std::mem::replace(&mut self.pages_read, pages.pages_read);
         let misses = if pages.evicted_pages > 0 { read } else { 0 };
@@ -96,7 +98,8 @@ impl Reporter {
             reports.entry(home_of(it.0)).or_default().growth.push(it);
         }
         for it in meters.clutter.take() {
-            reports.entry(home_of(it.0)).or_default().clutter.push(it);
+            let home = router.other_owner_of_scan(it.0, &it.1.start, it.1.direction);
+            reports.entry(home).or_default().clutter.push(it);
         }
         let inherited = self.bequest.extract_if(.., |it| home_of(it.0).is_none());
         for it in inherited.chain(agenda.budget.take_gone(|tree| home_of(tree).is_some())) {

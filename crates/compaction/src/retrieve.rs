@@ -6,7 +6,7 @@
 //! 1. **Mark** the range's leaves with the next generation. No entry can now leave them.
 //! 2. **Promote** the runs' rows, by ordinary transactions that write them again unchanged. Snapshots, and
 //!    whoever keeps writers out, therefore need know nothing of it.
-//! 3. **Publish** that generation, with the range cut out of all runs. No answer changes, since the
+//! 3. **Publish** a generation, with the range cut out of all runs. No answer changes, since the
 //!    leaves hide every row that goes.
 //! 4. **Trim** the range's tombstones, which hide nothing any more.
 
@@ -17,8 +17,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use conclave_runs::{Excision, Levels, Pace, Remnants};
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    Clutter, Direction, Error, Growth, Intent, KeyBuffer, KeyRange, RESERVED, Result, Rows, TreeId,
-    unless_tombstone,
+    Clutter, Coverage, Direction, Error, Growth, Intent, KeyBuffer, KeyRange, RESERVED, Result,
+    Rows, TreeId, unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf};
 use parking_lot::Mutex;
@@ -174,8 +174,16 @@ impl Compactor {
     async fn retrieve(
         &self,
         tree: TreeId,
-        retrieval: Retrieval,
+        mut retrieval: Retrieval,
     ) -> Result<Option<(Frontier, u64)>> {
+        // It covers all of the home's range, so that the leaves at its own edges need no more tombstones either.
+        let mut own = self.router.own_ranges(tree);
+        own.retain(|keys| keys.overlaps(&retrieval.rest));
+        let first =
+            if retrieval.direction == Direction::Forward { own.first() } else { own.last() };
+        let Some(keys) = first.cloned() else { return Ok(None) };
+        retrieval.rest.advance_to(&keys.low, Direction::Forward);
+        retrieval.rest.advance_to(&keys.high, Direction::Backward);
         if retrieval.rest.is_empty() || self.is_there(tree, retrieval.witness.as_deref()).await? {
             return Ok(None);
         }
@@ -184,22 +192,23 @@ impl Compactor {
             return Ok(None);
         }
         let manifest = self.database().read_manifest(tree).await?;
-        let (generation, levels) = (manifest.generation(), &manifest.levels);
+        let (coverage, levels) =
+            (Coverage { after: manifest.generation(), keys }, &manifest.levels);
         let (rows, mut range) = self.first_rows(levels, &retrieval).await?;
-        self.mark((tree, generation.next()), &mut range, &retrieval).await?;
+        self.mark((tree, coverage.after.next()), &mut range, &retrieval).await?;
         let rows = Rows::from_iter(rows.iter().filter(|(key, _)| range.contains(key)));
         let (prefixer, pace) = ((self.prefixers)(tree).await, Pace::new(PACE));
         let first_bytes = self.settings.retrieval_bytes() as u64;
         let remnants = Remnants { prefixer, pace, first_bytes };
         let excise = async { Ok(levels.excise(&range, &remnants).await?) };
         let ((), excision) =
-            tokio::try_join!(biased; self.promote(tree, generation, &rows), excise)?;
+            tokio::try_join!(biased; self.promote(tree, &coverage, &rows), excise)?;
         self.runtime().probe("retrieval: promoted");
-        self.publish_excision(tree, generation.next(), excision).await?;
+        let after = self.publish_excision(tree, &coverage, excision).await?;
         if self.runtime().buggify("retrieval: a trim is slow") {
             self.runtime().sleep(self.settings.retry_pause / 8).await;
         }
-        self.trim_tombstones(tree, generation.next(), &range).await?;
+        self.trim_tombstones(tree, &Coverage { after, ..coverage }, &range).await?;
         Ok(Some((self.frontier_after(retrieval, &range, &rows), rows.memory_bytes() as u64)))
     }
 
@@ -230,9 +239,9 @@ impl Compactor {
         range: &mut KeyRange,
         retrieval: &Retrieval,
     ) -> Result<()> {
-        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
+        let mut walk = Walk::over(tree, range, &Pace::new(PACE));
         let mut leaves = 0;
-        while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
+        while let Some(key) = walk.next(self).await? {
             if retrieval.direction == Direction::Forward
                 && leaves > URGENCY * self.settings.retrieval_bytes().div_ceil(LEAF_BYTES)
             {
@@ -247,7 +256,7 @@ impl Compactor {
         Ok(())
     }
 
-    async fn promote(&self, tree: TreeId, generation: Generation, rows: &Rows) -> Result<()> {
+    async fn promote(&self, tree: TreeId, coverage: &Coverage, rows: &Rows) -> Result<()> {
         let bytes = PROMOTED_BYTES.min(self.settings.retrieval_bytes() / URGENCY);
         let count = (rows.len() * bytes / rows.memory_bytes().max(1)).max(1);
         let skips_some = self.runtime().planted(Bug::RetrievalSkipsRows);
@@ -259,7 +268,7 @@ impl Compactor {
                 let attempt = async {
                     let rows = indexes.clone().map(|index| rows.row(index));
                     let is_welcome = (self.gate)(&mut transaction, tree).await?
-                        && transaction.promote(tree, generation, rows).await?;
+                        && transaction.promote(tree, coverage, rows).await?;
                     transaction.commit().await.map(|()| is_welcome)
                 };
                 match attempt.await {
@@ -276,22 +285,22 @@ impl Compactor {
     async fn publish_excision(
         &self,
         tree: TreeId,
-        generation: Generation,
+        coverage: &Coverage,
         excision: Excision,
-    ) -> Result<()> {
-        let is_published = self.database().publish_retrieval(tree, generation, &excision).await?;
-        let unlisted = match is_published {
-            true => excision.edit.removed.iter().map(|&(_, run)| run).collect(),
-            false => excision.remnants.iter().map(|run| run.meta.id).collect(),
+    ) -> Result<Generation> {
+        let published = self.database().publish_retrieval(tree, coverage, &excision).await?;
+        let unlisted = match published {
+            Some(_) => excision.edit.removed.iter().map(|&(_, run)| run).collect(),
+            None => excision.remnants.iter().map(|run| run.meta.id).collect(),
         };
         self.runtime().spawn(self.clone().delete(unlisted, self.settings.delete_delay));
-        if !is_published {
+        let Some(generation) = published else {
             self.runtime().probe("retrieval: a rival came first");
             return Err(Error::Conflict);
-        }
+        };
         self.runtime().probe("retrieval: published");
         self.counters.retrievals.fetch_add(1, Relaxed);
-        Ok(())
+        Ok(generation)
     }
 
     /// A patch marks no leaf, so a tombstone that is newer than a later generation may hide its row. The
@@ -299,20 +308,21 @@ impl Compactor {
     async fn trim_tombstones(
         &self,
         tree: TreeId,
-        generation: Generation,
+        published: &Coverage,
         range: &KeyRange,
     ) -> Result<()> {
+        let retrieval = (published.after, &published.keys);
         let (forest, seen) = (self.database().forest(), Mutex::new(BTreeSet::new()));
         let note = |key: Key, stored: &[u8]| {
             let key = unless_tombstone(stored).is_none().then(|| key.to_vec());
             seen.lock().extend(key.filter(|key| range.contains(key)));
             false
         };
-        let mut walk = Walk::from(tree, &range.low, &Pace::new(PACE));
-        while let Some(key) = walk.next(self).await?.filter(|key| range.contains(key)) {
-            (walk.step, _) = forest.trim((tree, &key), generation, |_: &Leaf| note).await?;
+        let mut walk = Walk::over(tree, range, &Pace::new(PACE));
+        while let Some(key) = walk.next(self).await? {
+            (walk.step, _) = forest.trim((tree, &key), retrieval, |_: &Leaf| note).await?;
         }
-        if self.database().read_manifest(tree).await?.generation() > generation
+        if self.database().may_be_rivalled(tree, published).await?
             && !self.runtime().planted(Bug::RetrievalTrimsAnyTombstone)
         {
             return Ok(());
@@ -323,7 +333,7 @@ impl Compactor {
         };
         let mut next = seen.first();
         while let Some(key) = next {
-            let (step, _) = forest.trim((tree, key), generation, |_: &Leaf| goes).await?;
+            let (step, _) = forest.trim((tree, key), retrieval, |_: &Leaf| goes).await?;
             forest.offer_if_small(tree, key);
             next = step.next.and_then(|edge| seen.range(edge..).next());
             self.runtime().yield_now().await;

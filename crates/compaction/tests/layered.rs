@@ -11,7 +11,8 @@ use conclave_simulator::{World, catch_bug, simulate};
 use conclave_storage::Options;
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
-    AccessSet, Cursor, Database, Direction, Error, Intent, Prefixer, Transaction, TreeId, committed,
+    AccessSet, Coverage, Cursor, Database, Direction, Error, Intent, KeyRange, Prefixer,
+    Transaction, TreeId, committed,
 };
 use futures::future::{join_all, try_join};
 
@@ -247,6 +248,78 @@ fn a_late_trim_leaves_what_a_later_flush_has_copied() {
     catch_bug(Bug::TrimAfterLaterCopy, 0..4, test);
 }
 
+/// The left flush trims the leaf while the right one has only copied it. A row of that is then deleted.
+async fn two_members_flush_the_halves_of_a_leaf(world: World) {
+    let second = Duration::from_secs(1);
+    let (_cluster, nodes, tree) = start_slow(&world, Settings::off(), 6 * second).await;
+    let database = &nodes[2].database;
+    insert(database, tree, b"left").await;
+    insert(database, tree, b"right").await;
+    let left = async {
+        nodes[0].compactor.flush_range(tree, KeyRange::new(b"", b"m")).await?;
+        let mut deleter = database.begin();
+        committed!(deleter, { set(&mut deleter, tree, b"right", None).await? })
+    };
+    let right = async {
+        world.sleep(3 * second).await;
+        nodes[1].compactor.flush_range(tree, KeyRange::new(b"m", KeyRange::END)).await
+    };
+    try_join(left, right).await.unwrap();
+    assert_stays_deleted(&world, database, tree, b"right").await;
+    assert_eq!(database.begin().get(tree, b"left", Intent::Read).await, Ok(Some(&b"paid"[..])));
+}
+
+#[test]
+fn flushes_of_separate_ranges_are_both_published_and_bring_no_deleted_row_back() {
+    let test = two_members_flush_the_halves_of_a_leaf;
+    simulate(0..4, test).assert_reached(&[
+        "transaction: a flush followed one of other keys",
+        "tree: a part of a leaf was trimmed",
+    ]);
+    let failure = catch_bug(Bug::TrimForgetsNeighbour, 0..4, test);
+    assert!(failure.contains("a deleted row is back"), "{failure}");
+}
+
+/// Each member keeps flushing ranges of its own choice, as homes do that disagree about their borders.
+async fn ranges_are_flushed_side_by_side(world: World) {
+    let settings = Settings { delta_bytes: 1 << 20, promoted_bytes: 1 << 20, ..Settings::small() };
+    let (_cluster, nodes, tree) = start_slow(&world, settings, Duration::from_millis(400)).await;
+    let keep_flushing = async |node: &Layers| {
+        loop {
+            let low = random_key(&world);
+            let high = [low[0] + world.random_in(1..6) as u8];
+            let _ = node.compactor.flush_range(tree, KeyRange::new(&low, &high)).await;
+            world.sleep(world.random_duration(Duration::ZERO..Duration::from_millis(300))).await;
+        }
+    };
+    let write_and_compare = async {
+        let mut model = Model::new();
+        for _ in 0..120 {
+            write_some(&world, &world.choose(&nodes).database, tree, &mut model).await;
+            let mut reader = world.choose(&nodes).database.begin();
+            committed!(reader, { compare(&world, &mut reader, tree, &model).await? }).unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = write_and_compare => {}
+        _ = join_all(nodes.iter().map(keep_flushing)) => unreachable!(),
+    }
+}
+
+#[test]
+fn a_tree_whose_ranges_are_flushed_side_by_side_answers_as_a_map_does() {
+    simulate(0..12, ranges_are_flushed_side_by_side).assert_reached(&[
+        "transaction: a flush followed one of other keys",
+        "flush: a rival came first",
+        "tree: two nodes were merged",
+        "compaction: published",
+    ]);
+    for bug in [Bug::TrimForgetsNeighbour, Bug::FlushIgnoresRivals] {
+        catch_bug(bug, 0..32, ranges_are_flushed_side_by_side);
+    }
+}
+
 #[test]
 fn a_dropped_tree_gives_back_its_runs() {
     simulate(0..2, |world| async move {
@@ -415,8 +488,9 @@ fn a_repair_mends_a_run_that_is_not_listed_yet() {
         cluster.drive(copy.disk.0).corrupt(offset);
 
         nodes[1].compactor.check(true).await.unwrap();
-        let flush = database.read_manifest(tree).await.unwrap().generation().next();
-        assert_eq!(database.publish_flush(tree, flush, &[run]).await, Ok(true));
+        let after = database.read_manifest(tree).await.unwrap().generation();
+        let coverage = Coverage { after, keys: KeyRange::all() };
+        assert_eq!(database.publish_flush(tree, &coverage, &[run]).await, Ok(Some(after.next())));
         let report = nodes[1].compactor.check(false).await.unwrap();
         assert!(report.runs == 1 && report.problems.is_empty(), "{report:?}");
     });

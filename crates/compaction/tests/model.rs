@@ -1,4 +1,5 @@
 //! Every interleaving of rival flushes and a retrieval with writes, splits and merges, for a tree of two keys.
+//! Each flush takes either key or both, as the homes of ranges do.
 //!
 //! It checks the rule that reads and commits rest on, in every state: a leaf that lacks a key defers
 //! to the runs of any published generation from its last trim on. A flush that dies takes no more steps,
@@ -22,6 +23,9 @@ enum Mistake {
     MergeForgetsMarks,
     PublishOverRival,
     RetrieveUnmarked,
+    TrimForgetsNeighbour,
+    MergeForgetsPendingFlush,
+    MarkBelowTrim,
 }
 
 struct Tree {
@@ -41,8 +45,10 @@ struct State {
     is_one_leaf: bool,
     /// What the runs of each published generation say.
     generations: Vec<[Value; 2]>,
+    /// The keys that each covered.
+    covered: Vec<Keys>,
     flushes: Vec<Flush>,
-    /// How many steps the retrieval of the first key has taken, and its generation.
+    /// How many steps the retrieval of the first key has taken, and the generation that it began after or has got.
     retrieval: (u8, Generation),
 }
 
@@ -52,17 +58,35 @@ struct Marks {
     trimmed: Generation,
 }
 
+impl Marks {
+    fn merged(self, other: Self, stays_pending: bool) -> Self {
+        let is_pending = stays_pending && [self, other].iter().any(|it| it.copied > it.trimmed);
+        let trimmed = self.trimmed.max(other.trimmed);
+        let copied = self.copied.max(other.copied).max(trimmed + usize::from(is_pending));
+        Self { copied, trimmed }
+    }
+}
+
 /// Each leaf is a slice, which is copied without waiting for the one before to be published.
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 struct Flush {
-    /// The generation of its next slice, once it has read the manifest.
-    next: Option<Generation>,
-    next_key: usize,
+    rest: Keys,
+    /// The generation that its next slice comes after, once it has read the manifest for that.
+    after: Option<Generation>,
+    least_mark: Generation,
     unpublished: Vec<Slice>,
     published: Vec<Slice>,
 }
 
-type Slice = (Generation, [Option<Value>; 2]);
+type Keys = std::ops::Range<usize>;
+
+#[derive(Clone, Debug, Hash, PartialEq)]
+struct Slice {
+    /// The one that it comes after, and once it is published its own.
+    generation: Generation,
+    keys: Keys,
+    copies: [Option<Value>; 2],
+}
 
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
@@ -75,7 +99,7 @@ enum Step {
 }
 
 impl State {
-    fn leaf_of(&self, key: usize) -> std::ops::Range<usize> {
+    fn leaf_of(&self, key: usize) -> Keys {
         if self.is_one_leaf { 0..2 } else { key..key + 1 }
     }
 
@@ -87,24 +111,15 @@ impl State {
         }
     }
 
-    fn copy_or_begin(&mut self, flush: usize) -> Option<()> {
-        let Flush { next, next_key, .. } = self.flushes[flush];
-        let Some(generation) = next else {
-            self.flushes[flush].next = Some(self.generations.len());
-            return Some(());
-        };
-        let (leaf, mut copies) = (self.leaf_of(*KEYS.get(next_key)?), [None; 2]);
-        for key in leaf.clone() {
-            self.marks[key].copied = self.marks[key].copied.max(generation);
-            copies[key] = self.entries[key].filter(|_| key >= next_key);
-        }
-        let flush = &mut self.flushes[flush];
-        flush.next_key = leaf.end;
-        if copies != [None; 2] {
-            flush.unpublished.push((generation, copies));
-            flush.next = Some(generation + 1);
-        }
-        Some(())
+    fn has_rival(&self, after: Generation, keys: &Keys) -> bool {
+        self.covered[after + 1..].iter().any(|it| it.start < keys.end && keys.start < it.end)
+    }
+
+    /// Returns the new generation.
+    fn publish(&mut self, keys: Keys, runs: [Value; 2]) -> Generation {
+        self.covered.push(keys);
+        self.generations.push(runs);
+        self.generations.len() - 1
     }
 }
 
@@ -126,52 +141,83 @@ impl Tree {
 
     fn split_or_merge(&self, state: &mut State) {
         let [left, right] = state.marks;
-        let (copied, trimmed) = (left.copied.max(right.copied), left.trimmed.max(right.trimmed));
-        let forgets = self.makes(Mistake::MergeForgetsMarks);
-        state.marks = [if forgets { left } else { Marks { copied, trimmed } }; 2];
+        let merged = left.merged(right, !self.makes(Mistake::MergeForgetsPendingFlush));
+        state.marks = [if self.makes(Mistake::MergeForgetsMarks) { left } else { merged }; 2];
         state.is_one_leaf = !state.is_one_leaf;
     }
 
+    fn mark(&self, state: &mut State, key: usize, copied: Generation) {
+        for key in state.leaf_of(key) {
+            let mark = Marks { copied, trimmed: 0 };
+            state.marks[key] = state.marks[key].merged(mark, !self.makes(Mistake::MarkBelowTrim));
+        }
+    }
+
+    fn copy_or_begin(&self, state: &mut State, index: usize) -> Option<()> {
+        let mut flush = state.flushes[index].clone();
+        let low = flush.rest.clone().next()?;
+        if let Some(after) = flush.after.take() {
+            let keys = low..state.leaf_of(low).end.min(flush.rest.end);
+            let copies = KEYS.map(|key| state.entries[key].filter(|_| keys.contains(&key)));
+            (flush.rest.start, flush.least_mark) = (keys.end, flush.least_mark.max(after + 1));
+            self.mark(state, low, flush.least_mark);
+            if copies != [None; 2] {
+                flush.unpublished.push(Slice { generation: after, keys, copies });
+                flush.least_mark += 1;
+            }
+        } else {
+            flush.after = Some(state.generations.len() - 1);
+        }
+        if flush.rest.is_empty() {
+            // States that differ only in this have the same future.
+            (flush.rest, flush.least_mark) = Default::default();
+        }
+        state.flushes[index] = flush;
+        Some(())
+    }
+
     fn publish(&self, state: &mut State, flush: usize) -> Option<()> {
-        let flush = &mut state.flushes[flush];
-        let (generation, copies) = *flush.unpublished.first()?;
-        if generation != state.generations.len() && !self.makes(Mistake::PublishOverRival) {
+        let mut slice = state.flushes[flush].unpublished.first()?.clone();
+        if state.has_rival(slice.generation, &slice.keys) && !self.makes(Mistake::PublishOverRival)
+        {
             return None;
         }
         let below = *state.generations.last()?;
-        state.generations.push(KEYS.map(|key| copies[key].unwrap_or(below[key])));
-        flush.published.push(flush.unpublished.remove(0));
+        let runs = KEYS.map(|key| slice.copies[key].unwrap_or(below[key]));
+        slice.generation = state.publish(slice.keys.clone(), runs);
+        state.flushes[flush].unpublished.remove(0);
+        state.flushes[flush].published.push(slice);
         Some(())
     }
 
     /// Reads the manifest, marks, promotes, publishes, and trims.
     fn retrieve(&self, state: &mut State) -> Option<()> {
-        let (steps, generation) = state.retrieval;
-        let (is_next, newest) = (generation == state.generations.len(), *state.generations.last()?);
+        let ((steps, generation), keys) = (state.retrieval, 0..1);
+        let (has_rival, newest) = (state.has_rival(generation, &keys), *state.generations.last()?);
         match steps {
-            0 => state.retrieval.1 = state.generations.len(),
+            0 => state.retrieval.1 = state.generations.len() - 1,
             1 if self.makes(Mistake::RetrieveUnmarked) => {}
-            1 => state.leaf_of(0).for_each(|key| {
-                state.marks[key].copied = state.marks[key].copied.max(generation);
-            }),
-            2 if is_next => {
+            1 => self.mark(state, 0, generation + 1),
+            2 if !has_rival => {
                 state.entries[0] = state.entries[0].or(Some(newest[0]).filter(|&it| it != ABSENT));
             }
-            3 if is_next => state.generations.push([ABSENT, newest[1]]),
-            4 => self.trim(state, (generation, [Some(ABSENT), None]), 0),
+            3 if !has_rival => state.retrieval.1 = state.publish(keys, [ABSENT, newest[1]]),
+            4 => self.trim(state, &Slice { generation, keys, copies: [Some(ABSENT), None] }, 0),
             _ => return None,
         }
         state.retrieval.0 += 1;
         Some(())
     }
 
-    fn trim(&self, state: &mut State, (generation, copies): Slice, key: usize) {
-        if state.marks[key].copied > generation && !self.makes(Mistake::TrimAfterLaterCopy) {
+    fn trim(&self, state: &mut State, Slice { generation, keys, copies }: &Slice, key: usize) {
+        if state.marks[key].copied > *generation && !self.makes(Mistake::TrimAfterLaterCopy) {
             return;
         }
+        let stays_pending = state.leaf_of(key).any(|key| !keys.contains(&key))
+            && !self.makes(Mistake::TrimForgetsNeighbour);
         for key in state.leaf_of(key) {
-            let Marks { copied, trimmed } = &mut state.marks[key];
-            (*copied, *trimmed) = (generation.max(*copied), generation.max(*trimmed));
+            let mark = Marks { copied: *generation, trimmed: *generation };
+            state.marks[key] = state.marks[key].merged(mark, stays_pending);
             state.entries[key].take_if(|value| Some(*value) == copies[key]);
         }
     }
@@ -182,16 +228,28 @@ impl Model for Tree {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State {
+        let mut choices = vec![Vec::<usize>::new()];
+        for _ in 0..self.flushes {
+            // Their order does not matter.
+            let longer = |it: Vec<usize>| {
+                (*it.last().unwrap_or(&0)..3).map(move |next| [&it[..], &[next]].concat())
+            };
+            choices = choices.into_iter().flat_map(longer).collect();
+        }
+        let flush =
+            |choice: usize| Flush { rest: [0..1, 1..2, 0..2][choice].clone(), ..Flush::default() };
+        let state = |choices: Vec<usize>| State {
             written: [1; 2],
             writes_left: self.writes,
             entries: [Some(1); 2],
             marks: Default::default(),
             is_one_leaf: false,
             generations: vec![[ABSENT; 2]],
-            flushes: vec![Flush::default(); self.flushes],
+            covered: vec![Keys::default()],
+            flushes: choices.into_iter().map(flush).collect(),
             retrieval: (0, 0),
-        }]
+        };
+        choices.into_iter().map(state).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -214,13 +272,24 @@ impl Model for Tree {
             Step::Write { key, value } => self.write(&mut next, key, value)?,
             Step::SplitOrMerge => self.split_or_merge(&mut next),
             Step::Retrieve => self.retrieve(&mut next)?,
-            Step::CopyOrBegin { flush } => next.copy_or_begin(flush)?,
+            Step::CopyOrBegin { flush } => self.copy_or_begin(&mut next, flush)?,
             Step::Publish { flush } => self.publish(&mut next, flush)?,
             Step::Trim { flush, slice, key } => {
-                self.trim(&mut next, state.flushes[flush].published[slice], key);
+                self.trim(&mut next, &state.flushes[flush].published[slice], key);
             }
         }
-        Some(next)
+        // So do those that differ only in what can never be published, or in the order of the flushes.
+        let mut flushes = std::mem::take(&mut next.flushes);
+        for flush in flushes.iter_mut().filter(|_| !self.makes(Mistake::PublishOverRival)) {
+            if flush.unpublished.first().is_some_and(|it| next.has_rival(it.generation, &it.keys)) {
+                *flush =
+                    Flush { published: std::mem::take(&mut flush.published), ..Flush::default() };
+            }
+        }
+        flushes.sort_by_key(|it| {
+            (it.published.first().map(|it| it.generation), it.rest.start, it.rest.end, it.after)
+        });
+        Some(State { flushes, ..next })
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -255,7 +324,15 @@ fn the_rule_holds_for_more_flushes_or_more_writes() {
 #[test]
 fn each_safeguard_is_needed() {
     use Mistake::*;
-    for mistake in [TrimAfterLaterCopy, NoTombstoneUntilTrim, MergeForgetsMarks, PublishOverRival] {
+    for mistake in [
+        TrimAfterLaterCopy,
+        NoTombstoneUntilTrim,
+        MergeForgetsMarks,
+        PublishOverRival,
+        TrimForgetsNeighbour,
+        MergeForgetsPendingFlush,
+        MarkBelowTrim,
+    ] {
         let tree = Tree { flushes: 2, retrieves: false, writes: 3, mistake: Some(mistake) };
         println!("{}", tree.checker().spawn_bfs().join().assert_any_discovery(RULE));
     }

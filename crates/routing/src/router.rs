@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_profile::{Profiler, Stopwatch, Wait};
 use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction, TreeId};
-use conclave_types::Member;
+use conclave_tree::Side;
+use conclave_types::{Direction, KeyRange, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::forward::replies::Replies;
@@ -98,12 +99,28 @@ impl Router {
     /// The member that had better do the work on this row. There is none just after a start, or without
     /// forwarding.
     pub fn owner(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
-        self.placement.home_of(tree, key)
+        self.placement.home_of(tree, key, Side::At)
     }
 
     /// The row's owner, if that is another instance.
     pub fn other_owner(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
         self.owner(tree, key).filter(|&owner| owner != self.database.me())
+    }
+
+    /// The same for the first row of a scan from the edge `start`.
+    pub fn other_owner_of_scan(
+        &self,
+        tree: TreeId,
+        start: &[u8],
+        direction: Direction,
+    ) -> Option<Member> {
+        let side = if direction == Direction::Forward { Side::At } else { Side::Below };
+        self.placement.home_of(tree, start, side).filter(|&owner| owner != self.database.me())
+    }
+
+    /// The keys of the tree that no other instance owns, in order.
+    pub fn own_ranges(&self, tree: TreeId) -> Vec<KeyRange> {
+        self.placement.own_ranges(tree)
     }
 
     /// The members that own any rows. The hub comes first.

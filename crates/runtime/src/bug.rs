@@ -141,6 +141,8 @@ bugs! {
     // Trees.
     /// A flush trims a leaf that a later flush has copied.
     TrimAfterLaterCopy,
+    /// A flush that trims a part of a leaf ends the need for tombstones in the rest, which another may have copied.
+    TrimForgetsNeighbour,
     /// A flush trims a row that has changed since it was copied.
     TrimIgnoresValues,
 
@@ -155,7 +157,7 @@ bugs! {
     NoTombstoneUntilTrim,
     /// A retrieval cuts rows out of the runs that it has not brought back to the leaves.
     RetrievalSkipsRows,
-    /// A flush is published although another has taken its generation.
+    /// A flush is published although another has flushed its keys since it copied them.
     FlushIgnoresRivals,
     /// A before-image says "absent" of a row that is in a run.
     BeforeImageIgnoresRuns,

@@ -100,7 +100,7 @@ impl Database {
     pub(crate) fn needs_tombstone(&self, tree: TreeId, leaf: &Leaf, key: &[u8]) -> bool {
         let marks = leaf.marks();
         let is_hasty = self.0.runtime.planted(Bug::NoTombstoneUntilTrim);
-        if marks.copied > marks.trimmed && !is_hasty {
+        if marks.is_pending() && !is_hasty {
             return true;
         }
         let excludes = |it: &Manifest| it.generation() >= marks.trimmed && it.levels.excludes(key);

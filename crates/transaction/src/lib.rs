@@ -46,7 +46,8 @@
 //!    commit one. (`fresh`)
 //! 5. **A leaf that lacks a key defers to the runs,** of any published generation from its last trim on.
 //!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
-//!    alone, a key that was inserted and flushed meanwhile would still look absent. (`cold`, `reads`)
+//!    alone, a key that was inserted and flushed meanwhile would still look absent. Of the flushes that have a key
+//!    and run together, one at most is published. (`cold`, `reads`, `manifest::rivals`)
 //! 6. **Every change goes through a leaf,** or is a patch, which has its own argument (`patch`). From the time
 //!    that a flush has copied it, a delete leaves a tombstone there, unless no run can hold the row.
 //!    Before-images hold what a row was, wherever it lay, so flushes and compactions are
@@ -114,7 +115,7 @@ pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
 pub use lock::{Lock, LockKind, LockMode, SessionId};
 pub use lookups::{LookupMeter, Lookups};
-pub use manifest::Manifest;
+pub use manifest::{Coverage, Manifest};
 pub use notes::{Admission, Claimant, LockCheck, Note, Notes, Tenure, Watch};
 pub use overflow::{RowMap, cut_long_values, join_long_values};
 pub use patch::{FlushRequest, Patch, PatchReader};

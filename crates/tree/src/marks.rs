@@ -2,9 +2,14 @@
 //!
 //! The layers above give the marks their meaning. Here they only ever rise: a split gives both halves
 //! the same, and a merge takes the greater of each.
+//!
+//! A leaf is *pending* from a flush's copy until a trim of all its keys. Flushes of separate ranges run together, and
+//! get their generations only as they publish. So one may trim a part of a leaf, or its neighbour, with a higher
+//! number than another has marked it with. `copied` is then raised beyond that, and the leaf stays pending.
 
 use conclave_pages::{Lsn, Mode};
-use conclave_types::number_type;
+use conclave_runtime::Bug;
+use conclave_types::{KeyRange, number_type};
 use serde::{Deserialize, Serialize};
 
 use crate::announce::Boundary;
@@ -26,7 +31,7 @@ impl Generation {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    /// The latest flush that has copied rows of the leaf's range. It may never have been published.
+    /// Above every generation that had been published when a flush of some of the leaf's keys began.
     pub copied: Generation,
     /// The latest flush that may have removed rows from it.
     pub trimmed: Generation,
@@ -34,7 +39,14 @@ pub struct Marks {
 
 impl Marks {
     pub(crate) fn merged(self, other: Self) -> Self {
-        Self { copied: self.copied.max(other.copied), trimmed: self.trimmed.max(other.trimmed) }
+        let trimmed = self.trimmed.max(other.trimmed);
+        let least = if self.is_pending() || other.is_pending() { trimmed.next() } else { trimmed };
+        Self { copied: self.copied.max(other.copied).max(least), trimmed }
+    }
+
+    /// Whether a flush may yet publish rows that it has copied from the leaf.
+    pub fn is_pending(self) -> bool {
+        self.copied > self.trimmed
     }
 
     /// Such a leaf is left where it is, however empty: the traffic that filled it will do so again.
@@ -77,16 +89,16 @@ impl Forest {
     }
 
     /// Removes from the leaf that holds `key` the entries that are in the run of `flush`, which must
-    /// have been published. `in_run` makes a judge, which is asked of each entry in order. Nothing is
+    /// have been published for `keys`. `in_run` makes a judge, which is asked of each entry in order. Nothing is
     /// removed once a later flush has copied the leaf: it may have seen other values in between.
     /// The second result is then false.
     pub async fn trim<Judge: FnMut(Key, &[u8]) -> bool>(
         &self,
         (tree, key): (TreeId, &[u8]),
-        flush: Generation,
+        (flush, keys): (Generation, &KeyRange),
         in_run: impl Fn(&Leaf) -> Judge,
     ) -> Result<(Step, bool)> {
-        let ignores_marks = self.0.runtime.planted(conclave_runtime::Bug::TrimAfterLaterCopy);
+        let ignores_marks = self.0.runtime.planted(Bug::TrimAfterLaterCopy);
         let trim = |latched: Latched, supplies: &mut Supplies| {
             let (leaf, mut changes) = (latched.leaf(0), Changes::default());
             let next = leaf.high().map(<[u8]>::to_vec);
@@ -94,7 +106,13 @@ impl Forest {
                 self.0.runtime.probe("tree: a trim came after a later copy");
                 return Ok((Step { next, logged_at: leaf.logged_at() }, false));
             }
-            let marks = leaf.marks().merged(Marks { copied: flush, trimmed: flush });
+            let mut marks = Marks { copied: flush, trimmed: flush };
+            let is_shared =
+                leaf.low() < &keys.low[..] || leaf.high().unwrap_or(KeyRange::END) > &keys.high[..];
+            if is_shared && !self.0.runtime.planted(Bug::TrimForgetsNeighbour) {
+                self.0.runtime.probe("tree: a part of a leaf was trimmed");
+                marks = marks.merged(leaf.marks());
+            }
             changes.add(leaf.page(), |output| retain(leaf.node, marks, in_run(&leaf), output));
             Ok((Step { next, logged_at: latched.rewrite(&changes, supplies, |_| ())? }, true))
         };
@@ -128,11 +146,11 @@ impl Forest {
         self.read(Want::new(tree, key, Side::At, Mode::Shared), offer);
     }
 
-    /// Brings the next few leaves from `key` on here in one wave, so that a walk over leaves that are
+    /// Brings the next few leaves from `low` to `high` here in one wave, so that a walk over leaves that are
     /// elsewhere does not wait for each. Returns how many. It is only a guess.
-    pub async fn fetch_for_walk(&self, tree: TreeId, key: &[u8]) -> Result<usize> {
+    pub async fn fetch_for_walk(&self, tree: TreeId, low: &[u8], high: &[u8]) -> Result<usize> {
         let stretch =
-            Stretch { tree, level: 0, low: key, high: None, direction: Direction::Forward };
+            Stretch { tree, level: 0, low, high: Some(high), direction: Direction::Forward };
         let pages = self.likely_pages(stretch, self.0.settings.batch_pages.div_ceil(4));
         let wave = Vec::from_iter(pages.into_iter().flatten().map(|page| (page, Mode::Exclusive)));
         self.claim().acquire(&wave).await?;

@@ -202,7 +202,8 @@ fn a_leaf_that_is_ahead_of_its_manifest_is_reported() {
         let (cluster, _) = start_at_rest(&world).await;
         let ((tree, _), forest) = (largest_run(&cluster).await, cluster.stack(1).unwrap().forest);
         let keep_all = |_: &conclave_tree::Leaf| |_: conclave_tree::Key, _: &[u8]| false;
-        forest.trim((tree, &[]), Generation(1 << 20), keep_all).await.unwrap();
+        let flush = (Generation(1 << 20), &conclave_types::KeyRange::all());
+        forest.trim((tree, &[]), flush, keep_all).await.unwrap();
         assert_only_problem(&check(&cluster, false).await, "its manifest has only");
     });
 }

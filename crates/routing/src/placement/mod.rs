@@ -44,8 +44,8 @@ use conclave_mesh::Channel;
 use conclave_pages::Lsn;
 use conclave_runtime::Runtime;
 use conclave_transaction::{AccessSet, Database, Hooks};
-use conclave_tree::{Forest, TreeId};
-use conclave_types::{Member, codec};
+use conclave_tree::{Forest, Side, TreeId};
+use conclave_types::{KeyRange, Member, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -164,9 +164,15 @@ impl Placement {
         self.routes().homes()
     }
 
-    pub fn home_of(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
+    pub fn home_of(&self, tree: TreeId, key: &[u8], side: Side) -> Option<Member> {
         let routes = self.routes();
-        routes.map.home_of(tree, key).or(routes.hub.map(|hub| hub.member))
+        routes.map.home_of(tree, key, side).or(routes.hub.map(|hub| hub.member))
+    }
+
+    pub fn own_ranges(&self, tree: TreeId) -> Vec<KeyRange> {
+        let routes = self.routes();
+        let homes = routes.map.ranges_of(tree, routes.hub.map_or(self.me, |hub| hub.member));
+        homes.iter().filter(|it| it.1 == self.me).map(|it| it.0).collect()
     }
 
     /// The home of that work, if it is another instance. Work of which nothing is known yet may have any.
@@ -339,7 +345,7 @@ impl Hooks for Placement {
     }
 
     fn home_to_be(&self, tree: TreeId) -> Member {
-        self.home_of(tree, &[]).unwrap_or_else(|| self.hub_to_be())
+        self.home_of(tree, &[], Side::At).unwrap_or_else(|| self.hub_to_be())
     }
 }
 

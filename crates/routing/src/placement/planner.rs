@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use conclave_runtime::Runtime;
 use conclave_transaction::TreeId;
+use conclave_tree::Side;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
@@ -113,7 +114,7 @@ impl Planner {
         // A new hub has yet to hear which cold trees go with the hot ones.
         if self.intervals > INTERVALS_OF_WATCHING {
             let grouped = BTreeSet::from_iter(groups.iter().flat_map(Group::trees));
-            map.retain(|tree, _| scene.trees.is_hot(tree) || grouped.contains(&tree));
+            map.retain(|tree| scene.trees.is_hot(tree) || grouped.contains(&tree));
         }
         self.end_fights(map, scene);
         let mut placed =
@@ -125,7 +126,7 @@ impl Planner {
         if is_busy {
             stray_on_a_whim(map, &placed, scene);
         }
-        map.retain(|_, home| home != scene.hub);
+        map.leave_out(scene.hub);
         let show = |(home, group): &(Member, Group)| PlacedGroup {
             home: *home,
             trees: group.trees().collect(),
@@ -147,12 +148,13 @@ impl Planner {
         for (&home, _) in self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING) {
             scene.runtime.probe("placement: a home that was fought over was given up");
             tracing::info!(%home, "gathering its tables, as their pages keep moving");
-            for &tree in scene.trees.hot.iter().filter(|&&it| map.home_of(it, &[]) == Some(home)) {
+            let trees = map.trees_of(home);
+            for &tree in trees.iter().filter(|&&it| scene.trees.is_hot(it)) {
                 let rest = self.rests.entry(tree).or_default();
                 rest.until = now + (INTERVALS_OF_REST << rest.count);
                 rest.count = REST_DOUBLINGS.min(rest.count + 1);
             }
-            map.retain(|_, it| it != home);
+            map.retain(|tree| !trees.contains(&tree));
         }
     }
 
@@ -173,7 +175,8 @@ impl Planner {
     fn unite(&self, group: &Group, map: &Map, scene: &Scene) -> Member {
         let mut shares = BTreeMap::<Member, f64>::new();
         for &(tree, load) in &group.trees {
-            *shares.entry(map.home_of(tree, &[]).unwrap_or(scene.hub)).or_default() += load;
+            *shares.entry(map.home_of(tree, &[], Side::At).unwrap_or(scene.hub)).or_default() +=
+                load;
         }
         if shares.len() > 1 {
             scene.runtime.probe("placement: a group was gathered");
@@ -339,7 +342,8 @@ mod tests {
             rig.run(30, &ledgers(&[1000; 4]));
             rig.run(1, &[(footprint(&[0, 1, 2, 3, 4, 5, 6, 7], &[]), 500)]);
             assert_eq!(
-                BTreeSet::from_iter((0..8).map(|it| rig.map.home_of(tree(it), &[]))).len(),
+                BTreeSet::from_iter((0..8).map(|it| rig.map.home_of(tree(it), &[], Side::At)))
+                    .len(),
                 1
             );
         });
@@ -380,7 +384,7 @@ mod tests {
             let mut traffic = ledgers(&[2000, 1000]);
             traffic[1].0.push((TreeId::ROOT, Intent::Write));
             rig.run(30, &traffic);
-            assert_eq!(rig.map.home_of(tree(2), &[]), None);
+            assert_eq!(rig.map.home_of(tree(2), &[], Side::At), None);
         });
     }
 }

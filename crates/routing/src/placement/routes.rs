@@ -46,7 +46,8 @@ pub(super) struct Routes {
 impl Routes {
     /// The hub comes first.
     pub fn homes(&self) -> Vec<Member> {
-        self.hub.iter().map(|hub| hub.member).chain(self.map.homes()).collect()
+        let hub = self.hub.map(|hub| hub.member);
+        hub.into_iter().chain(self.map.homes().into_iter().filter(|&it| Some(it) != hub)).collect()
     }
 
     pub fn backing(&self, home: Member) -> Backing {
@@ -81,7 +82,7 @@ impl Routes {
             self.backings.entry(heir).or_insert(Backing { standbys, is_busy });
         }
         self.hub = Some(hub);
-        self.map.retain(|_, home| home != hub.member);
+        self.map.leave_out(hub.member);
         self.backings.retain(|&home, _| view.is_on_duty(home));
         self.heirs.retain(|&home, &mut heir| view.contains(home) && view.is_on_duty(heir));
     }

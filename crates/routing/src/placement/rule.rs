@@ -2,13 +2,16 @@
 
 use conclave_pages::Mode;
 use conclave_transaction::AccessSet;
-use conclave_tree::TreeId;
+use conclave_tree::{TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
 use super::Placement;
 use super::leaf_heat::LeafHeat;
 use super::routes::Routes;
+
+/// So many of a transaction's rows decide on its home.
+const VOTERS_MAX: usize = 16;
 
 impl Placement {
     /// Counts a transaction that has arrived, and returns its home if it had better go there.
@@ -98,15 +101,34 @@ impl Placement {
 }
 
 impl Routes {
-    /// A transaction's home, unless that is the hub. One that crosses runs where it writes, and fetches the
-    /// other leaves.
+    /// A transaction's home, if the map says anything of it. One that crosses runs where it writes most, and
+    /// fetches the other leaves.
+    #[inline]
     pub fn mapped_home(&self, access_set: &AccessSet) -> Option<Member> {
-        if self.map.is_empty() {
-            return None;
-        }
-        let wants = |mode| access_set.wants().filter(move |want| want.mode == mode);
-        let first = |mode| wants(mode).find_map(|want| self.map.home_of(want.tree, want.key));
-        let writes_at_hub = || wants(Mode::Exclusive).any(|want| self.trees.is_hot(want.tree));
-        first(Mode::Exclusive).or_else(|| first(Mode::Shared).filter(|_| !writes_at_hub()))
+        if self.map.is_empty() { None } else { self.elect_home(access_set) }
     }
+
+    fn elect_home(&self, access_set: &AccessSet) -> Option<Member> {
+        let wants = |mode| access_set.wants().filter(move |it| it.mode == mode).take(VOTERS_MAX);
+        let mapped = |want: Want| self.map.home_of(want.tree, want.key, want.side);
+        let hub = |tree| self.hub.filter(|_| self.trees.is_hot(tree)).map(|hub| hub.member);
+        let written = wants(Mode::Exclusive).filter_map(|it| mapped(it).or_else(|| hub(it.tree)));
+        commonest(written, wants(Mode::Exclusive).count())
+            .or_else(|| commonest(wants(Mode::Shared).filter_map(mapped), VOTERS_MAX))
+    }
+}
+
+/// Of equals, the first to have had that many. It stops once one has most of the `voters`.
+fn commonest(votes: impl Iterator<Item = Member>, voters: usize) -> Option<Member> {
+    let (mut cast, mut leader) = (SmallVec::<[Member; VOTERS_MAX]>::new(), (0, None));
+    for vote in votes {
+        cast.push(vote);
+        let count = cast.iter().filter(|&&it| it == vote).count();
+        if count > voters / 2 {
+            return Some(vote);
+        } else if count > leader.0 {
+            leader = (count, Some(vote));
+        }
+    }
+    leader.1
 }

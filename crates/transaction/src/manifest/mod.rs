@@ -6,6 +6,7 @@
 //! that delay.
 
 mod format;
+mod rivals;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +16,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use conclave_mesh::Channel;
 use conclave_runs::{Edit, Excision, Levels, Listed, NewRun, Rank, RunId, Store};
-use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
-use conclave_types::{HashMap, codec, number_type};
+use conclave_types::{HashMap, KeyRange, codec, number_type};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::rivals::Coverage;
 pub(crate) use self::rows::ManifestRows;
 use crate::{Database, Error, Patch, Result};
 
@@ -220,20 +221,20 @@ impl Database {
         }
     }
 
-    /// Lists `runs` above all others as generation `flush`. Their rows must have been copied from leaves
-    /// that were marked with it, durably. Returns false if another flush has taken that generation.
+    /// Lists `runs` above all others as the next generation, and returns that, unless a rival came first. Their
+    /// rows must have been copied from leaves that were durably marked with a later one than `coverage` is after.
     pub async fn publish_flush(
         &self,
         tree: TreeId,
-        flush: Generation,
+        coverage: &Coverage,
         runs: &[NewRun],
-    ) -> Result<bool> {
-        let ignores_rivals = self.0.runtime.planted(Bug::FlushIgnoresRivals);
-        self.publish(tree, None, |manifest| {
+    ) -> Result<Option<Generation>> {
+        let is_covered = |run: &NewRun| coverage.keys.joined_with(&run.meta.keys) == coverage.keys;
+        assert!(runs.iter().all(is_covered), "invariant 5: rivals must know all its keys");
+        self.publish((tree, Some(coverage)), None, |manifest| {
             let rank = manifest.levels.next_rank();
             let added = runs.iter().map(|run| Listed { rank, meta: run.meta.clone() }).collect();
-            let is_next = manifest.generation().next() == flush || ignores_rivals;
-            is_next.then(|| (manifest.generation().max(flush), Edit { added, ..Edit::default() }))
+            Some(Edit { added, ..Edit::default() })
         })
         .await
     }
@@ -250,10 +251,8 @@ impl Database {
         let is_moved = |run: RunId| edit.removed.iter().any(|&(_, removed)| removed == run);
         let is_safe = |run: RunId| run.maker == self.me() || is_moved(run);
         assert!(edit.added.iter().all(|it| is_safe(it.meta.id)), "only its maker lists a new run");
-        self.publish(tree, None, |manifest| {
-            manifest.levels.admits(edit, target).then(|| (manifest.generation(), edit.clone()))
-        })
-        .await
+        let decide = |it: &Manifest| it.levels.admits(edit, target).then(|| edit.clone());
+        Ok(self.publish((tree, None), None, decide).await?.is_some())
     }
 
     /// Lists the first runs of a tree, as generation 1.
@@ -261,43 +260,51 @@ impl Database {
         let edit = Edit { added: patch.listed_at(Rank::BOTTOM).collect(), ..Edit::default() };
         let is_first = |manifest: &Manifest| manifest.header == Header::default();
         let attachment = Some(patch.attachment(tree, Some(Vec::new())));
-        self.publish(tree, attachment, |it| {
-            is_first(it).then(|| (it.generation().next(), edit.clone()))
-        })
-        .await
+        let all = Coverage { after: Generation::NONE, keys: KeyRange::all() };
+        let decide = |it: &Manifest| is_first(it).then(|| edit.clone());
+        Ok(self.publish((tree, Some(&all)), attachment, decide).await?.is_some())
     }
 
-    /// Cuts a range out of the runs as generation `retrieval`. Its leaves must have been marked with that,
-    /// and then been given an entry for each of its rows. Returns false if a rival came first.
+    /// Cuts a range out of the runs as the next generation, and returns that, unless a rival came first. Its
+    /// leaves must have been marked as for a flush, and then been given an entry for each of its rows.
     pub async fn publish_retrieval(
         &self,
         tree: TreeId,
-        retrieval: Generation,
+        coverage: &Coverage,
         excision: &Excision,
-    ) -> Result<bool> {
-        self.publish(tree, None, |manifest| {
-            let is_next = manifest.generation().next() == retrieval;
-            (is_next && manifest.levels.admits_excision(excision))
-                .then(|| (retrieval, excision.edit.clone()))
+    ) -> Result<Option<Generation>> {
+        let is_covered = coverage.keys.joined_with(&excision.range) == coverage.keys;
+        assert!(is_covered, "invariant 5: rivals must know all its keys");
+        self.publish((tree, Some(coverage)), None, |manifest| {
+            manifest.levels.admits_excision(excision).then(|| excision.edit.clone())
         })
         .await
     }
 
-    /// Commits the edit that `decide` makes of the current manifest, and tells the members.
+    /// Whether anything may have been published for the keys of `coverage` since it began.
+    pub async fn may_be_rivalled(&self, tree: TreeId, coverage: &Coverage) -> Result<bool> {
+        let generation =
+            transact!(self, |it| ManifestRows(&mut it).unless_rivalled(tree, coverage).await);
+        Ok(generation.is_none())
+    }
+
+    /// Commits the edit that `decide` makes of the current manifest, and tells the members. Returns the
+    /// generation after it.
     async fn publish(
         &self,
-        tree: TreeId,
+        (tree, coverage): (TreeId, Option<&Coverage>),
         attachment: Option<Vec<u8>>,
-        decide: impl Fn(&Manifest) -> Option<(Generation, Edit)>,
-    ) -> Result<bool> {
+        decide: impl Fn(&Manifest) -> Option<Edit>,
+    ) -> Result<Option<Generation>> {
         let notice = transact!(self, |transaction| {
             transaction.attempt.proposal.attachments.extend(attachment.clone());
-            ManifestRows(&mut transaction).edit(tree, &decide).await
+            ManifestRows(&mut transaction).edit(tree, coverage, &decide).await
         });
-        let Some(notice) = notice else { return Ok(false) };
+        let Some(notice) = notice else { return Ok(None) };
+        let generation = notice.header.generation;
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
         self.announce(News::Edited(notice)).await;
-        Ok(true)
+        Ok(Some(generation))
     }
 
     pub(crate) async fn announce_reclaimable(&self) {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use conclave_runs::{Edit, Listed, Rank};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 
 use super::format::{self, header_key, run_key};
+use super::rivals::{Coverage, RecentFlushes};
 use super::{Header, Manifest, News, Notice};
 use crate::memory::Share;
 use crate::rows::end_of_prefix;
@@ -35,6 +36,21 @@ impl ManifestRows<'_> {
     }
 
     async fn header(&mut self, tree: TreeId) -> Result<Header> {
+        Ok(self.whole_header(tree).await?.0)
+    }
+
+    /// The tree's generation, unless `coverage` may have had a rival. The runs then say of its keys what they
+    /// said when it began.
+    pub async fn unless_rivalled(
+        &mut self,
+        tree: TreeId,
+        coverage: &Coverage,
+    ) -> Result<Option<Generation>> {
+        let (Header { generation, .. }, recent) = self.whole_header(tree).await?;
+        Ok(recent.admit(coverage, generation).then_some(generation))
+    }
+
+    async fn whole_header(&mut self, tree: TreeId) -> Result<(Header, RecentFlushes)> {
         let header = self.0.get(TreeId::MANIFESTS, &header_key(tree), Intent::Read).await?;
         Ok(header.map(format::header).transpose()?.unwrap_or_default())
     }
@@ -108,10 +124,12 @@ impl ManifestRows<'_> {
         reader
     }
 
+    /// With a `coverage` the edit is the next generation, and is made only if that has had no rival.
     pub(super) async fn edit(
         &mut self,
         tree: TreeId,
-        decide: &impl Fn(&Manifest) -> Option<(Generation, Edit)>,
+        coverage: Option<&Coverage>,
+        decide: &impl Fn(&Manifest) -> Option<Edit>,
     ) -> Result<Option<Notice>> {
         // A tree's manifest is removed after the tree, and must not then begin again.
         let (registry, key) = tree.registration();
@@ -119,11 +137,29 @@ impl ManifestRows<'_> {
             return Ok(None);
         }
         let manifest = self.read(tree).await?;
-        let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
-        let header =
-            Header { revision: manifest.header.revision.next(), generation, ..manifest.header };
+        let (mut header, mut recent) = self.whole_header(tree).await?;
+        if header != manifest.header {
+            return Err(Error::Conflict);
+        }
+        if let Some(coverage) = coverage {
+            let shared = &self.0.database.0;
+            if !recent.admit(coverage, header.generation)
+                && !shared.runtime.planted(Bug::FlushIgnoresRivals)
+            {
+                return Ok(None);
+            } else if coverage.after < header.generation {
+                shared.runtime.probe("transaction: a flush followed one of other keys");
+            }
+            // Earlier releases refuse the field, and their merges of leaves forget pending flushes.
+            if shared.membership.view().level >= Level::V0_4 {
+                recent.add(&coverage.keys, header.generation);
+            }
+            header.generation = header.generation.next();
+        }
+        let Some(edit) = decide(&manifest) else { return Ok(None) };
+        header.revision = header.revision.next();
         let notice = Notice { tree, header, edit };
-        self.write_edit(&notice).await?;
+        self.write_edit(&notice, recent).await?;
         if self.0.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
             self.0.database.announce(News::Edited(notice.clone())).await;
         }
@@ -142,10 +178,14 @@ impl ManifestRows<'_> {
         let (revision, generation) =
             (manifest.header.revision.next(), manifest.generation().next());
         let header = Header { revision, generation, floor: generation };
-        self.write_edit(&Notice { tree, header, edit }).await
+        self.write_edit(&Notice { tree, header, edit }, RecentFlushes::default()).await
     }
 
-    async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {
+    async fn write_edit(
+        &mut self,
+        Notice { tree, header, edit }: &Notice,
+        recent: RecentFlushes,
+    ) -> Result<()> {
         for &(_, run) in &edit.removed {
             // A row with long keys in it has pieces, which only a read of it finds.
             self.0.get(TreeId::MANIFESTS, &run_key(*tree, run), Intent::Write).await?;
@@ -158,7 +198,7 @@ impl ManifestRows<'_> {
                 &codec::encode(listed),
             )?;
         }
-        self.0.put(TreeId::MANIFESTS, &header_key(*tree), &codec::encode(header))
+        self.0.put(TreeId::MANIFESTS, &header_key(*tree), &format::encode_header(header, recent))
     }
 
     /// The header goes first, and with it the whole manifest. Returns whether nothing was left.

@@ -340,16 +340,16 @@ impl Transaction {
     }
 
     /// Writes again, unchanged, those of `rows` for which the leaves have no entry. They must be what
-    /// the runs of `generation` have. Returns false, and writes nothing, if there is a later one.
+    /// the runs had when `coverage` began. Returns false, and writes nothing, if that has had a rival.
     pub async fn promote(
         &mut self,
         tree: TreeId,
-        generation: Generation,
+        coverage: &crate::Coverage,
         rows: impl Iterator<Item = (&[u8], &[u8])>,
     ) -> Result<bool> {
-        if ManifestRows(self).read(tree).await?.generation() != generation {
+        let Some(generation) = ManifestRows(self).unless_rivalled(tree, coverage).await? else {
             return Ok(false);
-        }
+        };
         assert!(
             !self.attempt.proposal.writes.touches(tree),
             "invariant 7: a retrieval changes no row"
