@@ -4,7 +4,12 @@ Of three vote disks one was away, one had dropped a block of a log, and the thir
 Before a move, a log counted as whole once the seats that had *returned* were refilled. Nobody looked at those that had stayed.
 
 Each owner now reads and mends all that is needed on every online seat, and then once more what it has written meanwhile. A block that none of them has holds the move while a seat is away,
-until a checkpoint cuts it. So a vote moves later by the time that it takes to read the longest log, which was not measured. A block written between that second look and the move's epoch is not checked.
+until a checkpoint cuts it. So a vote moves later by the time that it takes to read the longest log, which was not measured.
+
+That left a narrower bug, which an independent review found by reading. A block written between the second look and the move's epoch was not checked. On five seats: one drops it, two copies rot,
+one seat is late, and the fifth moves as the writer dies. That is within the budget, and recovery stopped with an error. It was never silent, since a seat that has moved denies nothing.
+A third look would have left the same gap, so the design changed. The old disk now keeps its rings until every log is whole on the *new* seats, and whoever finds a block on no seat asks it.
+It costs one more read of the logs before that disk can be removed. Test: `a_seat_that_moves_does_not_take_along_a_commit_of_its_last_moment`; the planted bug `SeatLeavesWithItsRings` is the old way.
 
 Tests: `a_seat_that_moves_does_not_take_the_last_copy_of_a_commit_along`, and `a_disk_that_stays_away_keeps_its_seat_while_…`.
 

@@ -137,7 +137,12 @@ impl Log {
         if places.is_empty() {
             return Ok(());
         }
-        let (_, sources) = ring.read_all(piece, Priority::Background).await?;
+        let (_, mut sources) = ring.read_all(piece.clone(), Priority::Background).await?;
+        if places.iter().any(|place| self.remedy(place, &sources).is_none()) {
+            let unseated = ring.read_unseated(piece, Priority::Background).await?;
+            flaws.missed_copies |= unseated.contains(&None);
+            sources.extend(unseated);
+        }
         let remedy = |place: &Place| Some((*place, self.remedy(place, &sources)?));
         let remedies = Vec::from_iter(places.iter().filter_map(remedy));
         flaws.damaged += places.len() as u64;

@@ -184,6 +184,17 @@ impl Ring {
         }
     }
 
+    /// The copies on the disks that have no seat, which are kept until the log is whole without them. They can have a
+    /// block, but deny none. Call it after reading the seats, so that one which moves in between is not left out.
+    pub(crate) async fn read_unseated(
+        &self,
+        places: Places,
+        priority: Priority,
+    ) -> Result<Vec<Option<Bytes>>, Error> {
+        let read = |disk| self.read(disk, places.clone(), priority);
+        try_join_all(self.file.unseated_disks()?.into_iter().map(read)).await
+    }
+
     /// Writes one copy durably. Returns false, and perhaps does not, if the seat changes first.
     pub(crate) async fn write(
         &self,

@@ -196,6 +196,7 @@ impl Search<'_> {
     async fn poll(&self, numbers: Range<u64>) -> Result<Polls, Error> {
         let (ring, first) = (self.ring, numbers.start);
         let (quorum, copies) = ring.read_all(Places::Log(numbers.clone()), Priority::Redo).await?;
+        let unseated = ring.read_unseated(Places::Log(numbers.clone()), Priority::Redo).await?;
         let damage_denies = ring.runtime.planted(Bug::DamageDenies);
         let poll = |number| {
             let hear = |copy: &Bytes| {
@@ -212,7 +213,8 @@ impl Search<'_> {
             }
             let has = |word: &Option<_>| matches!(word, Some((Testimony::Has, _)));
             let holders = quorum.seats.iter().zip(&words).filter(|(_, word)| has(word));
-            let block = words.iter().find(|word| has(word)).cloned().flatten();
+            let of_unseated = unseated.iter().map(|copy| copy.as_ref().map(hear));
+            let block = words.iter().cloned().chain(of_unseated).find(has).flatten();
             Ok(Poll {
                 number,
                 found: block.and_then(|(_, block)| Some((Frame::of(number, &block)?, block))),

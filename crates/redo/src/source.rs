@@ -134,6 +134,11 @@ impl Source {
                     return found;
                 }
             }
+            let unseated = ring.read_unseated(Places::Log(numbers.clone()), Priority::Read).await?;
+            if let found @ Some(_) = unseated.iter().flatten().find_map(&mut look) {
+                ring.runtime.probe("redo: a reader turns to a disk that has lost its seat");
+                return Ok(found);
+            }
             if quorum.has_failed_seat(&answers) {
                 ring.before_retry(quorum.epoch).await?;
             }

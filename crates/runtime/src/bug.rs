@@ -73,6 +73,22 @@ bugs! {
     TimerGivesUpLastCopy,
     /// A disk without a mirror is taken back after a restart, although it lacks a write that has ended.
     IgnoreReceipts,
+    /// The rings of a disk that has lost its vote are freed before the logs are whole on the new seats.
+    SeatLeavesWithItsRings,
+
+    // Sites.
+    /// A log block counts as durable although a site with data, and a vote disk online, lacks it.
+    QuorumIgnoresZones,
+    /// A disk is mirrored within its own site.
+    MirrorsIgnoreZones,
+    /// A split keeps the most members, even if their site lacks some of the data.
+    SplitIgnoresZones,
+    /// A vote that has moved to another site stays there when its own has returned.
+    VotesStayAbroad,
+    /// A surviving site is opened although its disks had been left behind.
+    StaleSiteOpens,
+    /// A surviving site is opened as part of the old history, so that the lost disks can return as they are.
+    OpenedSiteKeepsLineage,
 
     // Runs.
     /// A run counts as written while its last blocks are still on their way.

@@ -54,6 +54,7 @@
 //!     It also lists what a resync overwrites, which may undo a write that races with it.
 //! 12. **Only its owner writes a ring.** No resync, move or check copies a block of one. A vote that moves arrives with
 //!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::seats`).
+//!     The old disk keeps its rings until they are whole on the new seats too.
 //! 13. **No timer gives up the last copy of anything.** A disk that stays away loses its vote, and later its copies, but only
 //!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
 //!

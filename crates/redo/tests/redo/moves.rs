@@ -2,11 +2,12 @@
 
 use conclave_cluster::Published;
 use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
-use conclave_simulator::{Lane, Outcome, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{Lane, Outcome, Probe, World, catch_bug, simulate};
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
 
-use crate::scene::Scene;
+use crate::scene::{GARBAGE, Scene};
 use crate::{SECOND, commit, ring_of, start_as};
 
 /// The seat of disk 11 is then blank, and no block of the log knows of it.
@@ -47,9 +48,10 @@ async fn the_writer_dies_as_hosts_are_added(scene: Scene, disks: &[u16], remove:
 fn a_writer_that_dies_as_a_seat_moves_needs_no_operator() {
     for (seats, groups) in [(3, 3), (5, 3), (5, 4), (5, 5)] {
         simulate(0..seats.into(), |world| async move {
-            let mut scene = Scene::with(&world, seats, groups, 1 << 20).await;
+            let scene = Scene::with(&world, seats, groups, 1 << 20).await;
             kill_the_writer_at_the_move(&scene);
-            scene.move_seat(1 + world.seed() as u16 % seats, 11).await;
+            scene.order_move(1 + world.seed() as u16 % seats, 11).await;
+            world.sleep(10 * SECOND).await;
             assert!(!scene.cluster.node(2).is_alive());
             scene.expect(Outcome::Whole).await;
         });
@@ -75,6 +77,50 @@ fn nor_does_one_that_dies_as_two_hosts_become_three() {
             .await;
         });
     }
+}
+
+/// A commit follows the last look at the log. One seat drops it, the copies of others rot, and one is merely late.
+async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, writer_dies: bool) {
+    let mut scene = Scene::set(&world, seats).await;
+    let (control, redo) = (scene.cluster.node(1), scene.writer().await);
+    let (moment, mut to_pause) = ("storage: a seat is about to move", Some(control.clone()));
+    world.observe(move |_, Probe(name)| {
+        to_pause.take_if(|_| *name == moment).inspect(|control| control.pause());
+    });
+    scene.order_move(2, 11).await;
+    world.until(PATIENCE, || world.probe_count(moment) > 0).await;
+    if seats == 5 {
+        world.cut_lane(&scene.cluster.node(2), &scene.cluster.disk(4), Lane::DiskData);
+    }
+    let last = scene.commit(b"a payment").await;
+    let filler = scene.peek(1, last + 20);
+    // A sealer looks only at the end of a log.
+    for _ in 0..[0, 20][world.seed() as usize % 2] {
+        scene.written.push((commit(&redo, b"another").await.unwrap(), b"another".to_vec()));
+    }
+    scene.poke(1, last, &filler);
+    (3..=seats).step_by(2).for_each(|disk| scene.poke(disk, last, &GARBAGE));
+    let mut writer = writer_dies.then(|| scene.cluster.node(2));
+    world.observe(move |_, Published { view, .. }| {
+        writer.take_if(|_| !view.has_online_seat(DiskId(2))).inspect(|writer| writer.cut_power());
+    });
+    control.resume();
+    world.sleep(10 * SECOND).await;
+    let view = scene.cluster.next_life(1).await.membership.view();
+    assert!(!view.has_online_seat(DiskId(2)));
+    assert!(writer_dies || view.removed_disks.contains(&DiskId(2)));
+    scene.kill_writer().await;
+    scene.expect(Outcome::Whole).await;
+}
+
+#[test]
+fn a_seat_that_moves_does_not_take_along_a_commit_of_its_last_moment() {
+    for (seats, writer_dies) in [(3, false), (3, true), (5, true)] {
+        simulate(0..4, |it| leave_the_last_copy_on_the_seat_that_moves(it, seats, writer_dies));
+    }
+    let scenario = |it| leave_the_last_copy_on_the_seat_that_moves(it, 5, true);
+    let failure = catch_bug(Bug::SeatLeavesWithItsRings, 0..2, scenario);
+    assert!(failure.contains("the outcome is Stops"), "{failure}");
 }
 
 #[test]

@@ -147,8 +147,8 @@ impl Scene {
         self.bring_back(&[disk]).await;
     }
 
-    /// Replaces disk `old` by `new`, in the same failure group. It returns once the seat has moved.
-    pub async fn move_seat(&mut self, old: u16, new: u16) {
+    /// Orders that disk `old` be replaced by `new`, in the same failure group.
+    pub async fn order_move(&self, old: u16, new: u16) {
         let life = self.cluster.next_life(1).await;
         self.cluster.start_disk(new);
         let add = Some(NewDisk {
@@ -160,6 +160,12 @@ impl Scene {
         });
         let order = Reshape { add, remove: Some(DiskId(old)), ..Reshape::default() };
         life.layers.group.reshape(order).await.unwrap();
+    }
+
+    /// The same, and it returns once the old disk is gone.
+    pub async fn move_seat(&mut self, old: u16, new: u16) {
+        self.order_move(old, new).await;
+        let life = self.cluster.next_life(1).await;
         let is_gone = || !life.membership.view().disks.contains_key(&DiskId(old));
         self.cluster.world.until(PATIENCE, is_gone).await;
         // The seat may have gone to another disk first, and move again.

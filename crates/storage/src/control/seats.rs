@@ -1,12 +1,14 @@
 //! Where the metadata lies, and moving a vote with all the files that go with it.
 //!
 //! The new disk first gets a copy of each such file, which every member writes and none reads. It catches
-//! up as in a resync, so its rings stay blank. One epoch then moves the seat. Once every member has adopted
-//! that, the old disk's copies are freed. Each step follows from the catalog and the view.
+//! up as in a resync, so its rings stay blank. One epoch then moves the seat. Once every log is whole on the
+//! new seats, the old disk's copies are freed. Each step follows from the catalog and the view.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use conclave_cluster::{Change, ProposeError, View};
+use conclave_runtime::Bug;
 use conclave_types::DiskId;
 
 use super::rebalance::Halt;
@@ -15,7 +17,7 @@ use crate::metadata::catalog::Record;
 use crate::metadata::layout::Halves;
 use crate::metadata::map::ExtentMap;
 use crate::protocol::MemberRequest;
-use crate::{Error, Obstacle, Placement};
+use crate::{Error, FileMap, Obstacle, Placement};
 
 impl Control {
     /// Sees to it that the catalog may grow by `bytes`. The caller must hold `changing`, and have no
@@ -55,7 +57,17 @@ impl Control {
     ) -> Result<bool, Halt> {
         let (node, seated) = (&self.node, BTreeSet::from_iter(view.vote_disks()));
         let votes = one_move_towards(votes, &seated, view);
-        if self.give_copies_to(&(&votes | &seated), view).await? {
+        // Until then a member may count on the word of a seat that has moved.
+        node.disks.await_adoption(view.epoch).await?;
+        let holders = &votes | &seated;
+        // A former seat has counted for blocks up to its last moment, and may have the only sound copy of one.
+        let loses_a_copy = |file: &Arc<FileMap>| !file.extents.disks().is_subset(&holders);
+        if self.list().iter().filter(|file| file.is_ring()).any(loses_a_copy)
+            && !node.runtime.planted(Bug::SeatLeavesWithItsRings)
+        {
+            self.require_whole_logs(view).await?;
+        }
+        if self.give_copies_to(&holders, view).await? {
             return Ok(true);
         }
         if votes == seated {
@@ -78,6 +90,15 @@ impl Control {
         // A disk that is rolled back to before the copying must not pass for one that has it.
         node.stamps.raise().await?;
         node.runtime.probe("storage: step seat filled");
+        self.require_whole_logs(view).await?;
+        node.runtime.probe("storage: a seat is about to move");
+        self.propose(Change::SetVoteDisks(votes)).await?;
+        node.runtime.probe("storage: step seat moved");
+        Ok(true)
+    }
+
+    async fn require_whole_logs(&self, view: &View) -> Result<(), Halt> {
+        let node = &self.node;
         // A member that has yet to open its logs knows of nothing to wait for. One that has asks about all.
         let is_unwatched = node.before_a_seat_moves.lock().is_none();
         if is_unwatched && self.list().iter().any(|file| file.is_ring())
@@ -89,16 +110,12 @@ impl Control {
         {
             return Err(Obstacle::Sealing.into());
         }
-        self.propose(Change::SetVoteDisks(votes)).await?;
-        node.runtime.probe("storage: step seat moved");
-        Ok(true)
+        Ok(())
     }
 
     /// Puts the metadata, or else one more file of the vote disks, on just these `holders`, which include
     /// the vote disks of `view`. Returns false if all are there.
     async fn give_copies_to(&self, holders: &BTreeSet<DiskId>, view: &View) -> Result<bool, Halt> {
-        // Until then a member may count on the word of a seat that has moved.
-        self.node.disks.await_adoption(view.epoch).await?;
         let (changing, geometry) = (self.changing.lock().await, self.geometry()?);
         let replan =
             |old: &ExtentMap| self.catalog.read(|it| it.space().replan(&geometry, old, holders));

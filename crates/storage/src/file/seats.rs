@@ -56,6 +56,14 @@ impl File {
         Ok(pieces.map(|mut it| if it.len() == 1 { it.remove(0) } else { it.concat().into() }))
     }
 
+    /// The disks that have a copy and no vote. One that has just lost its vote may have a block that no seat has.
+    pub fn unseated_disks(&self) -> Result<Vec<DiskId>, Error> {
+        let view = self.node.disks.view()?;
+        let holders = self.cached.map().map(|map| map.extents.disks()).unwrap_or_default();
+        let has_no_vote = |disk: &DiskId| view.disks.get(disk).is_some_and(|it| !it.vote);
+        Ok(holders.into_iter().filter(has_no_vote).collect())
+    }
+
     /// Reads some `blocks` of a register from every vote disk that is online.
     pub async fn read_editions(
         &self,
