@@ -306,6 +306,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'conclave_cluster_slot_lag_seconds{job="conclave",instance="db1"}', values: 1x19 61+60x20}
+    alert_rule_test:
+      - {alertname: ConclaveSlotBehind, eval_time: 19m}
+      - alertname: ConclaveSlotBehind
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "A replication slot is over five minutes behind."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_slots_lost{job="conclave",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: ConclaveSlotLost, eval_time: 19m}
+      - alertname: ConclaveSlotLost
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "A replication slot is lost."}
+
+  - interval: 1m
+    input_series:
       - {series: 'conclave_cluster_archive_lag_seconds{job="conclave",instance="db1"}', values: 1x19 61+60x20}
     alert_rule_test:
       - {alertname: ConclaveArchiveBehind, eval_time: 19m}

@@ -155,6 +155,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "No backup has finished for two days."}
 
+      - alert: ConclaveSlotBehind
+        expr: max by (job) (conclave_cluster_slot_lag_seconds) > 300
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A replication slot is over five minutes behind."}
+
+      - alert: ConclaveSlotLost
+        expr: max by (job) (conclave_cluster_slots_lost) > 0
+        labels: {severity: page}
+        annotations: {summary: "A replication slot is lost."}
+
       - alert: ConclaveArchiveBehind
         expr: max by (job) (conclave_cluster_archive_lag_seconds) > 60
         for: 1m

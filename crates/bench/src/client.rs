@@ -33,7 +33,7 @@ impl Failure {
         Self::Lost(io::Error::new(io::ErrorKind::InvalidData, what))
     }
 
-    fn parse(fields: &[u8]) -> Self {
+    pub fn parse(fields: &[u8]) -> Self {
         let field = |tag| {
             let found = fields.split(|&byte| byte == 0).find(|field| field.first() == Some(&tag));
             String::from_utf8_lossy(found.map_or(&[], |field| &field[1..])).into_owned()

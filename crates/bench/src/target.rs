@@ -93,12 +93,21 @@ impl Dialer {
     }
 
     pub async fn connect(&self, runtime: &Runtime, host: usize) -> Result<Connection, Failure> {
+        self.connect_with(runtime, host, ("application_name", "conclave bench")).await
+    }
+
+    /// With one startup parameter.
+    pub async fn connect_with(
+        &self,
+        runtime: &Runtime,
+        host: usize,
+        (name, value): (&str, &str),
+    ) -> Result<Connection, Failure> {
         let mut connection = Connection::new(self.open(runtime, &self.target.hosts[host]).await?);
         let Target { user, database, password, .. } = &self.target;
         connection.send(None, |body| {
             body.extend(PROTOCOL_3_0.to_be_bytes());
-            let name = "application_name\0conclave bench";
-            body.extend(format!("user\0{user}\0database\0{database}\0{name}\0\0").bytes());
+            body.extend(format!("user\0{user}\0database\0{database}\0{name}\0{value}\0\0").bytes());
         });
         loop {
             match connection.authentication_request().await? {

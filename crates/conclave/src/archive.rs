@@ -109,7 +109,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     let age = |time| {
         humantime::format_duration(Duration::from_secs(Time::from(now).since(time).as_secs()))
     };
-    let archives = status.readers.iter().map(|(name, archive)| {
+    let archives = status.of_kind(conclave_stream::Kind::Archive).map(|(name, archive)| {
         let lag = age(archive.through);
         match archive.last_break.filter(|_| archive.is_broken) {
             Some((_, why)) => format!("The archive {name} is broken, as {why}. `conclave archive` begins it again."),
@@ -118,7 +118,15 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
             None => format!("The archive {name} is {lag} behind."),
         }
     });
+    let slots = status.of_kind(conclave_stream::Kind::Slot).map(|(name, slot)| {
+        let lag = age(slot.through);
+        match slot.last_break.filter(|_| slot.is_broken) {
+            Some((_, why)) => format!("The replication slot {name} is lost, as {why}. Drop it, and have its client copy the tables again."),
+            None if *lag.get_ref() > LONG_LAG => format!("The replication slot {name} is {lag} behind. See that its client runs, or drop it."),
+            None => format!("The replication slot {name} is {lag} behind."),
+        }
+    });
     let backup =
         status.last_backup.map(|instant| format!("The last backup is {} old.", age(instant)));
-    backup.into_iter().chain(archives).collect()
+    backup.into_iter().chain(archives).chain(slots).collect()
 }

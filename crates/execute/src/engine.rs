@@ -161,6 +161,7 @@ struct Shared {
     budget: Arc<Budget>,
     spill_budget: Arc<Budget>,
     samples: Samples,
+    feed: crate::feed::Feed,
     /// The threads on which the workers of long queries may compute: half of all.
     worker_threads: Semaphore,
 }
@@ -177,6 +178,7 @@ impl Engine {
             Arc::new(Shared {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
+                feed: Default::default(),
                 locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
                 sequences: Sequences::start(router.database()),
@@ -207,6 +209,10 @@ impl Engine {
 
     pub fn locks(&self) -> &Locks {
         &self.0.locks
+    }
+
+    pub(crate) fn feed(&self) -> &crate::feed::Feed {
+        &self.0.feed
     }
 
     pub(crate) fn blockers(&self) -> &Blockers {

@@ -62,10 +62,13 @@
 //!   - *New trees and kept loads* are private until the commit, and used again only for the same.
 //!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
 //!     must choose the same (`replay::signal`).
+//!   - *A slot* is made, advanced or dropped once, and later runs are given the same result (`feed`).
 //!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
 //!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
 //!     A run that one step ends by its own doing is charged to no other.
+//! - **16. Every change of a published table is in its transaction's change log,** in the order in which it was made, and
+//!   after the table's definition at that time (`change::publish`). Rows that `ALTER TABLE` converts are no such change.
 
 #![recursion_limit = "256"] // A statement's future nests those of all the layers below.
 
@@ -80,6 +83,7 @@ pub mod deadline;
 pub mod define;
 mod engine;
 pub mod executor;
+mod feed;
 mod identity;
 pub mod large;
 pub mod lifetimes;

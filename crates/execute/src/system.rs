@@ -80,6 +80,7 @@ pub async fn read(
     match table.name {
         "pg_stat_activity" => activity(executor, &mut rows).await?,
         "pg_locks" => locks(executor, &mut rows).await?,
+        "pg_replication_slots" => Box::pin(crate::feed::list_slots(executor, &mut rows)).await?,
         _ => return table.read(executor, earlier),
     }
     Ok(executor.work.sight(rows.into_value()))

@@ -313,7 +313,7 @@ impl Work {
     }
 
     pub fn has_asked_for_one_snapshot(&self) -> bool {
-        self.attempt.isolation.has_one_snapshot()
+        self.attempt.isolation.has_one_snapshot() || self.transaction.has_imported_snapshot()
     }
 
     /// For a run that has yet to begin.
@@ -445,8 +445,10 @@ impl Work {
 
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
-        self.attempt.catalog =
-            Arc::new(write_change(&mut self.transaction, &self.attempt.catalog, edit).await?);
+        let (key, old) = (edit.key(), self.attempt.catalog.clone());
+        let new = write_change(&mut self.transaction, &old, edit).await?;
+        self.publish_definition(old.object(&key), new.object(&key))?;
+        self.attempt.catalog = Arc::new(new);
         self.transaction.change_horizons(self.attempt.catalog.horizons())?;
         self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
         self.follow_path();

@@ -74,6 +74,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("check_function_bodies", "on", Kind::Flag, false),
     ("client_encoding", "UTF8", Kind::Special, true),
     ("client_min_messages", "notice", Kind::Special, false),
+    ("data_directory_mode", "0700", Kind::Fixed, false),
     ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "iso,us", "mdy"]), true),
     ("deadlock_timeout", "1s", Kind::Free, false),
     // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
@@ -134,6 +135,8 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
     ("transaction_read_only", "off", Kind::Flag, false),
     ("transaction_timeout", "0", Kind::Only(&["0"]), false),
+    ("wal_level", "logical", Kind::Fixed, false),
+    ("wal_sender_timeout", "1min", Kind::Fixed, false),
     ("work_mem", "4MB", Kind::Free, false),
     ("xmloption", "content", Kind::Free, false),
 ];

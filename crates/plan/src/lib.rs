@@ -24,6 +24,7 @@ pub mod configuration;
 pub mod memory;
 pub mod plan;
 pub mod protocol;
+pub mod replication;
 pub mod routine;
 pub mod stop;
 pub mod system;

@@ -337,6 +337,24 @@ bugs! {
     StreamSkipsLostRedo,
     /// A new collector does not know which runs the segments have attached.
     StreamForgetsAttachments,
+    /// The runs into which a change log has spilled are not kept for the stream's readers.
+    StreamForgetsSpills,
+    /// A new collector counts the feed's positions from the start of the spool's last file.
+    FeedPositionsRestart,
+    /// A rollback to a savepoint leaves the change log as it is.
+    ChangesSurviveRollback,
+    /// A batch that is sent to a hub leaves its change log behind.
+    BatchLeavesChangesBehind,
+    /// A statement that is run in bulk logs no changes.
+    BulkLogsNoChanges,
+    /// A new slot begins at the end of the stream, instead of at its snapshot.
+    SlotBeginsLate,
+    /// A slot moves past what has been sent, although its client has not confirmed that.
+    SlotConfirmsWhatWasSent,
+    /// A slot moves on without storing the definitions of the tables at its new position.
+    SlotKeepsOldDefinitions,
+    /// A feed goes on after its role has lost the right to it.
+    FeedOutlivesRight,
     /// A reader does not look whether a segment follows the one before.
     ReaderIgnoresLinks,
     /// An archiver tells the cluster that it has segments before they are durable.

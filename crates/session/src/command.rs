@@ -308,23 +308,12 @@ impl Block {
                 set_modes(*modes, executor)?;
                 "SET"
             }
-            SetDefaultModes(modes) => {
-                if modes.isolation.is_some() {
-                    executor.set_parameter(
-                        "default_transaction_isolation",
-                        modes.isolation,
-                        false,
-                    )?;
-                }
-                if let Some(read_only) = modes.read_only {
-                    executor.set_parameter(
-                        "default_transaction_read_only",
-                        Some(&read_only.to_string()),
-                        false,
-                    )?;
-                }
-                "SET"
+            SetSnapshot(name) => {
+                self.warn_outside_block("SET TRANSACTION", sent, executor)?;
+                executor.identity()?;
+                executor.work.import_snapshot(name).await.map(|()| "SET")?
             }
+            SetDefaultModes(modes) => set_default_modes(*modes, executor).map(|()| "SET")?,
         })
     }
 
@@ -398,6 +387,14 @@ fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
     work.strategy.wants_snapshot |=
         work.attempt.configuration.is_read_only && work.request.is_interactive;
     Ok(())
+}
+
+fn set_default_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
+    if modes.isolation.is_some() {
+        executor.set_parameter("default_transaction_isolation", modes.isolation, false)?;
+    }
+    let Some(read_only) = modes.read_only else { return Ok(()) };
+    executor.set_parameter("default_transaction_read_only", Some(&read_only.to_string()), false)
 }
 
 fn show(name: Option<&str>, run: &Execute, executor: &mut Executor) -> Flow<()> {

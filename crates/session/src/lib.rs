@@ -57,6 +57,7 @@ use conclave_plan::configuration::Configuration;
 pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 pub use conclave_plan::protocol::*;
+pub use conclave_plan::replication;
 use conclave_plan::stop::{Abort, Stop, blames_a_failure, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
@@ -613,7 +614,7 @@ impl Session {
         }
     }
 
-    fn status(&self) -> TransactionStatus {
+    pub fn status(&self) -> TransactionStatus {
         match &self.state {
             State::Idle => TransactionStatus::Idle,
             State::Open(_, script) if script.block.is_failed => TransactionStatus::Failed,
@@ -644,6 +645,11 @@ impl Session {
             self.identity.activity.set_blocking_limits(current.blocking_limits);
             self.reported = current.clone();
         }
+    }
+
+    /// How it writes values as text.
+    pub fn context(&self) -> conclave_value::Context {
+        self.current_configuration().context_at(0)
     }
 
     /// When to give the client up, should it vanish.

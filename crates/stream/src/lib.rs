@@ -47,11 +47,11 @@ use serde::{Deserialize, Serialize};
 
 pub use apply::Applier;
 pub use attachment::Slice;
-pub use collector::{Order, Start};
+pub use collector::{Order, Reach, Start, Survey};
 pub use cursors::{Cursors, Rings, rings_of};
 pub use dating::Time;
-pub use register::{Reader, Status};
-pub use segment::{Commit, Link, Segment};
+pub use register::{Kind, Reader, Status};
+pub use segment::{Commit, Link, NO_TREE, Segment};
 pub use service::{Delivery, Request, Stream, is_whole};
 pub use spool::Place;
 

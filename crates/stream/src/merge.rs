@@ -15,7 +15,7 @@ use conclave_types::NodeId;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::segment::{Progress, SegmentBuilder};
+use crate::segment::{Progress, SegmentBuilder, append_part};
 use crate::tick::Tick;
 use crate::{Break, Commit, Result, Time, for_now};
 
@@ -57,9 +57,10 @@ impl Extract {
         for (end, record) in records.iter() {
             let logged = commits_of(record).map_err(|_| Break::RedoLost)?;
             let rank = logged.iter().map(|it| it.header.position).max().unwrap_or_default();
-            for LoggedCommit { header, attachments, rows } in logged {
-                if !rows.is_empty() || !attachments.is_empty() {
+            for LoggedCommit { header, attachments, rows, changes } in logged {
+                if !rows.is_empty() || !attachments.is_empty() || !changes.is_empty() {
                     let start = bytes.len();
+                    changes.iter().for_each(|part| append_part(part, &mut bytes));
                     rows.iter().for_each(|row| row.append_to(&mut bytes));
                     let rows = start..bytes.len();
                     commits.push_back(Extracted { rank, end, header, attachments, rows });

@@ -14,9 +14,37 @@ use crate::{Break, Link, Time};
 
 const FILE: &str = "db/stream/readers";
 
-/// So many, with names so long, fit a block.
-pub(crate) const READERS_MAX: usize = 8;
 pub(crate) const NAME_BYTES_MAX: usize = 400;
+/// The most that a reader takes beside its name, and the register beside its readers.
+const ENTRY_BYTES_MAX: usize = 60;
+
+/// What a reader is, which the start of its name says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Slot,
+    Standby,
+    Archive,
+}
+
+impl Kind {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Slot => "slot:",
+            Self::Standby => "standby:",
+            Self::Archive => "",
+        }
+    }
+
+    /// The name under which the stream knows it.
+    pub fn reader(self, name: &str) -> String {
+        [self.prefix(), name].concat()
+    }
+
+    fn split(reader: &str) -> (Self, &str) {
+        let part = |kind: Self| Some((kind, reader.strip_prefix(kind.prefix())?));
+        part(Self::Slot).or(part(Self::Standby)).unwrap_or((Self::Archive, reader))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reader {
@@ -37,6 +65,14 @@ pub struct Status {
     pub readers: BTreeMap<String, Reader>,
     /// The instant of the last backup that was finished.
     pub last_backup: Option<Time>,
+}
+
+impl Status {
+    /// Each with the name that [`Kind::reader`] was given.
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (&str, &Reader)> {
+        let all = self.readers.iter().map(|(name, reader)| (Kind::split(name), reader));
+        all.filter_map(move |((own, name), reader)| (own == kind).then_some((name, reader)))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +106,17 @@ impl Register {
         let block = Frame::seal(self, &[]).padded();
         assert_eq!(block.len(), BLOCK_SIZE, "the readers fit a block");
         file.write(self.version % 2 * BLOCK_SIZE as u64, block, Priority::Read).await
+    }
+
+    pub fn has_room_for(&self, name: &str) -> bool {
+        let names = self.status.readers.keys().map(String::len).chain([name.len(), 0]);
+        names.map(|bytes| bytes + ENTRY_BYTES_MAX).sum::<usize>() <= BLOCK_SIZE
+    }
+
+    /// The feed's position at which a new stream begins. It is above those of earlier ones, which had the
+    /// register written far more often than once in 4 GiB.
+    pub fn first_offset(&self) -> u64 {
+        (self.version + 1) << 32
     }
 
     /// The number of the last segment that no reader needs, if any reader is left.
@@ -122,8 +169,14 @@ mod tests {
 
     #[test]
     fn the_largest_register_fits_a_block() {
-        let names = (0..READERS_MAX).map(|it| it.to_string().repeat(NAME_BYTES_MAX));
-        assert_eq!(Frame::seal(&example(names, u64::MAX), &[]).padded().len(), BLOCK_SIZE);
+        for (length, most) in [(NAME_BYTES_MAX, 8), (68, 31), (2, 65)] {
+            let name = |number: usize| format!("{number:0length$}");
+            let register = |count| example((0..count).map(name), u64::MAX);
+            assert!(
+                register(most - 1).has_room_for(&name(0)) && !register(most).has_room_for(&name(0))
+            );
+            assert_eq!(Frame::seal(&register(most), &[]).padded().len(), BLOCK_SIZE);
+        }
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! A segment is a frame. Its head is a [`Header`], and its body a series of commits:
 //!
 //! ```text
-//! commit   an `Entry` in the common encoding, and then its rows as the redo has them
+//! commit   an `Entry` in the common encoding, any parts, and then its rows as the redo has them
+//! part     of its change log: a zero, with which no row begins, a length, and the part as the redo has it
 //! ```
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use conclave_pages::{CommitHeader, Lsn, Position};
 use conclave_runs::RunMeta;
-use conclave_transaction::{Attachment, TreeId};
+use conclave_transaction::{Attachment, ChangePart, TreeId};
 use conclave_tree::Row;
 use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,24 @@ use serde::{Deserialize, Serialize};
 use crate::dating::Dating;
 use crate::frame::{Frame, Packed};
 use crate::{Cursors, Flaw, Time};
+
+/// Stands for the tree of the runs into which a change log has spilled.
+pub const NO_TREE: TreeId = TreeId::MANIFESTS;
+
+/// What a change log takes of the feed's positions beyond its bytes.
+const SPAN_OVERHEAD: u64 = 64;
+
+pub(crate) fn append_part(part: &[u8], output: &mut Vec<u8>) {
+    output.push(0);
+    codec::append_number(output, part.len() as u64);
+    output.extend_from_slice(part);
+}
+
+fn take_part<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = input.strip_prefix(&[0])?;
+    let length = codec::try_take_number(&mut rest)?;
+    rest.split_off(..length as usize).inspect(|_| *input = rest)
+}
 
 /// Names a segment, and with it all before it. Number 0 stands before a stream's first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +63,8 @@ pub(crate) struct Header {
     previous: Link,
     pub progress: Progress,
     latest_lives: BTreeMap<NodeId, Incarnation>,
-    attached: Vec<(TreeId, RunMeta)>,
+    /// Those of [`NO_TREE`] come last.
+    pub attached: Vec<(TreeId, RunMeta)>,
 }
 
 /// Its signed numbers are differences from those of the commit before.
@@ -72,6 +92,7 @@ pub struct Commit<'a> {
     pub header: CommitHeader,
     /// They take effect before the rows.
     pub attachments: Vec<Attachment>,
+    /// After the parts of its change log.
     pub(crate) rows: &'a [u8],
 }
 
@@ -81,7 +102,23 @@ impl<'a> Commit<'a> {
     }
 
     pub fn rows(&self) -> Result<Vec<Row<'a>>, Flaw> {
-        conclave_tree::rows(self.rows).ok_or(Flaw::Malformed)
+        let mut rows = self.rows;
+        while take_part(&mut rows).is_some() {}
+        conclave_tree::rows(rows).ok_or(Flaw::Malformed)
+    }
+
+    pub fn change_log(&self) -> impl Iterator<Item = Result<ChangePart<'a>, Flaw>> + use<'a> {
+        let mut rest = self.rows;
+        std::iter::from_fn(move || {
+            Some(ChangePart::decode(take_part(&mut rest)?).ok_or(Flaw::Malformed))
+        })
+    }
+
+    /// How many of the feed's positions it takes: none unless it has a change log, and else over one for each byte.
+    pub fn span(&self) -> u64 {
+        let length =
+            self.change_log().flatten().map(|part| part.length()).reduce(u64::saturating_add);
+        length.map_or(0, |length| length.saturating_add(SPAN_OVERHEAD))
     }
 
     /// The commits in what [`Segment::unpack`] has given.
@@ -112,10 +149,19 @@ pub(crate) struct SegmentBuilder {
     body: Vec<u8>,
     last: [u64; 3],
     attached: Vec<(TreeId, RunMeta)>,
+    /// That of all its commits.
+    pub span: u64,
 }
 
 impl SegmentBuilder {
-    pub fn push(&mut self, Commit { member, end, header, attachments, rows }: Commit) {
+    pub fn push(&mut self, commit: Commit) {
+        self.span += commit.span();
+        for part in commit.change_log() {
+            if let Ok(ChangePart::Spilled { runs, .. }) = part {
+                self.attached.extend(runs.into_iter().map(|run| (NO_TREE, run)));
+            }
+        }
+        let Commit { member, end, header, attachments, rows } = commit;
         for Attachment::Runs { tree, runs, .. } in &attachments {
             self.attached.extend(runs.iter().map(|run| (*tree, run.clone())));
         }
@@ -146,11 +192,12 @@ impl SegmentBuilder {
     }
 
     pub fn finish(
-        self,
+        mut self,
         previous: Link,
         progress: Progress,
         latest_lives: BTreeMap<NodeId, Incarnation>,
     ) -> Segment {
+        self.attached.sort_by_key(|(tree, _)| *tree == NO_TREE);
         let header = Header { previous, progress, latest_lives, attached: self.attached };
         Segment::of(Frame::seal(&header, &self.body)).expect("it was just made")
     }
@@ -201,7 +248,13 @@ impl Segment {
 
     /// The runs of its commits' attachments.
     pub fn attached(&self) -> &[(TreeId, RunMeta)] {
-        &self.header.attached
+        let all = &self.header.attached;
+        &all[..all.partition_point(|(tree, _)| *tree != NO_TREE)]
+    }
+
+    /// That of all its commits.
+    pub(crate) fn span(&self) -> Result<u64, Flaw> {
+        Commit::all_of(&self.unpack()?).map(|commit| Ok(commit?.span())).sum()
     }
 
     pub fn unpack(&self) -> Result<Vec<u8>, Flaw> {
@@ -258,6 +311,14 @@ pub(crate) mod tests {
             segment.link_after(Link { hash: 1, ..Link::start_of(77) }),
             Err(Flaw::Unlinked(0))
         );
+    }
+
+    #[test]
+    fn golden_bytes_of_a_commit_with_a_change_log() {
+        let [plain, other] = commits();
+        let commit = Commit { rows: b"\0\x04\x01abc\x40\x09\x01\x01k\x01v", ..other };
+        assert!(commit.change_log().eq([Ok(ChangePart::Inline(b"abc"))]));
+        assert_eq!((commit.rows(), commit.span(), plain.span()), (plain.rows(), 67, 0));
     }
 
     #[test]

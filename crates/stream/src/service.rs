@@ -165,6 +165,12 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Call, Request, Delivery, Result<tick::Answer>);
+        conclave_simulator::fuzz_codec!(
+            Call,
+            Request,
+            Delivery,
+            crate::Survey,
+            Result<tick::Answer>
+        );
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use conclave_runs::RunId;
+use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, File, Options, Priority};
 use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
@@ -67,24 +68,37 @@ pub(crate) struct Opening {
     pub progress: Progress,
     /// The runs that a reader may yet need, each with the segment that attaches it.
     pub attached: BTreeMap<RunId, u64>,
+    /// The feed's position after `link`. It is the body of the frame, and without one it is 0.
+    #[serde(skip)]
+    pub offset: u64,
 }
 
 impl Opening {
-    pub fn pass(&mut self, segment: &Segment) {
+    pub fn pass(&mut self, segment: &Segment, span: u64) {
+        self.offset += span;
         (self.link, self.progress) = (segment.link(), segment.header.progress.clone());
-        self.attached.extend(segment.attached().iter().map(|(_, run)| (run.id, self.link.number)));
+        self.attached
+            .extend(segment.header.attached.iter().map(|(_, run)| (run.id, self.link.number)));
     }
 
     /// Where the stream stands at the end of `file`, unless its writer did not even open it.
-    pub async fn after(group: &DiskGroup, file: SpoolFile) -> Result<Option<Self>> {
+    pub async fn after(
+        runtime: &Runtime,
+        group: &DiskGroup,
+        file: SpoolFile,
+    ) -> Result<Option<Self>> {
         let mut frames = Frames::open(group, Place { file, offset: 0 }).await?;
         let Some(frame) = frames.next().await? else { return Ok(None) };
-        let (mut opening, _) = frame.open::<Self>().map_err(|_| Break::Lost)?;
+        let (mut opening, body) = frame.open::<Self>().map_err(|_| Break::Lost)?;
+        let body = body.unpack().map_err(|_| Break::Lost)?;
+        opening.offset = body.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
         let mut last = (0, frame);
         while let (offset, Some(frame)) = (frames.place.offset, frames.next().await?) {
             let segment = Segment::of(frame).map_err(|_| Break::Lost)?;
             segment.link_after(opening.link).map_err(|_| Break::Lost)?;
-            opening.pass(&segment);
+            let span = segment.span().map_err(|_| Break::Lost)?;
+            opening
+                .pass(&segment, if runtime.planted(Bug::FeedPositionsRestart) { 0 } else { span });
             last = (offset, segment.frame);
         }
         // Its writer may have died before all copies had it.
@@ -122,7 +136,7 @@ impl Appender {
         opening: &Opening,
         room: u64,
     ) -> Result<Self> {
-        let frame = Frame::seal(opening, &[]);
+        let frame = Frame::seal(opening, &opening.offset.to_le_bytes());
         let size = (frame.padded_length() + room).next_multiple_of(group.extent_size());
         let place = Place {
             file: SpoolFile { spool, index, first: opening.link.number + 1, size },

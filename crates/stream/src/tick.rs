@@ -41,6 +41,8 @@ pub(crate) enum Round {
     Tell,
     Raise(Reading),
     End,
+    /// No part of a tick. Every commit that has a position is then in its log, or has given up.
+    OutwaitWriters,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
     match round {
         Round::Tell => {}
         Round::Raise(boundary) => pages.clock().observe(boundary),
+        Round::OutwaitWriters => pages.outwait_writers().await,
         Round::End => pages.durable(pages.log_end()).await.map_err(for_now)?,
     }
     let now = pages.runtime().wall_clock().into();
@@ -89,7 +92,7 @@ impl Tick {
     }
 }
 
-async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<Vec<Answer>> {
+pub(crate) async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<Vec<Answer>> {
     let (runtime, call) = (pages.runtime(), &codec::encode(&Call::Tick(round)));
     let ask = |member: Member| async move {
         if runtime.buggify("stream: a member is asked late") {

@@ -92,6 +92,7 @@ impl Transaction {
         let can_leave = proposal.locks.watches.is_empty()
             && self.origin.is_none()
             && !proposal.reads.has_ranges()
+            && !proposal.change_log.has_spilled()
             && !changes_trees;
         can_leave.then_some((assumption.tree, &assumption.key[..]))
     }
@@ -107,6 +108,12 @@ impl Transaction {
         codec::encode_into(&all, output);
         for write in self.attempt.proposal.writes.iter().filter(|_| with_writes) {
             codec::encode_into::<Write>(&(write.tree, write.key, write.value), output);
+        }
+        // The change log passes for a write to the manifests, of which a batch has none.
+        let with_changes =
+            with_writes && !self.database.0.runtime.planted(Bug::BatchLeavesChangesBehind);
+        for part in self.attempt.proposal.attachments.iter().filter(|_| with_changes) {
+            codec::encode_into::<Write>(&(TreeId::MANIFESTS, &part[1..], None), output);
         }
         Ok(())
     }
@@ -135,6 +142,10 @@ impl Transaction {
         }
         self.attempt.proposal.assumptions = others;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
+            if tree == TreeId::MANIFESTS {
+                self.log_change(|log| log.extend_from_slice(key))?;
+                continue;
+            }
             self.attempt.proposal.writes.set(tree, key, value, None);
             if index % (4 * WAVE) == 0 {
                 self.account_for_memory()?;

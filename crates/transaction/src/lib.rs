@@ -21,8 +21,8 @@
 //! | `turns` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
-//! | `stream` | reading commits back from the logs |
 //! | `copy` | what differs in a cluster that is not the primary |
+//! | `stream`, `change_log` | reading commits back from the logs, and what else they tell such a reader |
 //! | `retention` | ages and horizons, by which rows expire |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
@@ -62,6 +62,7 @@
 mod access_set;
 mod batch;
 mod bulk;
+mod change_log;
 mod clutter;
 mod cold;
 mod commit;
@@ -99,10 +100,11 @@ mod writes;
 
 pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
+pub use change_log::{ChangePart, ChangeSpiller, SpilledChanges};
 pub use clutter::{Clutter, ClutterMeter};
 pub use cold::unless_tombstone;
 pub use commit::{Commit, Committer, Confirmation, Validated};
-pub use conclave_runs::{Prefixer, Purpose};
+pub use conclave_runs::{Prefixer, Purpose, RunMeta};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
 pub use copy::{ReplayPause, UNFINISHED_KEY, tree_kept_by};
@@ -125,7 +127,7 @@ pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
-pub use snapshot::Bequest;
+pub use snapshot::{Bequest, ExportedSnapshot, era_of};
 pub use stream::{Attachment, LoggedCommit, commits_of};
 pub use transaction::{Premise, Transaction};
 pub use writes::Savepoint;

@@ -11,13 +11,15 @@ use conclave_tree::{Row, TreeId};
 use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, Transaction};
+use crate::{ChangePart, Error, Result, Transaction};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct LoggedCommit<'a> {
     pub header: CommitHeader,
     pub attachments: Vec<Attachment>,
     pub rows: Vec<Row<'a>>,
+    /// Each is for [`ChangePart::decode`].
+    pub changes: smallvec::SmallVec<[&'a [u8]; 1]>,
 }
 
 /// Changes that did not go through the log.
@@ -51,9 +53,12 @@ fn parse(record: &[u8]) -> Option<Vec<LoggedCommit<'_>>> {
     for entry in conclave_pages::entries(record) {
         match (entry, commits.last_mut()) {
             (Entry::Tagged(Tag::COMMIT, bytes), _) => {
-                let (header, (attachments, rows)) =
+                let (header, (attachments, rows, changes)) =
                     (CommitHeader::decode(bytes)?, Default::default());
-                commits.push(LoggedCommit { header, attachments, rows });
+                commits.push(LoggedCommit { header, attachments, rows, changes });
+            }
+            (Entry::Tagged(Tag::ATTACHMENT, bytes), commit) if ChangePart::is_one(bytes) => {
+                commit?.changes.push(bytes);
             }
             (Entry::Tagged(Tag::ATTACHMENT, bytes), commit) => {
                 commit?.attachments.push(codec::decode(bytes).ok()?);

@@ -162,6 +162,11 @@ impl WriteSet {
         Savepoint(self.changes.len())
     }
 
+    /// The point after all writes so far, which is not for rolling back to.
+    pub fn end(&self) -> Savepoint {
+        Savepoint(self.changes.len())
+    }
+
     pub fn has_savepoints(&self) -> bool {
         self.has_savepoints
     }

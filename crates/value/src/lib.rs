@@ -27,6 +27,7 @@ mod inet;
 mod json;
 pub mod key;
 pub mod keywords;
+mod lsn;
 mod numeric;
 mod record;
 mod resolve;
@@ -46,6 +47,7 @@ pub use functions::{
     Comparison, Function, has_function, is_built_in, resolve_function, resolve_operator,
 };
 pub use inet::Inet;
+pub use lsn::Lsn;
 pub use numeric::Numeric;
 pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};

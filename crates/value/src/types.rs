@@ -87,6 +87,7 @@ types! {
     AnyArray (2277, 0, -1, "anyarray", "anyarray"),
     /// A type like any other, which came later.
     Inet (869, 1041, -1, "inet", "inet"),
+    Lsn (3220, 3221, 8, "pg_lsn", "pg_lsn"),
 }
 
 /// A type as it is stored and sent. The flag makes it an array.
@@ -208,6 +209,7 @@ impl Type {
     /// Whether [`crate::key::decode`] reads it, so that an index can have it.
     pub fn is_indexable(self) -> bool {
         !(self.element().is_some() || self.is_row() || self.is_reference() || self.is_json())
+            && self != Self::Lsn
     }
 
     pub const fn is_json(self) -> bool {

@@ -55,14 +55,14 @@ pub(crate) async fn serve(
     }
 }
 
-struct Connection {
-    runtime: Runtime,
-    registration: Registration,
-    socket: Socket,
-    session: Session,
-    engine: Option<Engine>,
+pub(crate) struct Connection {
+    pub runtime: Runtime,
+    pub registration: Registration,
+    pub socket: Socket,
+    pub session: Session,
+    pub engine: Option<Engine>,
     welcome: Welcome,
-    batch: Vec<Request>,
+    pub batch: Vec<Request>,
 }
 
 impl Connection {
@@ -107,6 +107,9 @@ impl Connection {
                 }
             };
             self.socket.note_request()?;
+            if self.socket.replication.is_some() {
+                Box::pin(self.answer_replication_command()).await?;
+            }
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {
@@ -157,7 +160,7 @@ impl Connection {
         Ok(true)
     }
 
-    async fn write_out(&mut self) -> Result<(), End> {
+    pub async fn write_out(&mut self) -> Result<(), End> {
         loop {
             tokio::select! {
                 biased;
@@ -217,7 +220,7 @@ impl Connection {
         }
     }
 
-    fn require_welcome(&self) -> Result<(), SqlError> {
+    pub fn require_welcome(&self) -> Result<(), SqlError> {
         match self.welcome {
             _ if let Some(error) = self.session.canceller().termination() => Err(error),
             _ if self.socket.is_in_doubt => Err(SqlError::new(
@@ -235,7 +238,7 @@ impl Connection {
         }
     }
 
-    fn catch_up(&mut self) {
+    pub fn catch_up(&mut self) {
         let (engine, welcome) = self.registration.shared.standing();
         if self.engine.as_ref().is_some_and(|old| engine.as_ref().is_none_or(|new| !new.is(old))) {
             self.session.release_engine();

@@ -23,6 +23,7 @@
 //! 7. Logins and refusals make the log grow only by short lines, and at a bounded rate. (`audit`)
 //! 8. Nothing is run after an answer of 08007, which the call that got it could still overtake. The connection
 //!    is closed as in a drain.
+//! 9. Only a role with the right `REPLICATION` is sent the feed, and for at most a second after it has lost that. (`replication`)
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.
 
@@ -33,6 +34,7 @@ mod decode;
 mod encode;
 mod guesses;
 mod login;
+mod replication;
 mod scram;
 mod server;
 mod socket;

@@ -116,6 +116,7 @@ async fn start_session(
         )
     })?;
     let database = take("database").unwrap_or_else(|| name.clone());
+    let replication = take("replication");
 
     let is_administrator = name == registration.shared.administrator;
     let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;
@@ -123,6 +124,9 @@ async fn start_session(
     assert!(login.is_some() || is_administrator, "a password has matched a decoy");
     let engine = registration.shared.standing().0.ok_or_else(not_serving)?;
     let admission = engine.admit(&database, login.as_ref().map(|login| login.oid)).await?;
+    let own = engine.clone().for_role(login.as_ref().map(|login| login.oid));
+    socket.replication =
+        crate::replication::Replication::admit(replication, own, &admission).await?;
     let user = User { name: name.as_str().into(), is_administrator };
     let mut session = Session::admitted(user, &admission, &options)?;
     login.iter().for_each(|login| session.identify_role(login.oid));

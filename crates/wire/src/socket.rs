@@ -88,6 +88,8 @@ pub(crate) struct Socket {
     pub is_trusted: bool,
     /// Who has logged in, and the session's pid.
     pub user: Option<(String, u32)>,
+    /// Present if that was as a replication connection.
+    pub replication: Option<Box<crate::replication::Replication>>,
     /// The session's, once there is one.
     pub canceller: Canceller,
     /// The session's termination has ended a request. The client hears of it once, as the connection's end.
@@ -122,6 +124,7 @@ impl Socket {
             budget: None,
             is_trusted: false,
             user: None,
+            replication: None,
             canceller: Canceller::default(),
             is_cut_short: false,
             is_in_doubt: false,

@@ -214,7 +214,8 @@ fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet
         (_, Some(Object::Table(table))) => held.contains(&table.storage_id()),
         // No statement can see a password.
         (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))
-            if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)),
+            if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)
+                && old.can_replicate == new.can_replicate),
         _ => false,
     }
 }

@@ -11,7 +11,9 @@ use conclave_plan::plan::{Action, CopyIn, Modify, Node, Plan};
 use conclave_plan::protocol::{Format, Response};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
-use conclave_transaction::{BulkLoad, Error, FreshTree, Intent, Lock, Patch, Purpose};
+use conclave_transaction::{
+    BulkLoad, Error, FreshTree, Intent, Lock, Patch, Purpose, SpilledChanges,
+};
 use conclave_value::Value;
 use conclave_value::copy::{CopyFormat, CopyOptions};
 
@@ -204,7 +206,10 @@ impl Changer<'_, '_> {
         if let Some(recipe) = &recipe
             && let Some(load) = recipe.reuse(self.executor).await?
         {
-            return self.install(modify, load.built).await.map(|()| Staged::Loaded(load.count));
+            return self
+                .install(modify, load.built, load.logged)
+                .await
+                .map(|()| Staged::Loaded(load.count));
         }
         if let Node::CopyIn(_) = modify.source {
             // One that fails has no load, and yet is run again if a savepoint catches that.
@@ -238,10 +243,25 @@ impl Changer<'_, '_> {
             };
             (Built::Trees(trees), count)
         };
+        let logged = self.end_bulk_publishing().await?;
         if let Some(recipe) = recipe {
-            recipe.keep(self.executor, &built, count).await?;
+            recipe.keep(self.executor, (&built, &logged), count).await?;
         }
-        self.install(modify, built).await.map(|()| Staged::Loaded(count))
+        self.install(modify, built, logged).await.map(|()| Staged::Loaded(count))
+    }
+
+    /// Puts the next change in the frame: a staged one, or else the source's. The last that was staged leaves
+    /// the frame as the source expects to find it.
+    pub(super) async fn next_of_all(
+        &mut self,
+        modify: &Modify,
+        staged: Option<&[Value]>,
+        changes: &mut Changes,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let Some(row) = staged else { return self.next_change(modify, changes, frame).await };
+        frame.restore(modify.carried.iter().copied(), row);
+        Ok(true)
     }
 
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
@@ -327,7 +347,18 @@ impl Changer<'_, '_> {
         Ok(false)
     }
 
-    async fn install(&mut self, modify: &Modify, built: Built) -> Flow<()> {
+    async fn install(
+        &mut self,
+        modify: &Modify,
+        built: Built,
+        logged: Option<SpilledChanges>,
+    ) -> Flow<()> {
+        self.install_rows(modify, built).await?;
+        logged.into_iter().for_each(|it| self.executor.work.transaction.log_spilled_changes(it));
+        Ok(())
+    }
+
+    async fn install_rows(&mut self, modify: &Modify, built: Built) -> Flow<()> {
         self.executor.work.note_bulk();
         let trees = match built {
             Built::Patches(patches) => return self.apply_patches(modify, &patches).await,
@@ -379,6 +410,7 @@ impl Changer<'_, '_> {
             let row = staged.get(position).expect("it is there");
             self.check_row(table, row)?;
             loader.push(row, self.executor).await?;
+            self.publish_in_bulk(table, None, Some(row)).await?;
             self.executor.tick().await?;
         }
         drop(staged);
@@ -386,6 +418,7 @@ impl Changer<'_, '_> {
         while self.next_change(modify, changes, frame).await? {
             self.check_row(table, modify.new_row(&frame.slots))?;
             loader.push(modify.new_row(&frame.slots), self.executor).await?;
+            self.publish_in_bulk(table, None, Some(modify.new_row(&frame.slots))).await?;
             count += 1;
         }
         self.executor.set_loading(false);

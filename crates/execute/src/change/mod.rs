@@ -7,6 +7,7 @@ mod modify;
 mod parents;
 mod partners;
 mod patch;
+mod publish;
 mod rebuild;
 mod reference;
 mod reuse;
@@ -41,6 +42,8 @@ pub struct Changer<'e, 'a> {
     returns_rows: bool,
     /// The transaction itself reads the rows of that change, as they are now, and nothing else runs meanwhile.
     reads_afresh: bool,
+    /// Takes the change log of a statement that is run in bulk.
+    spiller: Option<Box<conclave_transaction::ChangeSpiller>>,
 }
 
 impl<'e, 'a> Changer<'e, 'a> {
@@ -56,6 +59,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             is_batch: false,
             returns_rows: false,
             reads_afresh: false,
+            spiller: None,
         }
     }
 }

@@ -74,17 +74,12 @@ impl Changer<'_, '_> {
             Loader::for_purpose(self.executor, table, &Vec::from_iter(table.paths()), purpose);
         self.executor.set_loading(true);
         self.returns_rows = returned.is_some();
-        loop {
-            // The last staged change leaves the frame as the source expects to find it.
-            if let Some(row) = staged.get(count) {
-                frame.restore(modify.carried.iter().copied(), row);
-            } else if !self.next_change(modify, changes, frame).await? {
-                break;
-            }
+        while self.next_of_all(modify, staged.get(count), changes, frame).await? {
             let old = (!modify.is_insert()).then(|| modify.before_image(&frame.slots));
             let new = (!is_delete).then(|| modify.new_row(&frame.slots));
             new.map(|row| self.check_row(table, row)).transpose()?;
             loader.replace(old, new, self.executor).await?;
+            self.publish_in_bulk(table, old, new).await?;
             if let Some(rows) = &mut returned {
                 if self.executor.work.request.is_interactive {
                     self.note_returned(table, old, new)?;

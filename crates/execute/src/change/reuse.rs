@@ -67,7 +67,12 @@ impl<'a> Recipe<'a> {
     }
 
     /// Must precede the change of the table.
-    pub async fn keep(&self, executor: &mut Executor<'_>, built: &Built, count: u64) -> Flow<()> {
+    pub async fn keep(
+        &self,
+        executor: &mut Executor<'_>,
+        (built, logged): (&Built, &Option<conclave_transaction::SpilledChanges>),
+        count: u64,
+    ) -> Flow<()> {
         let work = &mut *executor.work;
         // What an earlier run built here did not fit, and takes space.
         work.tape.loads.retain(|load| load.statement != work.attempt.statement);
@@ -84,6 +89,7 @@ impl<'a> Recipe<'a> {
             table: self.statement.0.table.oid,
             recipe,
             built,
+            logged: logged.clone(),
             count,
             positions,
             drawn,
@@ -120,7 +126,7 @@ impl<'a> Recipe<'a> {
         table.paths().for_each(|path| definition.set_tree(path, Table::NO_TREE));
         // A patch does not depend on the rows either: it is checked against them each time.
         let is_patch = matches!(built, Built::Patches(_));
-        hasher.add(&codec::encode(&(definition, is_patch)));
+        hasher.add(&codec::encode(&(definition, is_patch, table.is_published())));
         let mut reader = TableReader::whole(table);
         while !is_patch && let Some(row) = reader.next(executor).await? {
             buffer.clear();

@@ -25,7 +25,7 @@ impl Changer<'_, '_> {
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.executor.engine.runtime().probe("sql: rewrote a table for an update or a delete");
         if matches!(modify.action, Action::Delete { .. }) && touches_every_row(modify) {
-            return self.rewrite_as_empty(modify, staged.len() as u64, changes, frame).await;
+            return self.rewrite_as_empty(modify, &staged, changes, frame).await;
         }
         let table = &modify.table;
         assert!(
@@ -37,13 +37,7 @@ impl Changer<'_, '_> {
             (self.executor.engine.database().bulk_load(), Vec::new(), 0);
         self.let_go().await?;
         self.executor.set_loading(true);
-        loop {
-            // The last staged change leaves the frame as the source expects to find it.
-            if let Some(row) = staged.get(count) {
-                frame.restore(modify.carried.iter().copied(), row);
-            } else if !self.next_change(modify, changes, frame).await? {
-                break;
-            }
+        while self.next_of_all(modify, staged.get(count), changes, frame).await? {
             table.encode_key(modify.before_image(&frame.slots), &mut key);
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
@@ -54,6 +48,9 @@ impl Changer<'_, '_> {
                 )?;
                 loader.push(modify.new_row(&frame.slots), self.executor).await?;
             }
+            let new = matches!(modify.action, Action::Update { .. })
+                .then(|| modify.new_row(&frame.slots));
+            self.publish_in_bulk(table, Some(modify.before_image(&frame.slots)), new).await?;
             count += 1;
             self.executor.tick().await?;
         }
@@ -63,17 +60,20 @@ impl Changer<'_, '_> {
         Ok((loader.finish(self.executor).await?, count as u64))
     }
 
-    /// Needs no scratch tree, and so works on full disks. `count` rows have been found so far.
+    /// Needs no scratch tree, and so works on full disks.
     async fn rewrite_as_empty(
         &mut self,
         modify: &Modify,
-        mut count: u64,
+        staged: &RowStore,
         changes: &mut Changes,
         frame: &mut Frame,
     ) -> Flow<(Vec<FreshTree>, u64)> {
         self.let_go().await?;
         self.executor.set_loading(true);
-        while self.next_change(modify, changes, frame).await? {
+        let mut count = 0;
+        while self.next_of_all(modify, staged.get(count), changes, frame).await? {
+            self.publish_in_bulk(&modify.table, Some(modify.before_image(&frame.slots)), None)
+                .await?;
             count += 1;
             self.executor.tick().await?;
         }
@@ -82,7 +82,7 @@ impl Changer<'_, '_> {
         for _ in modify.table.paths() {
             trees.push(database.create_tree_within(Allowance::Reserve).await?);
         }
-        Ok((trees, count))
+        Ok((trees, count as u64))
     }
 
     async fn copy_other_rows(

@@ -183,6 +183,9 @@ impl Changer<'_, '_> {
             }
         }
         self.executor.work.key = key;
+        if table.is_published() && self.publish(table, old, new)? {
+            Box::pin(self.executor.work.transaction.spill_changes()).await?;
+        }
         if !table.triggers.is_empty() {
             return Box::pin(self.note_after_row(table, old, new)).await;
         }

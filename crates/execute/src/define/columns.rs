@@ -104,6 +104,7 @@ impl Definer<'_, '_> {
             AlterAction::Tune(column) => {
                 return Ok(column.iter().try_for_each(|it| old.column(it).map(drop))?);
             }
+            AlterAction::ReplicaIdentity { is_full } => new.publishing.has_full_identity = *is_full,
             AlterAction::SetIdentity { column, always, options } => {
                 let Some(ColumnDefault::Identity { sequence, always: own }) =
                     &mut new.columns[old.column(column)?].default

@@ -11,6 +11,7 @@ mod literals;
 mod meanings;
 mod names;
 mod objects;
+mod publication;
 mod retention;
 mod retype;
 mod roles;
@@ -246,6 +247,9 @@ impl Definer<'_, '_> {
                 self.access().rename_database(from, to).await.map(|()| "ALTER DATABASE")
             }
             Statement::SetDefault(statement) => self.access().set_default(statement).await,
+            Statement::Publication(statement) => {
+                Box::pin(self.change_publications(statement)).await
+            }
             Statement::CreateExtension => Ok("CREATE EXTENSION"),
             Statement::Comment { kind, object, text } => {
                 self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")

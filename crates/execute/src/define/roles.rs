@@ -37,6 +37,7 @@ impl AccessDefiner<'_, '_> {
                 name: name.to_owned(),
                 can_log_in: false,
                 is_superuser: false,
+                can_replicate: false,
                 verifier: None,
                 connection_limit: None,
             },
@@ -50,6 +51,7 @@ impl AccessDefiner<'_, '_> {
         if self.executor.rights().role().is_none_or(|own| own.name != name)
             || options.login.is_some()
             || options.superuser.is_some()
+            || options.replication.is_some()
             || options.connection_limit.is_some()
         {
             Definer::new(self.executor).require_administrator()?;
@@ -66,6 +68,7 @@ impl AccessDefiner<'_, '_> {
     async fn put_role(&mut self, mut role: Role, options: &ast::RoleOptions) -> Flow<()> {
         role.can_log_in = options.login.unwrap_or(role.can_log_in);
         role.is_superuser = options.superuser.unwrap_or(role.is_superuser);
+        role.can_replicate = options.replication.unwrap_or(role.can_replicate);
         role.connection_limit = options.connection_limit.unwrap_or(role.connection_limit);
         if let Some(password) = &options.password {
             let salt = [(); 2].map(|()| self.executor.engine.runtime().random().to_le_bytes());

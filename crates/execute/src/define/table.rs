@@ -263,6 +263,7 @@ impl Definer<'_, '_> {
                 self.executor.drawing().restart_sequence(&sequence, sequence.start).await?;
             }
         }
+        self.executor.work.publish_truncation(&tables, cascade, restart_identity)?;
         let mut changer = self.changer();
         for table in &tables {
             changer.fire_for_statement(table, "TRUNCATE", false).await?;

@@ -150,6 +150,9 @@ impl Executor<'_> {
             Builtin::Lock(request) => {
                 Box::pin(self.locking().advisory_lock(request, arguments)).await?
             }
+            Builtin::Feed(function) => {
+                Box::pin(crate::feed::call(self, function, arguments)).await?
+            }
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
             Builtin::CancelBackend => Box::pin(signal(self, pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(signal(self, pid(), Signal::Terminate)).await?,

@@ -44,6 +44,7 @@ pub struct Tape {
     pub spending: Spending,
     pub signals: Signals,
     pub(crate) sights: Sights,
+    pub(crate) feed_calls: crate::feed::Calls,
     pub(crate) supplies: crate::sequence::Supplies,
 }
 
@@ -143,6 +144,8 @@ pub struct Load {
     pub table: u32,
     pub recipe: Hash,
     pub built: Built,
+    /// Its rows as the feed gets them, if the table is published.
+    pub logged: Option<conclave_transaction::SpilledChanges>,
     pub count: u64,
     /// As they were after it.
     pub positions: Positions,
@@ -155,6 +158,7 @@ impl Tape {
         self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
         self.signals.rewind();
         self.sights.rewind();
+        self.feed_calls.rewind();
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -164,6 +168,7 @@ impl Tape {
         self.trees.is_empty()
             && self.holds.is_none()
             && self.signals.is_empty()
+            && self.feed_calls.is_empty()
             && !self.draws.tracks.iter().any(is_setting)
     }
 
@@ -177,6 +182,7 @@ impl Tape {
         self.trees.is_empty()
             && self.holds.is_none()
             && self.signals.is_empty()
+            && self.feed_calls.is_empty()
             && self.sights.memory_bytes() == 0
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }

@@ -182,14 +182,19 @@ fn scrub(page: &mut Exposition, scrub: &Scrub) {
 
 #[rustfmt::skip]
 fn backups(page: &mut Exposition, status: &conclave_stream::Status, now: conclave_stream::Time) {
-    let (archives, seconds) = (|| status.readers.values(), |time: Option<conclave_stream::Time>| time.unwrap_or_default().0 / 1_000_000);
+    let (archives, seconds) = (|| status.of_kind(conclave_stream::Kind::Archive).map(|it| it.1), |time: Option<conclave_stream::Time>| time.unwrap_or_default().0 / 1_000_000);
     let lag = archives().map(|it| now.since(it.through)).max().unwrap_or_default();
     let last_break = archives().filter_map(|it| Some(it.last_break?.0)).max();
     page.one("conclave_cluster_last_backup_timestamp_seconds", "The instant of the last backup that was finished, or 0.", seconds(status.last_backup));
-    page.one("conclave_cluster_archives", "Archives that the change stream is kept for.", archives().len());
+    page.one("conclave_cluster_archives", "Archives that the change stream is kept for.", archives().count());
     page.one("conclave_cluster_archives_unusable", "Those that are broken, or have no backup to build on.", archives().filter(|it| !it.has_base).count());
     page.one("conclave_cluster_archive_lag_seconds", "How far the hindmost archive is behind.", lag.as_secs_f64());
     page.one("conclave_cluster_last_archive_break_timestamp_seconds", "When an archive was last broken, or 0.", seconds(last_break));
+    let slots = || status.of_kind(conclave_stream::Kind::Slot).map(|it| it.1);
+    let lag = slots().filter(|it| !it.is_broken).map(|it| now.since(it.through)).max().unwrap_or_default();
+    page.one("conclave_cluster_slots", "Replication slots.", slots().count());
+    page.one("conclave_cluster_slots_lost", "Those that the change stream is no longer kept for.", slots().filter(|it| it.is_broken).count());
+    page.one("conclave_cluster_slot_lag_seconds", "How far the hindmost of the others is behind.", lag.as_secs_f64());
 }
 
 #[rustfmt::skip]

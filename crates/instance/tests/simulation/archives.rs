@@ -296,7 +296,7 @@ pub async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
 
 /// Demands a cause for each break of an archive.
 #[derive(Clone, Default)]
-struct Inquest {
+pub struct Inquest {
     /// Whether an instance has shown a time far below one that any had shown.
     has_time_fallen: Watched<bool>,
     /// Whether half a ring has been written without a segment.
@@ -304,7 +304,7 @@ struct Inquest {
 }
 
 impl Inquest {
-    async fn watch(self, run: Run) {
+    pub async fn watch(self, run: Run) {
         let (mut latest, mut rings) = (Time(0), BTreeMap::new());
         loop {
             for stack in run.instances().filter_map(|id| run.cluster.stack(id)) {

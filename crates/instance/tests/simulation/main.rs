@@ -28,6 +28,7 @@ mod drains;
 mod early_answers;
 mod failovers;
 mod faults;
+mod feed;
 mod files;
 mod full_disks;
 mod history;

@@ -47,6 +47,7 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     let run = Run::new(cluster, shape);
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
     let keeper = if run.shape.archives { Some(Keeper::start(&ledger).await) } else { None };
+    let feed = if run.shape.has_feed { Some(crate::feed::Reader::start(&run).await) } else { None };
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
     let lamps = world.within(PATIENCE, Lamps::install(&run)).await;
@@ -68,6 +69,9 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
 
     if let Some(keeper) = keeper {
         keeper.verify(&ledger).await;
+    }
+    if let Some(feed) = feed {
+        feed.verify().await;
     }
     world.within(PATIENCE, ledger.verify()).await;
     world.within(PATIENCE, join_all(shelves.iter().map(Shelf::verify))).await;

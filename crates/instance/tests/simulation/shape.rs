@@ -34,6 +34,7 @@ pub struct Shape {
     pub meddling_pause: Duration,
     pub backs_up: bool,
     pub archives: bool,
+    pub has_feed: bool,
 }
 
 impl Shape {
@@ -69,6 +70,7 @@ impl Shape {
             meddling_pause: millis(world, &[1000, 4000, 1_000_000]),
             backs_up: world.seed() % 5 == 4,
             archives: false,
+            has_feed: false,
         }
     }
 

@@ -92,6 +92,18 @@ impl Drop for WriteLatch<'_> {
 }
 
 impl BufferCache {
+    /// Returns once every write latch that was held at the call has been let go.
+    pub async fn outwait_writers(&self, runtime: &conclave_runtime::Runtime) {
+        for frames in self.frames().all().chunks(4096) {
+            for frame in frames.iter().filter(|it| it.contents.is_locked_exclusive()) {
+                while frame.contents.try_read_for(std::time::Duration::from_millis(1)).is_none() {
+                    runtime.yield_now().await;
+                }
+            }
+            runtime.yield_now().await;
+        }
+    }
+
     #[inline]
     pub fn prefetch(&self, page: PageId) {
         self.frames().prefetch(page);

@@ -281,6 +281,11 @@ impl Pages {
         self.0.cache.try_write(page)
     }
 
+    /// Returns once every write latch that was held at the call has been let go.
+    pub async fn outwait_writers(&self) {
+        self.0.cache.outwait_writers(self.runtime()).await;
+    }
+
     /// Grows before any page that is new to this cache, and not blank, can be latched.
     pub fn arrivals(&self) -> u64 {
         self.0.cache.arrivals()

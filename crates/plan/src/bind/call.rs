@@ -166,6 +166,9 @@ impl Binder<'_> {
                 request.result(),
             )));
         }
+        if let Some(function) = crate::replication::FeedFunction::named(name) {
+            return self.feed_function(name, function, arguments);
+        }
         if let Some((size, parameter)) = system::Size::of_function(name) {
             if choose_overload(&[&[parameter]], &types).is_err() {
                 unsupported!("this form of the function {name}");

@@ -4,6 +4,7 @@
 //! matches nothing is an error, and never dropped: what is left would mean other rows.
 
 mod call;
+mod feed;
 mod from;
 mod grouping;
 mod locks;

@@ -99,6 +99,10 @@ impl Catalog {
             return !matches!(new, Object::Comment(it) if it.oid > last);
         }
         let Object::Table(table) = new else { return false };
+        // The draft's change log names it by its identifier.
+        if table.is_published() && table.oid > last {
+            return false;
+        }
         Arc::make_mut(table).oids_mut().filter(|oid| **oid > last).for_each(|oid| *oid = NEW_OID);
         true
     }
@@ -137,6 +141,7 @@ impl Catalog {
             && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
             && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))
             && lookups.roles.iter().all(has_role)
+            && base.publications().eq(later.publications())
             && (!lookups.has_listed || addresses(base) == addresses(later))
     }
 
@@ -171,6 +176,7 @@ impl Object {
             Self::Comment(it) => Arc::as_ptr(it).addr(),
             Self::Database(it) => Arc::as_ptr(it).addr(),
             Self::Defaults(it) => Arc::as_ptr(it).addr(),
+            Self::Publication(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
             Self::Hold(_) | Self::Announcement(_) => return None,
         })

@@ -30,6 +30,7 @@ pub enum Object {
     /// Its name.
     Database(Arc<str>),
     Defaults(Arc<Defaults>),
+    Publication(Arc<super::Publication>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ pub enum ObjectKey {
     Announcement(u64),
     Database,
     Defaults(Audience),
+    Publication(String),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -101,6 +103,7 @@ impl Object {
             Self::Comment(comment) => ObjectKey::Comment(comment.oid, comment.column),
             Self::Database(_) => ObjectKey::Database,
             Self::Defaults(defaults) => ObjectKey::Defaults(defaults.audience),
+            Self::Publication(it) => ObjectKey::Publication(it.name.clone()),
         }
     }
 
@@ -115,6 +118,7 @@ impl Object {
             Self::Domain(domain) => &domain.name,
             Self::Schema(schema) => &schema.name,
             Self::Database(name) => name,
+            Self::Publication(it) => &it.name,
             Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
         }
     }
@@ -241,6 +245,7 @@ impl Object {
             Self::Role(role) => role.oid,
             Self::Domain(domain) => domain.oid,
             Self::Schema(schema) => schema.oid,
+            Self::Publication(it) => it.oid,
             Self::Type(base) => base.oid() - 1,
             Self::Hold(_)
             | Self::Announcement(_)
@@ -276,6 +281,7 @@ impl Object {
             Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
             Self::Role(role) => &mut Arc::make_mut(role).oid,
             Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
+            Self::Publication(it) => &mut Arc::make_mut(it).oid,
             Self::Type(_)
             | Self::Hold(_)
             | Self::Announcement(_)
@@ -298,6 +304,7 @@ impl Object {
             Self::Type(base) => format!("type {base}"),
             Self::Domain(domain) => format!("type {}", domain.name),
             Self::Schema(schema) => format!("schema {}", schema.name),
+            Self::Publication(it) => format!("publication {}", it.name),
             Self::Comment(_) => "a comment".to_owned(),
             Self::Database(name) => format!("database {name}"),
             Self::Defaults(_) => "the defaults of settings".to_owned(),
@@ -596,6 +603,9 @@ pub struct Role {
     pub verifier: Option<String>,
     /// For each instance.
     pub connection_limit: Option<u32>,
+    /// It is stored after all the rest (`store`).
+    #[serde(skip)]
+    pub can_replicate: bool,
 }
 
 #[cfg(test)]

@@ -3,15 +3,16 @@
 //! | key | value |
 //! |---|---|
 //! | `0` | the format, one byte; the schema version, 8 bytes; the last oid, 4. Absent in a new database |
-//! | `1`, an [`ObjectKey`] | an [`Object`], and after a table any [`TableExtension`]s |
+//! | `1`, an [`ObjectKey`] | an [`Object`], and any [`Extension`]s |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
 //! | `4`, an [`ObjectKey`] | a hold or an announcement |
 //! | `9`, … | when a table was last locked, which is none either |
 //! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
+//! | `12`, … and `13`, … | a replication slot, which is none either |
 //!
 //! Any other format is refused. The encoding is positional, so an object can never gain a field: add a
-//! variant, a row of another kind, or a [`TableExtension`].
+//! variant, a row of another kind, or an [`Extension`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,31 +56,46 @@ fn bad_entry(cause: impl std::fmt::Display) -> Stop {
     error!(DATA_CORRUPTED, "bad catalog entry: {cause}").into()
 }
 
-/// What only some tables have.
+/// What only some tables and roles have.
 #[derive(serde::Serialize, serde::Deserialize)]
-enum TableExtension {
+enum Extension {
     Retention(Retention),
+    Publishing(super::Publishing),
+    CanReplicate,
 }
 
 fn encode_object(object: &Object) -> Vec<u8> {
+    let extensions = match object {
+        Object::Table(table) => {
+            let publishing = Some(table.publishing.clone()).filter(|it| *it != Default::default());
+            [table.retention.map(Extension::Retention), publishing.map(Extension::Publishing)]
+        }
+        Object::Role(role) => [role.can_replicate.then_some(Extension::CanReplicate), None],
+        _ => [None, None],
+    };
     let mut bytes = codec::encode(object);
-    if let Object::Table(table) = object
-        && let Some(retention) = table.retention
-    {
-        codec::encode_into(&TableExtension::Retention(retention), &mut bytes);
-    }
+    extensions.iter().flatten().for_each(|it| codec::encode_into(it, &mut bytes));
     bytes
 }
 
 fn decode_object(bytes: &[u8]) -> Flow<Object> {
     let (mut object, mut rest) = codec::decode_prefix(bytes).map_err(bad_entry)?;
     while !rest.is_empty() {
-        let Object::Table(table) = &mut object else { return Err(bad_entry("it is too long")) };
-        let retention;
-        (TableExtension::Retention(retention), rest) =
-            codec::decode_prefix(rest).map_err(bad_entry)?;
-        Arc::make_mut(table).retention = Some(retention);
-        table.validate_retention()?;
+        let extension;
+        (extension, rest) = codec::decode_prefix(rest).map_err(bad_entry)?;
+        match (&mut object, extension) {
+            (Object::Table(table), Extension::Retention(retention)) => {
+                Arc::make_mut(table).retention = Some(retention);
+                table.validate_retention()?;
+            }
+            (Object::Table(table), Extension::Publishing(it)) => {
+                Arc::make_mut(table).publishing = it
+            }
+            (Object::Role(role), Extension::CanReplicate) => {
+                Arc::make_mut(role).can_replicate = true
+            }
+            _ => return Err(bad_entry("it is too long")),
+        }
     }
     prepare(&mut object).map(|()| object)
 }
@@ -225,6 +241,12 @@ pub async fn write_change(
     // Its number follows this catalog's, so nothing may have come between: not even a hold.
     catalog.note_any_change();
     if let Edit::Put(object) = &mut edit {
+        if let Object::Table(table) = object {
+            catalog.settle_publishing(Arc::make_mut(table))?;
+        }
+        if object.concerns_the_feed() {
+            super::require_feed_at(transaction.level())?;
+        }
         give_oids(catalog, object)?;
         prepare(object)?;
     }
@@ -312,6 +334,38 @@ mod tests {
         assert_eq!(table.horizon(), Some(conclave_transaction::RowAge(258)));
     }
 
+    fn objects_of_the_feed() -> [Object; 3] {
+        use crate::catalog::{Publication, Publishing, Role};
+        let (name, actions) = ("p".to_owned(), vec![crate::replication::Action::Delete]);
+        let publication = Arc::new(Publication {
+            oid: 8,
+            name,
+            is_for_all_tables: true,
+            actions,
+            accepts_retention: false,
+        });
+        let mut table = Table::new("t".into(), Default::default());
+        table.publishing =
+            Publishing { has_full_identity: true, publications: vec![publication.clone()] };
+        let role = Role { can_replicate: true, ..codec::decode(b"\x04\x01r\x01\0\0\0").unwrap() };
+        [Object::Publication(publication), Object::Table(table.into()), Object::Role(role.into())]
+    }
+
+    #[test]
+    fn golden_bytes_of_publishing() {
+        let [publication, table, role] = &objects_of_the_feed();
+        assert_eq!(object_key(&publication.key()), b"\x01\x08\x01p");
+        assert_eq!(encode_object(publication), b"\x0d\x08\x01p\x01\x01\x02\0");
+        assert_eq!(
+            encode_object(table),
+            [&codec::encode(table)[..], b"\x01\x01\x01\x08\x01p\x01\x01\x02\0"].concat()
+        );
+        assert_eq!(encode_object(role), b"\x04\x04\x01r\x01\0\0\0\x02");
+        for stored in [publication, table, role].map(encode_object) {
+            assert_eq!(decode_object(&stored).ok().map(|it| encode_object(&it)), Some(stored));
+        }
+    }
+
     #[test]
     fn holds_have_their_stored_bytes() {
         let holder = Holder { member: codec::decode(&[1, 2]).unwrap(), token: 9, is_role: true };
@@ -335,9 +389,10 @@ mod tests {
         let condition = domain.formula("value >= 0", &Context::default()).unwrap();
         domain.checks.push(Check { oid: 12, name: "sign".into(), condition, is_unproven: false });
         let domain = codec::encode(&Object::Domain(Arc::new(domain)));
+        let [publication, table, role] = objects_of_the_feed().map(|it| encode_object(&it));
         conclave_simulator::fuzz(
             "objects of the catalog",
-            &[&schema(), &domain, &encode_object(&aged_table())],
+            &[&schema(), &domain, &encode_object(&aged_table()), &publication, &table, &role],
             |input| decode_object(input).ok().map(|object| encode_object(&object)),
         );
     }

@@ -44,6 +44,9 @@ pub struct Table {
     /// It is stored after all the rest (`store`).
     #[serde(skip)]
     pub retention: Option<Retention>,
+    /// Likewise.
+    #[serde(skip)]
+    pub publishing: super::Publishing,
     /// The generated columns, with their formulas converted to their types.
     #[serde(skip)]
     pub generated: Vec<(usize, Expression)>,
@@ -258,6 +261,7 @@ impl Table {
         Self {
             on_commit,
             retention: None,
+            publishing: Default::default(),
             oid: NEW_OID,
             key_oid: NEW_OID,
             triggers: Vec::new(),
@@ -513,7 +517,7 @@ impl Table {
     pub fn definition(&self) -> Vec<u8> {
         let mut definition = self.clone();
         self.paths().for_each(|path| definition.set_tree(path, Self::NO_TREE));
-        conclave_types::codec::encode(&(definition, self.retention))
+        conclave_types::codec::encode(&(definition, self.retention, &self.publishing))
     }
 
     pub fn set_tree(&mut self, path: Path, tree: TreeId) {

@@ -105,6 +105,7 @@ pub enum Builtin {
     CancelBackend,
     TerminateBackend,
     Lock(crate::plan::LockRequest),
+    Feed(crate::replication::FeedFunction),
 }
 
 pub struct Subquery {
@@ -336,6 +337,7 @@ impl Expression {
                         | SetSetting
                         | CancelBackend
                         | TerminateBackend
+                        | Feed(_)
                         | Lock(_)
                 ),
             },

@@ -152,6 +152,13 @@ impl Describer<'_> {
             setconfig: assignments(defaults));
     }
 
+    fn publication(&mut self, it: &crate::catalog::Publication) {
+        let [inserts, updates, deletes, truncates] =
+            crate::replication::Action::ALL.map(|action| it.actions.contains(&action));
+        put!(self, pg_publication, oid: it.oid, pubname: &it.name, puballtables: it.is_for_all_tables,
+            pubinsert: inserts, pubupdate: updates, pubdelete: deletes, pubtruncate: truncates);
+    }
+
     fn defaults(&self, role: Oid) -> Option<Vec<String>> {
         let audience = Audience { role: Some(role), is_in_database: false };
         self.catalog.defaults(audience).map(|it| assignments(it))
@@ -184,7 +191,7 @@ impl Describer<'_> {
         put!(self, pg_description, objoid: PUBLIC_OID, classoid: oid_of("pg_namespace"),
             description: "standard public schema");
         put!(self, pg_roles, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
-            rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true,
+            rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true, rolreplication: true,
             rolconfig: self.defaults(ADMINISTRATOR_OID));
         Type::BUILT_IN.iter().for_each(|&base| self.type_and_array(base, SYSTEM_SCHEMAS[0].1));
         for relation in RELATIONS.iter() {
@@ -323,9 +330,10 @@ impl Describer<'_> {
             }
             Object::Role(role) if role.name != self.administrator => {
                 put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
-                    rolcanlogin: role.can_log_in, rolconfig: self.defaults(oid),
+                    rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolconfig: self.defaults(oid),
                     rolconnlimit: role.connection_limit.map_or(-1, i64::from));
             }
+            Object::Publication(it) => self.publication(it),
             Object::Defaults(defaults) => self.stored_settings(defaults),
             Object::Comment(it) => {
                 put!(self, pg_description, objoid: it.oid, classoid: it.class, objsubid: it.column,
@@ -410,9 +418,15 @@ impl Describer<'_> {
             && self.catalog.referrers(table).is_empty());
         put!(self, pg_class, oid: table.oid, relname: unqualified(&table.name), relpersistence: persistence(&table.name),
             relkind: "r", relam: HEAP, relowner: self.owner(&table.grants),
-            relnamespace: self.namespace(&table.name), reltype: table.oid + 1, relreplident: "d",
+            relnamespace: self.namespace(&table.name), reltype: table.oid + 1,
+            relreplident: if table.logs_old_rows() { "f" } else { "d" },
             relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(), reloptions: table.options(),
             relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
+        for publication in table.publishing.publications.iter().filter(|it| !it.is_for_all_tables) {
+            // No object has so great an identifier.
+            let oid = Oid::MAX - self.rows.rows.len() as Oid;
+            put!(self, pg_publication_rel, oid: oid, prpubid: publication.oid, prrelid: table.oid);
+        }
         for (at, column) in table.columns.iter().enumerate() {
             if column.is_dropped {
                 put!(self, pg_attribute, attrelid: table.oid, attnum: at + 1, attisdropped: true, attlen: 4,

@@ -111,6 +111,21 @@ static FUNCTIONS: &[SystemFunction] = {
             it.configuration().role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
         "pg_has_role"(Name, Text) -> Bool => |it, given| has_role(it, given)?;
         "pg_has_role"(Oid, Text) -> Bool => |it, given| has_role(it, given)?;
+        "pg_has_role"(Name, Name, Text) -> Bool => |it, given| has_role(it, given)?;
+        "pg_has_role"(Name, Oid, Text) -> Bool => |it, given| has_role(it, given)?;
+
+        "pg_relation_is_publishable"(Oid) -> Bool =>
+            |it, given| matches!(lookup(it).object(oid(given)), Some(Object::Table(table)) if !table.is_temporary());
+        "pg_get_publication_tables"(Text) -> Array(&Record), yields [("relid", Oid), ("attrs", Int2Vector), ("qual", Text)] => |it, given| {
+            let publication = it.catalog().publication(text(given))?;
+            let tables = it.catalog().tables().filter(|table| table.is_in(publication));
+            Vec::from_iter(tables.map(|table| vec![Some(table.oid), None, None]))
+        };
+        "pg_get_replica_identity_index"(Oid) -> RegClass => |it, given| {
+            let table = lookup(it).table(oid(given)).filter(|own| !own.key.is_empty() && !own.logs_old_rows());
+            table.map(|table| lookup(it).reference(RegClass, table.key_oid))
+        };
+        "pg_last_wal_receive_lsn" | "pg_last_wal_replay_lsn"() -> Lsn => |_, _| Value::Null;
 
         "format_type"(Oid, Int4) -> Text => |it, given| format_type(it, given);
         "pg_get_expr"(Text, Oid) -> Text => |it, given| expression(it, given)?;
@@ -142,7 +157,6 @@ static FUNCTIONS: &[SystemFunction] = {
             | "pg_get_statisticsobjdef_columns" | "pg_get_partition_constraintdef"(Oid) -> Text => |_, _| Value::Null;
         "pg_get_ruledef"(Oid, Bool) -> Text => |_, _| Value::Null;
         "pg_tablespace_location"(Oid) -> Text => |_, _| "";
-        "pg_relation_is_publishable"(Oid) -> Bool => |_, _| false;
         "pg_partition_ancestors"(Oid) -> Array(&RegClass), yields [("relid", RegClass)] => |_, _| Value::list([]);
         "pg_options_to_table"(Array(&Text)) -> Array(&Record), yields [("option_name", Text), ("option_value", Text)] =>
             |_, given| options(given);
@@ -259,6 +273,8 @@ fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Res
 /// Roles have no members, so a role has only itself, and an administrator has every role.
 fn has_role(session: &dyn SessionView, arguments: &[Value]) -> Result<bool> {
     let (catalog, lookup) = (session.catalog(), lookup(session));
+    let (user, arguments) = arguments.split_at(arguments.len() - 2);
+    let user = user.first().and_then(Value::as_str);
     let asked = match &arguments[0] {
         Value::Text(_) => Some(text(arguments)),
         _ => lookup.role_name(oid(arguments)),
@@ -267,10 +283,12 @@ fn has_role(session: &dyn SessionView, arguments: &[Value]) -> Result<bool> {
     let exists = |name: &str| {
         name == lookup.administrator || name.starts_with("pg_") || catalog.role(name).is_some()
     };
-    if let Some(name) = asked.filter(|name| !exists(name)) {
+    if let Some(name) = user.into_iter().chain(asked).find(|name| !exists(name)) {
         fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
     }
-    Ok(match session.rights() {
+    let rights_of =
+        |name| catalog.rights_of_owner(Some(name).filter(|&it| it != lookup.administrator));
+    Ok(match user.map_or(session.rights(), rights_of) {
         crate::catalog::Rights::None => false,
         crate::catalog::Rights::Of(own) => own.is_superuser || asked == Some(own.name.as_str()),
         crate::catalog::Rights::All => true,

@@ -145,7 +145,7 @@ pub fn oid_of(table: &str) -> Oid {
 impl SystemTable {
     /// The rows of the others are few, or are made once for all who read them.
     pub fn is_of_sessions(&self) -> bool {
-        matches!(self.name, "pg_stat_activity" | "pg_locks")
+        matches!(self.name, "pg_stat_activity" | "pg_locks" | "pg_replication_slots")
     }
 
     /// An array with an array for each row, for a table that is not of sessions.

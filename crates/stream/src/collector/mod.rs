@@ -4,6 +4,7 @@
 
 mod orders;
 mod room;
+mod survey;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -16,6 +17,7 @@ use conclave_storage::DiskGroup;
 
 pub(crate) use self::orders::Location;
 pub use self::orders::{Order, Start};
+pub use self::survey::{Reach, Survey};
 use crate::merge::Merge;
 use crate::register::Register;
 use crate::segment::SegmentBuilder;
@@ -148,7 +150,7 @@ impl Collector {
         let Some(spool) = spool else { return std::future::pending().await };
         let mut tip = loop {
             let last = *files.back().ok_or(Break::Lost)?;
-            match Opening::after(self.group(), last).await? {
+            match Opening::after(self.runtime(), self.group(), last).await? {
                 Some(tip) => break tip,
                 None => last.delete(self.group()).await.map(|()| files.pop_back())?,
             };
@@ -232,12 +234,17 @@ impl Collector {
             let has_more = merge.fill(&mut builder, segment_bytes).await?;
             if merge.progress.cursors != before.cursors || is_marked {
                 before = merge.progress.clone();
-                let lives = tick.view.latest_lives.clone();
+                let (lives, span) = (tick.view.latest_lives.clone(), builder.span);
                 let packing = async { builder.finish(link, before.clone(), lives) };
                 let segment = self.runtime().aside(packing).await;
                 self.append(output, &segment).await?;
                 self.runtime().probe("stream: a segment was written");
-                self.with_live(|live| live.tip.pass(&segment));
+                self.with_live(|live| live.tip.pass(&segment, span));
+                if self.runtime().planted(Bug::StreamForgetsSpills) {
+                    for (_, run) in &segment.header.attached[segment.attached().len()..] {
+                        self.with_live(|live| live.tip.attached.remove(&run.id));
+                    }
+                }
                 link = segment.link();
             }
             if !has_more {

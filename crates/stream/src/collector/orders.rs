@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Collector, State};
-use crate::register::{NAME_BYTES_MAX, READERS_MAX};
+use crate::register::NAME_BYTES_MAX;
 use crate::segment::Progress;
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
@@ -33,6 +33,8 @@ pub enum Order {
     NeedsRun(RunId),
     /// Answered with where the reader's next segments are.
     Locate { reader: String, after: Link },
+    /// Answered with a [`crate::Survey`]. Only from [`conclave_types::Level::V0_4`] on.
+    Survey(crate::Reach),
 }
 
 /// Where a new reader would like to begin. If it cannot, it begins at the present.
@@ -86,6 +88,7 @@ impl Collector {
                     None => Ok(Vec::new()),
                 }
             }
+            Order::Survey(reach) => Ok(codec::encode(&self.survey(reach).await?)),
             Order::Mark => Ok(codec::encode(&self.await_tick(true).await?)),
             Order::NoteBackup(instant) => {
                 self.change(|register| register.status.last_backup = Some(instant)).await.map(done)
@@ -108,13 +111,12 @@ impl Collector {
             return Ok(reader.link);
         } else if name.len() > NAME_BYTES_MAX {
             return Err(Error::Refused(format!("its name has over {NAME_BYTES_MAX} bytes")));
-        } else if known.is_none() && register.status.readers.len() == READERS_MAX {
-            return Err(Error::Refused(format!(
-                "the change stream has {READERS_MAX} readers already"
-            )));
+        } else if known.is_none() && !register.has_room_for(&name) {
+            let count = register.status.readers.len();
+            return Err(Error::Refused(format!("the change stream has {count} readers already")));
         }
         let (spool, link) = match register.spool.zip(register.released()) {
-            None => self.begin(start).await?,
+            None => self.begin(start, register.first_offset()).await?,
             Some((spool, released)) => {
                 let tip = self.state.read(|state| state.live().map(|live| live.tip.link));
                 let tip = tip.ok_or_else(|| for_now("the change stream is just beginning"))?;
@@ -134,7 +136,7 @@ impl Collector {
     }
 
     /// Makes the first file of a new spool.
-    async fn begin(&self, start: Start) -> Result<(u64, Link)> {
+    async fn begin(&self, start: Start, offset: u64) -> Result<(u64, Link)> {
         let (runtime, closing) = (self.runtime(), Tick::close(&self.pages, Time(0)));
         let tick =
             runtime.timeout(self.settings.tick_patience, closing).await.map_err(for_now)??;
@@ -150,7 +152,7 @@ impl Collector {
         };
         let (spool, link) = (runtime.random(), Link::start_of(stream));
         let progress = Progress { cursors, ..Progress::default() };
-        let opening = Opening { link, progress, ..Opening::default() };
+        let opening = Opening { link, progress, offset, ..Opening::default() };
         let group = self.group().for_purpose(self.measure_room().await?.purpose());
         Appender::create(&group, (spool, 0), &opening, 0).await?;
         tracing::info!(stream = format_args!("{stream:016x}"), "the change stream begins");

@@ -180,6 +180,10 @@ pub enum AlterAction {
     },
     /// What only concerns PostgreSQL's storage, of the table or of a column.
     Tune(Option<String>),
+    /// `USING INDEX` is given as `FULL`, which tells all that it would, and `NOTHING` as `DEFAULT`.
+    ReplicaIdentity {
+        is_full: bool,
+    },
     SetRetention(RetentionOptions),
     ResetRetention,
     DropExpression {
@@ -331,6 +335,7 @@ pub struct ObjectName {
 pub struct RoleOptions {
     pub login: Option<bool>,
     pub superuser: Option<bool>,
+    pub replication: Option<bool>,
     /// `Some(None)` for `PASSWORD NULL`.
     pub password: Option<Option<String>>,
     /// `Some(None)` for no limit.

@@ -8,12 +8,14 @@
 mod definition;
 mod expression;
 mod procedural;
+mod publication;
 mod query;
 mod statement;
 
 pub use definition::*;
 pub use expression::*;
 pub use procedural::*;
+pub use publication::*;
 pub use query::*;
 pub use statement::*;
 

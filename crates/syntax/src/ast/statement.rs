@@ -157,6 +157,7 @@ pub enum Statement {
     SetDefault(Box<SetDefault>),
     Grant(Box<Grant>),
     Revoke(Box<Grant>),
+    Publication(Box<PublicationStatement>),
 }
 
 /// `SET` or `RESET` in `ALTER ROLE` or `ALTER DATABASE`.
@@ -189,6 +190,7 @@ pub enum TransactionControl {
     RollbackTo(String),
     /// `SET TRANSACTION …`.
     SetModes(TransactionModes),
+    SetSnapshot(String),
     /// `SET SESSION CHARACTERISTICS AS TRANSACTION …`.
     SetDefaultModes(TransactionModes),
 }

@@ -39,6 +39,7 @@ impl Parser<'_> {
             "trigger" | "constraint" => self.create_trigger(or_replace),
             _ if or_replace => Err(self.unknown_object("CREATE")),
             "type" => self.create_type(),
+            "publication" => self.expect("publication").and_then(|()| self.create_publication()),
             "domain" => self.create_domain(),
             "schema" => self.create_schema(),
             "extension" => self.create_extension(),
@@ -496,6 +497,8 @@ impl Parser<'_> {
             return self.alter_role();
         } else if self.eat("database") {
             return self.alter_database();
+        } else if self.eat("publication") {
+            return self.alter_publication();
         }
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("ALTER"))?;
         let if_exists = self.eat("if exists");
@@ -622,19 +625,20 @@ impl Parser<'_> {
         } else if self.at("reset (") {
             self.advance();
             self.reset_parameters().map(Some)
+        } else if self.eat("replica identity using index") {
+            self.name().map(|_| Some(AlterAction::ReplicaIdentity { is_full: true }))
+        } else if self.eat("replica identity") {
+            let is_full =
+                self.expect_one_of(&[("default", false), ("full", true), ("nothing", false)])?;
+            Ok(Some(AlterAction::ReplicaIdentity { is_full }))
         } else {
-            Ok(self.tuning()?.then_some(AlterAction::Tune(None)))
+            Ok(self.tuning().then_some(AlterAction::Tune(None)))
         }
     }
 
     /// Passes over a clause that only concerns PostgreSQL's storage, if one comes next.
-    fn tuning(&mut self) -> Result<bool> {
-        if self.eat("replica identity using index") {
-            return self.name().map(|_| true);
-        } else if self.eat("replica identity") {
-            return self.expect_one_of(&[("default", true), ("full", true), ("nothing", true)]);
-        }
-        Ok(["set logged", "set unlogged", "set without oids"].iter().any(|it| self.eat(it)))
+    fn tuning(&mut self) -> bool {
+        ["set logged", "set unlogged", "set without oids"].iter().any(|it| self.eat(it))
     }
 
     /// `SET GENERATED`, `RESTART`, and `SET` with any option of a sequence.
@@ -692,6 +696,9 @@ impl Parser<'_> {
     /// What follows the word `DROP`.
     pub(super) fn drop(&mut self) -> Result<Statement> {
         self.refuse(&["user mapping for", "user mapping if"])?;
+        if self.eat("publication") {
+            return self.drop_publications();
+        }
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;
         _ = kind == ObjectKind::Index && self.eat("concurrently");
         let if_exists = self.eat("if exists");

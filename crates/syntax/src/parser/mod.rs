@@ -7,6 +7,7 @@ mod expression;
 mod objects;
 mod operand;
 mod procedural;
+mod publication;
 mod query;
 mod routine;
 mod statement;

@@ -162,13 +162,15 @@ impl Parser<'_> {
                 options.login = Some(login);
             } else if let Some(superuser) = self.eat_one_of(&[("superuser", true), ("nosuperuser", false)]) {
                 options.superuser = Some(superuser);
+            } else if let Some(may) = self.eat_one_of(&[("replication", true), ("noreplication", false)]) {
+                options.replication = Some(may);
             } else if self.eat("password") || self.eat("encrypted password") {
                 options.password = Some(if self.eat("null") { None } else { Some(self.expect_token(Kind::String)?) });
             } else if self.eat("connection limit") {
                 options.connection_limit = Some(self.connection_limit()?);
-            } else if self.at_any("admin bypassrls createdb createrole in noinherit rename replication reset role set sysid user valid") {
+            } else if self.at_any("admin bypassrls createdb createrole in noinherit rename reset role set sysid user valid") {
                 return Err(self.unsupported(format_args!("the role option {}", self.symbol().to_uppercase())));
-            } else if !self.eat_any("inherit nocreatedb nocreaterole noreplication nobypassrls") {
+            } else if !self.eat_any("inherit nocreatedb nocreaterole nobypassrls") {
                 return Err(self.unexpected());
             }
         }

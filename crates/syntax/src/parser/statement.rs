@@ -240,19 +240,18 @@ impl Parser<'_> {
             let is_deferred = self.expect_one_of(&[("deferred", true), ("immediate", false)])?;
             return Ok(Statement::SetConstraints { names, is_deferred });
         }
-        self.refuse(&[
-            "session authorization",
-            "local session authorization",
-            "transaction snapshot",
-            "xml option",
-        ])?;
+        self.refuse(&["session authorization", "local session authorization", "xml option"])?;
         if self.eat("session characteristics as transaction") {
             return Ok(Statement::Transaction(TransactionControl::SetDefaultModes(
                 self.transaction_modes()?,
             )));
         }
         let local = !self.eat("session") && self.eat("local");
-        if self.eat("transaction") {
+        if self.eat("transaction snapshot") {
+            return Ok(Statement::Transaction(TransactionControl::SetSnapshot(
+                self.expect_token(Kind::String)?,
+            )));
+        } else if self.eat("transaction") {
             return Ok(Statement::Transaction(TransactionControl::SetModes(
                 self.transaction_modes()?,
             )));

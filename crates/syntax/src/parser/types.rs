@@ -14,6 +14,7 @@ const PRECISION_MAX: i64 = 1000;
 /// Where one begins another, the longer comes first.
 const STANDARD_NAMES: &[(&str, Type)] = &[
     ("bigint", Type::Int8),
+    ("xid8", Type::Int8),
     ("integer", Type::Int4),
     ("int", Type::Int4),
     ("smallint", Type::Int2),
@@ -35,7 +36,7 @@ const MISSING_TYPES: &str = "aclitem any anyarray anycompatible anycompatiblearr
     int4range int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money national \
     nchar nummultirange numrange path point polygon refcursor regcollation regconfig regdictionary regoper \
     regoperator table_am_handler tid timetz tsm_handler tsmultirange tsquery tsrange tstzmultirange tstzrange \
-    tsvector txid_snapshot unknown varbit xid xid8 xml";
+    tsvector txid_snapshot unknown varbit xid xml";
 
 impl Parser<'_> {
     pub fn type_name(&mut self) -> Result<TypeName> {
@@ -112,6 +113,7 @@ impl Parser<'_> {
             return Ok(array);
         }
         match Type::from_internal_name(&name) {
+            Some(Type::Lsn) => Ok(Type::Lsn),
             _ if is_among(&name, MISSING_TYPES) || (name.starts_with("pg_") && !self.at(".")) => {
                 Err(SqlError::unsupported(format_args!("the type {name}")))
             }

@@ -28,8 +28,10 @@ pub(crate) struct Proposal {
     pub writes: WriteSet,
     /// The runs that its writes list above those of each tree, oldest first.
     pub patched: Vec<(TreeId, Patch)>,
-    /// What the log says of those, or of a fresh tree's first runs. Each is an encoded [`crate::Attachment`].
+    /// What the log says of those, or of a fresh tree's first runs. Each is an encoded [`crate::Attachment`],
+    /// or a part of the change log.
     pub attachments: Vec<Vec<u8>>,
+    pub change_log: crate::change_log::ChangeLog,
     /// The tree in which its writes only bring rows back from the runs.
     pub retrieves: Option<TreeId>,
     /// The trees that its writes keep.
@@ -84,6 +86,7 @@ impl Proposal {
             writes,
             patched,
             attachments,
+            change_log,
             retrieves,
             attached,
             dropped_a_tree,
@@ -99,7 +102,7 @@ impl Proposal {
         writes.clear();
         locks.clear();
         (*assumptions, *patched, *attachments, *attached, *located) = Default::default();
-        (*retrieves, *dropped_a_tree, *when_durable, *request) = Default::default();
+        (*retrieves, *change_log, *dropped_a_tree, *when_durable, *request) = Default::default();
         (*goal, *makes_way_until, *supplies, *outcome) = Default::default();
     }
 
@@ -144,7 +147,10 @@ impl Proposal {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.reads.memory_bytes() + self.writes.memory_bytes() + size_of_val(&self.assumptions[..])
+        self.reads.memory_bytes()
+            + self.writes.memory_bytes()
+            + size_of_val(&self.assumptions[..])
+            + self.change_log.memory_bytes()
     }
 
     pub fn is_large(&self) -> bool {

@@ -287,6 +287,7 @@ impl Transaction {
                 self.write(write.tree, write.key, write.value)?;
             }
         }
+        self.attempt.proposal.adopt_change_log(&draft.attempt.proposal);
         self.attempt.proposal.attached.clone_from(&draft.attempt.proposal.attached);
         self.attempt.proposal.dropped_a_tree = draft.attempt.proposal.dropped_a_tree;
         Ok(())

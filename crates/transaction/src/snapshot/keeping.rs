@@ -51,6 +51,7 @@ pub(super) struct Keeping {
     inbox: Mutex<Vec<u8>>,
     inbox_is_full: Notify,
     state: Mutex<State>,
+    pub exports: Mutex<super::export::Exports>,
 }
 
 #[derive(Default)]
@@ -143,6 +144,7 @@ impl Keeping {
             inbox: Mutex::default(),
             inbox_is_full: Notify::new(),
             state: Mutex::default(),
+            exports: Mutex::default(),
         });
         let weak = Arc::downgrade(&keeping);
         membership.mesh().serve_calls(Channel::Transaction, move |_, message| {
@@ -270,6 +272,14 @@ impl Keeping {
                         .map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
                 });
             }
+            Request::Borrow((borrower, _)) if self.membership.view().has_evicted(borrower) => {
+                Reply::GivenUp
+            }
+            Request::Borrow(loan) => self.exports.lock().lend(id, loan),
+            Request::GiveBack(loan) => {
+                self.exports.lock().end_loans(|it| it == loan);
+                Reply::Done
+            }
             Request::List => Reply::Listed(self.list(&state)),
             Request::Inherit(arrivals) => return self.clone().inherit(arrivals).boxed(),
             Request::SpeakFor(will) => {
@@ -315,6 +325,7 @@ impl Keeping {
         while let Ok(next) = self.membership.view_after(view.epoch).await {
             view = next;
             let mut state = self.state.lock();
+            self.exports.lock().end_loans(|(borrower, _)| view.has_evicted(borrower));
             state.too_old.retain(|id| !view.has_evicted(id.opener));
             state.open.retain(|id, open| match open.released {
                 true => !view.has_evicted(id.opener),

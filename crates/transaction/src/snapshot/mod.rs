@@ -25,6 +25,7 @@
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
+mod export;
 mod gather;
 mod horizon;
 mod keeping;
@@ -47,6 +48,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
+use self::export::Loan;
+pub use self::export::{ExportedSnapshot, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
 pub use self::keeping::Bequest;
@@ -165,6 +168,9 @@ enum Request {
     List,
     Inherit(Vec<u8>),
     SpeakFor(Will),
+    /// Of the opener.
+    Borrow(Loan),
+    GiveBack(Loan),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -179,6 +185,12 @@ enum Reply {
     Listed(Vec<Listing>),
     /// It was given up for lack of room.
     TooOld,
+    /// With the members, and each node's latest life, at the cut.
+    Lent {
+        cut: Era,
+        members: Vec<Member>,
+        lives: BTreeMap<conclave_types::NodeId, Incarnation>,
+    },
 }
 
 type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -285,6 +297,7 @@ impl Opener {
                 membership: self.membership.clone(),
                 view: self.membership.view(),
                 id: SnapshotId { opener: self.membership.me(), number: self.opened },
+                loan: None,
                 coverage: coverage.clone(),
                 cut: Era::default(),
                 quiet_trees: QuietTrees::default(),
@@ -310,6 +323,8 @@ pub(crate) struct Snapshot {
     membership: Membership,
     view: Arc<View>,
     id: SnapshotId,
+    /// Present if it was imported.
+    loan: Option<Loan>,
     coverage: Coverage,
     cut: Era,
     quiet_trees: QuietTrees,
@@ -528,7 +543,8 @@ struct Answer {
 impl Drop for Snapshot {
     fn drop(&mut self) {
         let (mesh, view) = (self.membership.mesh().clone(), self.membership.view());
-        let message = codec::encode(&(self.id, Request::Close));
+        let message =
+            codec::encode(&(self.id, self.loan.map_or(Request::Close, Request::GiveBack)));
         self.runtime.spawn(async move {
             let members = view.members.iter();
             join_all(members.map(|&member| mesh.call(member, Channel::Transaction, &message)))

@@ -22,14 +22,19 @@ pub(crate) struct Anchor {
     snapshot: Arc<Snapshot>,
     /// Those that have begun on it since it was last agreed with.
     attempts: u32,
+    /// No other snapshot may stand in for it.
+    is_imported: bool,
     /// Some of those that there were, with their horizons.
     trees: BTreeSet<(TreeId, Option<RowAge>)>,
 }
 
 impl Anchor {
-    pub fn snapshot_for_attempt(&mut self) -> Option<Arc<Snapshot>> {
+    pub fn snapshot_for_attempt(&mut self) -> Result<Option<Arc<Snapshot>>> {
         self.attempts += 1;
-        (self.attempts <= ATTEMPTS_MAX).then(|| self.snapshot.clone())
+        match self.attempts <= ATTEMPTS_MAX {
+            false if self.is_imported => Err(Error::Starved),
+            may_last => Ok(may_last.then(|| self.snapshot.clone())),
+        }
     }
 }
 
@@ -44,8 +49,27 @@ impl Transaction {
                 self.database.unless_blocked(self.database.open_snapshot(Coverage::All)).await?
             }
         };
-        self.anchor = Some(Anchor { snapshot, attempts: 0, trees: BTreeSet::new() });
+        self.anchor =
+            Some(Anchor { snapshot, attempts: 0, is_imported: false, trees: BTreeSet::new() });
         Ok(())
+    }
+
+    /// Makes an exported snapshot its anchor, for good. Returns false if none has this name.
+    pub async fn import_snapshot(&mut self, name: &str) -> Result<bool> {
+        let Some(snapshot) = Snapshot::borrow(&self.database, name).await? else {
+            return Ok(false);
+        };
+        self.anchor = Some(Anchor {
+            snapshot: snapshot.into(),
+            attempts: 0,
+            is_imported: true,
+            trees: BTreeSet::new(),
+        });
+        Ok(true)
+    }
+
+    pub fn has_imported_snapshot(&self) -> bool {
+        self.anchor.as_ref().is_some_and(|anchor| anchor.is_imported)
     }
 
     pub fn has_anchor(&self) -> bool {
@@ -53,7 +77,7 @@ impl Transaction {
     }
 
     pub fn forget_anchor(&mut self) {
-        self.anchor = None;
+        self.anchor.take_if(|anchor| !anchor.is_imported);
     }
 
     /// What it has read so far need not agree with the anchor.

@@ -223,6 +223,10 @@ impl Transaction {
         self.stopwatch = stopwatch;
     }
 
+    pub fn level(&self) -> conclave_types::Level {
+        self.database.membership().look_at_view(|view| view.level)
+    }
+
     pub fn stopwatch(&self) -> &Stopwatch {
         &self.stopwatch
     }
@@ -580,6 +584,7 @@ impl Transaction {
     /// Undoes the writes made since `savepoint`. The reads still count.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.attempt.proposal.writes.rollback_to(savepoint);
+        self.roll_back_changes(savepoint);
         if let Some(draft) = &mut self.attempt.draft {
             draft.rollback_to(savepoint);
             self.attempt.read_ahead = ReadAhead::default();

@@ -20,7 +20,7 @@ impl Transaction {
 
     /// Moves a transaction that has read nothing yet onto a snapshot: its anchor, if it has one.
     pub async fn use_snapshot(&mut self) -> Result<()> {
-        let anchor = self.anchor.as_mut().and_then(Anchor::snapshot_for_attempt);
+        let anchor = self.anchor.as_mut().map_or(Ok(None), Anchor::snapshot_for_attempt)?;
         self.move_onto(anchor).await
     }
 

@@ -30,6 +30,7 @@ kinds! {
     Float8: Float(float) => f64 = *float, f64 => Ok(Value::Float(float));
     Float4: Real(float) => f64 = (*float).into(), f64 => crate::format::checked_real(float as f32, float).map(Value::Real);
     Inet: Inet(inet) => &crate::Inet = inet, crate::Inet => Ok(inet.value());
+    Lsn: Labeled(position) => u64 = crate::Lsn::of(position).0, u64 => Ok(crate::Lsn(position).value());
     Time: Time(time) => i64 = *time, i64 => Ok(Value::Time(time));
     Json: Json(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Json, text.as_ref());
     Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());

@@ -7,7 +7,14 @@ use crate::Numeric;
 use crate::cast::narrowed;
 use crate::numeric::Rounding;
 
-pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, REAL, MISSING];
+pub(super) static TABLES: &[&[Function]] =
+    &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, REAL, LSN, MISSING];
+
+static LSN: &[Function] = overloads! {
+    "-" | "pg_wal_lsn_diff"(a: Lsn, b: Lsn) -> Numeric = Numeric::parse(&(i128::from(a) - i128::from(b)).to_string())?;
+    "pg_lsn_larger"(a: Lsn, b: Lsn) -> Lsn = a.max(b);
+    "pg_lsn_smaller"(a: Lsn, b: Lsn) -> Lsn = a.min(b);
+};
 
 /// Computing in double precision and rounding once more gives the same as single precision would.
 static REAL: &[Function] = overloads! {

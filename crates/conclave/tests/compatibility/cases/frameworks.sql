@@ -4,7 +4,9 @@ set intervalstyle = iso_8601; select it::interval, it::interval::text, to_json(i
 reset all; reset session authorization; set seq_page_cost = 2; select interval '1 day'::text
 refused: set session_replication_role = replica
 refused: set wal_compression = on
-refused: select '1'::pg_lsn
+select '1'::pg_lsn
+select 'a/1F'::pg_lsn, '10/0'::pg_lsn - 'F/FFFFFFFF', '10/0'::pg_lsn > 'F/0', pg_wal_lsn_diff('0/0', 'FFFFFFFF/0')
+refused: select '1'::pg_snapshot
 refused: select booleq(true, true)
 refused: select * from json_to_record('{}') as it (a int)
 

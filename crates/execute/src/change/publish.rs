@@ -1,0 +1,86 @@
+//! Logs the changes of published tables, for the feed (invariant 16).
+
+use conclave_plan::catalog::{Object, Table};
+use conclave_plan::replication::Record;
+use conclave_plan::stop::Flow;
+use conclave_runtime::Bug;
+use conclave_transaction::{ChangeSpiller, SpilledChanges};
+use conclave_types::codec;
+use conclave_value::Value;
+
+use super::Changer;
+use crate::work::Work;
+
+impl Changer<'_, '_> {
+    /// Must follow the row's writes, if its table is published. Returns whether the log is due to be spilled.
+    #[inline(never)]
+    pub(super) fn publish(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<bool> {
+        let Work { transaction, value, .. } = &mut *self.executor.work;
+        transaction.log_change(|log| table.log_row((old, new), value, log))?;
+        Ok(transaction.has_many_changes())
+    }
+
+    /// For each row of a statement that is run in bulk.
+    pub(super) async fn publish_in_bulk(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let (database, work) = (self.executor.engine.database(), &mut *self.executor.work);
+        if !table.is_published() || database.runtime().planted(Bug::BulkLogsNoChanges) {
+            return Ok(());
+        }
+        let begin = || ChangeSpiller::new(database, work.purpose_of_patch(new.is_none())).into();
+        let spiller = self.spiller.get_or_insert_with(begin);
+        work.key.clear();
+        table.log_row((old, new), &mut work.value, &mut work.key);
+        Ok(spiller.write(&work.key).await?)
+    }
+
+    /// What [`Self::publish_in_bulk`] has written. It is to be logged when the rows are.
+    pub(super) async fn end_bulk_publishing(&mut self) -> Flow<Option<SpilledChanges>> {
+        let Some(spiller) = self.spiller.take() else { return Ok(None) };
+        self.executor.engine.runtime().probe("sql: logged a large change for the feed");
+        Ok(Some(self.executor.await_workers(Box::pin(spiller.finish())).await??))
+    }
+}
+
+impl Work {
+    fn log_record(&mut self, record: &Record) -> Flow<()> {
+        Ok(self.transaction.log_change(|log| codec::encode_into(record, log))?)
+    }
+
+    pub(crate) fn publish_truncation(
+        &mut self,
+        tables: &[std::sync::Arc<Table>],
+        cascades: bool,
+        restarts_identity: bool,
+    ) -> Flow<()> {
+        match Vec::from_iter(tables.iter().filter(|it| it.is_published()).map(|it| it.oid)) {
+            tables if tables.is_empty() => Ok(()),
+            tables => self.log_record(&Record::Truncate { tables, cascades, restarts_identity }),
+        }
+    }
+
+    /// Must follow each change of the catalog.
+    pub(crate) fn publish_definition(
+        &mut self,
+        old: Option<&Object>,
+        new: Option<&Object>,
+    ) -> Flow<()> {
+        let relation = |object: Option<&Object>| {
+            if let Object::Table(it) = object? { it.relation() } else { None }
+        };
+        match (relation(old), relation(new)) {
+            (_, Some(new)) => self.log_record(&Record::Relation(new.into())),
+            (Some(old), None) => self.log_record(&Record::Unpublished(old.oid)),
+            (None, None) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The feed as SQL sees it: who may use it, its functions, `pg_replication_slots`, and imported snapshots.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use conclave_plan::catalog::{Object, Rights, require_feed_at};
+use conclave_plan::replication::{FeedFunction, Slots, require_plugin};
+use conclave_plan::stop::{Flow, Retry, Stop, error, fail, not_serving};
+use conclave_plan::system::{Rows, add};
+use conclave_value::{Lsn, Result, SqlError, Value, timestamp_of};
+use parking_lot::Mutex;
+
+use crate::Engine;
+use crate::executor::Executor;
+use crate::work::Work;
+
+/// An engine's part.
+#[derive(Default)]
+pub(crate) struct Feed {
+    slots: OnceLock<Box<dyn Slots>>,
+    /// When the last transaction was given an id, in microseconds.
+    last_id_time: Mutex<i64>,
+}
+
+/// What a transaction's calls have done outside it. No later run does that again.
+#[derive(Default)]
+pub(crate) struct Calls {
+    transaction_id: Option<i64>,
+    /// By statement, function and arguments: the results, and how many of them this run has been given.
+    made: BTreeMap<Vec<u8>, (Vec<Value>, usize)>,
+}
+
+impl Calls {
+    pub fn rewind(&mut self) {
+        self.made.values_mut().for_each(|(_, given)| *given = 0);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.transaction_id.is_none() && self.made.is_empty()
+    }
+}
+
+fn lacks_right() -> SqlError {
+    error!(INSUFFICIENT_PRIVILEGE, "must be superuser or replication role to use replication slots")
+}
+
+impl Engine {
+    /// May be called once. The slots must not keep the engine.
+    pub fn set_slots(&self, slots: Box<dyn Slots>) {
+        assert!(self.feed().slots.set(slots).is_ok(), "an engine has one set of slots");
+    }
+
+    pub fn slots(&self) -> Result<&dyn Slots> {
+        require_feed_at(self.database().membership().view().level)?;
+        self.feed().slots.get().map(Box::as_ref).ok_or_else(not_serving)
+    }
+
+    /// Fails unless this handle's role may read the feed, and these publications exist, at some instant during the call.
+    pub async fn admit_to_feed(&self, publications: &[String]) -> Result<()> {
+        let catalog = self.serving(self.current_catalog()).await?;
+        let may = |oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate);
+        self.role().is_none_or(may).then_some(()).ok_or_else(lacks_right)?;
+        publications.iter().try_for_each(|name| catalog.publication(name).map(drop))
+    }
+
+    /// No two are the same, as long as no instance starts again with its clock set back.
+    fn new_transaction_id(&self) -> i64 {
+        let mut last = self.feed().last_id_time.lock();
+        *last = timestamp_of(self.runtime().wall_clock()).max(*last + 1);
+        *last << 8 | i64::from(self.database().me().node.0)
+    }
+}
+
+pub(crate) async fn call(
+    executor: &mut Executor<'_>,
+    function: FeedFunction,
+    arguments: &[Value],
+) -> Flow<Value> {
+    let (engine, _) = (executor.engine, executor.identity()?);
+    match function {
+        FeedFunction::TransactionId => {
+            let id = &mut executor.work.tape.feed_calls.transaction_id;
+            Ok(Value::Int(*id.get_or_insert_with(|| engine.new_transaction_id())))
+        }
+        FeedFunction::CurrentLsn => {
+            executor.work.transaction.confirm_midway().await?;
+            Ok(executor.work.sight(engine.slots()?.current_lsn().await?.value()))
+        }
+        _ => change_slot_once(executor, function, arguments).await,
+    }
+}
+
+async fn change_slot_once(
+    executor: &mut Executor<'_>,
+    function: FeedFunction,
+    arguments: &[Value],
+) -> Flow<Value> {
+    let key =
+        conclave_types::codec::encode(&(executor.work.attempt.statement, function, arguments));
+    if let Some((results, given)) = executor.work.tape.feed_calls.made.get_mut(&key)
+        && let Some(result) = results.get(*given)
+    {
+        *given += 1;
+        return Ok(result.clone());
+    } else if executor.work.answers.is_replaying() {
+        return Err(Stop::Retry(Retry::Diverged));
+    }
+    // The choice of the slot may rest on reads.
+    executor.work.transaction.confirm_midway().await?;
+    match executor.rights() {
+        Rights::None => return Err(lacks_right().into()),
+        rights => {
+            executor
+                .engine
+                .clone()
+                .for_role(rights.role().map(|it| it.oid))
+                .admit_to_feed(&[])
+                .await?
+        }
+    }
+    let (slots, pid) = (executor.engine.slots()?, executor.identity()?.pid().0);
+    let name = arguments[0].as_str().unwrap_or_default();
+    let row = |lsn: Lsn| Value::list([Value::list([Value::text(name), lsn.value()])]);
+    let change = async {
+        match (function, arguments) {
+            (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
+                require_plugin(plugin)?;
+                slots.create(name, pid, false).await.map(|new| row(new.start))
+            }
+            (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
+                slots.advance(name, pid, Lsn::of(target)).await.map(row)
+            }
+            (FeedFunction::DropSlot, _) => slots.remove(name, pid).await.map(|()| Value::text("")),
+            _ => Err(error!(INTERNAL_ERROR, "the arguments of {function:?} have other types")),
+        }
+    };
+    let result = executor.await_workers(change).await??;
+    let (results, given) = executor.work.tape.feed_calls.made.entry(key).or_default();
+    results.push(result.clone());
+    *given += 1;
+    Ok(result)
+}
+
+pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
+    executor.identity()?;
+    let Some(slots) = executor.engine.feed().slots.get() else { return Ok(()) };
+    executor.work.transaction.confirm_midway().await?;
+    for slot in slots.list().await? {
+        let (restart, confirmed) = slot.positions.unzip();
+        add!(rows,
+            slot_name: slot.name, database: executor.catalog().database_name(), temporary: slot.is_temporary,
+            active: slot.active_pid.is_some(), active_pid: slot.active_pid,
+            restart_lsn: restart.filter(|_| !slot.is_lost).map(Lsn::value),
+            confirmed_flush_lsn: confirmed.map(Lsn::value),
+            wal_status: if slot.is_lost { "lost" } else { "reserved" },
+        );
+    }
+    Ok(())
+}
+
+impl Work {
+    /// `SET TRANSACTION SNAPSHOT`.
+    pub async fn import_snapshot(&mut self, name: &str) -> Flow<()> {
+        if self.attempt.has_queried || self.transaction.has_set_savepoints() {
+            fail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION SNAPSHOT must be called before any query"
+            );
+        } else if !self.attempt.isolation.or_serializable().has_one_snapshot()
+            || self.is_read_committed()
+        {
+            fail!(
+                FEATURE_NOT_SUPPORTED,
+                "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ"
+            );
+        }
+        self.attempt.has_queried = true;
+        if self.transaction.has_imported_snapshot() {
+            return Ok(());
+        } else if !self.transaction.import_snapshot(name).await? {
+            fail!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\"");
+        }
+        self.strategy.wants_snapshot = true;
+        // A run that has read the catalog has done so outside the snapshot.
+        if self.has_read() { Err(Stop::Retry(Retry::Again)) } else { Ok(()) }
+    }
+}

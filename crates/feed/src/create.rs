@@ -1,0 +1,107 @@
+//! Making a slot at a position that is also a snapshot (invariant 2).
+//!
+//! A subscriber compares the positions of several slots, so it will not do that each passes over what its snapshot
+//! shows. The stream is read from before the snapshot until it has all commits that the snapshot can show. If one of
+//! those follows one that it does not show, another snapshot is tried.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, read_version};
+use conclave_plan::replication::NewSlot;
+use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
+use conclave_runtime::Bug;
+use conclave_stream::{Break, Kind, Link, Order, Reach, Start};
+use conclave_transaction::ExportedSnapshot;
+use conclave_value::{Lsn, Result};
+
+use crate::slot::{Progress, Relations, Slot};
+use crate::source::{Boundary, Source};
+use crate::tenure::Tenure;
+use crate::{Feed, RETRY_PAUSE, lost};
+
+const ATTEMPTS_MAX: usize = 32;
+
+pub(crate) async fn create(
+    feed: &Feed,
+    name: &str,
+    pid: i32,
+    is_temporary: bool,
+) -> Result<NewSlot> {
+    let tenure = Arc::new(Tenure::reserve(feed, name, pid).await?);
+    feed.order::<Link>(
+        name,
+        Order::Subscribe { reader: Kind::Slot.reader(name), start: Start::default() },
+    )
+    .await?;
+    feed.runtime().probe("feed: a slot is half made");
+    for _ in 0..ATTEMPTS_MAX {
+        let (snapshot, progress, relations) = match find_start(&tenure).await {
+            Err(Stop::Retry(Retry::Conflict)) => {
+                feed.runtime().probe("feed: a slot needed another snapshot");
+                feed.runtime().sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            found => found.map_err(Stop::into_error)?,
+        };
+        let finish =
+            move |slot| Slot { is_lasting: !is_temporary, progress: Some(progress), ..slot };
+        tenure.change(Some(&relations), finish).await?;
+        tracing::info!(target: "audit", slot = name, pid, start = %progress.restart, "created a replication slot");
+        if is_temporary {
+            let mut known = feed.temporary_slots.lock();
+            known.retain(|_, it| it.strong_count() > 0);
+            known.insert(name.to_owned(), Arc::downgrade(&tenure));
+        } else {
+            tenure.release().await?;
+        }
+        return Ok(NewSlot {
+            start: progress.restart,
+            snapshot,
+            tenure: is_temporary.then(|| Box::new(tenure) as _),
+        });
+    }
+    Err(not_serving())
+}
+
+async fn tip(Tenure { feed, name, .. }: &Tenure, reach: Reach) -> Result<Boundary> {
+    let survey = feed.survey(reach).await?;
+    Ok(Boundary {
+        link: survey.tip.ok_or_else(|| lost(name, Break::Lost))?,
+        position: Lsn(survey.offset),
+    })
+}
+
+async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relations)> {
+    let mut source = Source::new(tenure, tip(tenure, Reach::AsItIs).await?);
+    let snapshot = tenure.feed.database.export_snapshot().await?;
+    let relations = relations_in(&tenure.feed, &snapshot).await?;
+    let (end, mut start) = (tip(tenure, Reach::Positioned).await?, None);
+    while source.boundary.link.number < end.link.number {
+        let contents = source.next().await?.ok_or_else(|| lost(&tenure.name, Break::Forked))?;
+        let commits = source.commits(&contents)?;
+        for (positions, commit) in commits.iter().filter(|(positions, _)| !positions.is_empty()) {
+            if !snapshot.includes(commit.member, commit.header.position) {
+                start.get_or_insert((source.boundary, positions.start));
+            } else if start.is_some() {
+                return Err(Stop::Retry(Retry::Conflict));
+            }
+        }
+        source.pass(&contents, &commits);
+    }
+    let start = start.filter(|_| !tenure.feed.runtime().planted(Bug::SlotBeginsLate));
+    let (boundary, restart) = start.unwrap_or((end, end.position));
+    Ok((snapshot, Progress { boundary, restart, confirmed: restart }, relations))
+}
+
+async fn relations_in(feed: &Feed, snapshot: &ExportedSnapshot) -> Flow<Relations> {
+    let mut transaction = feed.database.begin_for_system();
+    if !transaction.import_snapshot(&snapshot.name()).await? {
+        return Err(Stop::Retry(Retry::Conflict));
+    }
+    transaction.use_snapshot().await?;
+    let version = read_version(&mut transaction).await?;
+    let catalog = Catalog::default().catch_up(&mut transaction, version).await?;
+    Ok(Arc::new(
+        catalog.tables().filter_map(|table| Some((table.oid, table.relation()?.into()))).collect(),
+    ))
+}

@@ -1,0 +1,264 @@
+//! Follows the change logs of the stream's commits, and sends what the client's publications have of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use conclave_plan::catalog::Oid;
+use conclave_plan::replication::{Action, Chunk, FeedOptions, Record, Relation};
+use conclave_plan::stop::not_serving;
+use conclave_runtime::Runtime;
+use conclave_stream::{Commit, Flaw};
+use conclave_transaction::{Attachment, ChangePart, TreeId};
+use conclave_types::{HashMap, codec};
+use conclave_value::{Lsn, Result, timestamp_of};
+use tokio::sync::mpsc;
+
+use crate::pgoutput::{Output, commit_position};
+use crate::slot::Relations;
+use crate::source::{Placed, Source};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub(crate) struct Decoder {
+    runtime: Runtime,
+    options: FeedOptions,
+    pub relations: Relations,
+    tables: HashMap<Oid, Table>,
+    trees: HashMap<TreeId, Oid>,
+    /// Those that the transaction has unpublished. A table that is renamed or moved between publications comes back.
+    removed: HashMap<Oid, Table>,
+    transaction: Transaction,
+    output: Output,
+    chunks: mpsc::Sender<Result<Chunk>>,
+    /// The end of the last commit that was read, and what the last chunk said of that.
+    through: Lsn,
+    told: Option<Lsn>,
+}
+
+struct Table {
+    relation: Arc<Relation>,
+    /// For each of [`Action::ALL`].
+    is_wanted: [bool; 4],
+    is_described: bool,
+}
+
+#[derive(Default)]
+struct Transaction {
+    positions: Range<Lsn>,
+    time: i64,
+    /// That of the next record.
+    position: Lsn,
+    /// The client has had it before.
+    is_repeated: bool,
+    has_begun: bool,
+}
+
+impl Transaction {
+    /// One of which nothing is wanted is not sent at all.
+    fn begin(&mut self, output: &mut Output) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            output.begin(&self.positions, self.time);
+        }
+    }
+
+    /// Whether this change is to be sent. If so, all that must precede it has been.
+    #[inline]
+    fn admits(&mut self, table: &mut Table, action: Action, output: &mut Output) -> bool {
+        if self.is_repeated || !table.is_wanted[action as usize] {
+            return false;
+        }
+        self.begin(output);
+        if !std::mem::replace(&mut table.is_described, true) {
+            output.relation(&table.relation);
+        }
+        true
+    }
+}
+
+impl Decoder {
+    pub fn new(
+        runtime: Runtime,
+        options: FeedOptions,
+        relations: Relations,
+        chunks: mpsc::Sender<Result<Chunk>>,
+    ) -> Self {
+        let (output, through, (tables, trees, removed, transaction)) =
+            (Output::new(&options), options.from, Default::default());
+        let mut decoder = Self {
+            runtime,
+            options,
+            relations: relations.clone(),
+            tables,
+            trees,
+            removed,
+            transaction,
+            output,
+            chunks,
+            through,
+            told: None,
+        };
+        relations.values().for_each(|relation| decoder.enter(relation.clone()));
+        decoder
+    }
+
+    fn enter(&mut self, relation: Arc<Relation>) {
+        let asked = || {
+            relation.publications.iter().filter(|it| self.options.publications.contains(&it.name))
+        };
+        let is_wanted = Action::ALL.map(|action| asked().any(|it| it.actions.contains(&action)));
+        self.trees.insert(relation.tree, relation.oid);
+        self.tables.insert(relation.oid, Table { relation, is_wanted, is_described: false });
+    }
+
+    fn remove(&mut self, table: Oid) {
+        Arc::make_mut(&mut self.relations).remove(&table);
+        if let Some(old) = self.tables.remove(&table) {
+            self.trees.remove(&old.relation.tree);
+            self.removed.insert(table, old);
+        }
+    }
+
+    pub async fn take_commit(
+        &mut self,
+        source: &Source<'_>,
+        (positions, commit): &Placed<'_>,
+    ) -> Result<()> {
+        if positions.is_empty() {
+            return self.require_unpublished(source, commit);
+        }
+        self.transaction = Transaction {
+            positions: positions.clone(),
+            time: timestamp_of(SystemTime::UNIX_EPOCH + Duration::from_micros(commit.time().0)),
+            position: Lsn(positions.start.0 + 2),
+            is_repeated: commit_position(positions) < self.options.from,
+            has_begun: false,
+        };
+        for part in commit.change_log() {
+            let left = match part.map_err(|flaw| source.damaged(flaw))? {
+                ChangePart::Inline(log) => self.take_records(source, log).await?,
+                ChangePart::Spilled { length, runs } => {
+                    Box::pin(self.take_spill(source, length, &runs)).await?
+                }
+            };
+            if left > 0 {
+                return Err(source.damaged(Flaw::Malformed));
+            }
+        }
+        if self.transaction.has_begun {
+            self.output.commit(positions, self.transaction.time);
+        }
+        self.removed.clear();
+        self.through = self.through.max(positions.end);
+        Ok(())
+    }
+
+    /// Invariant 5, for a commit that has no change log.
+    fn require_unpublished(&self, source: &Source, commit: &Commit) -> Result<()> {
+        let rows = commit.rows().map_err(|flaw| source.damaged(flaw))?;
+        let attached = commit.attachments.iter().map(|Attachment::Runs { tree, .. }| *tree);
+        match rows.iter().map(|row| row.tree).chain(attached).find_map(|tree| self.trees.get(&tree))
+        {
+            Some(oid) => Err(source.damaged(format_args!(
+                "changes table \"{}\" without telling how",
+                self.relations[oid].name
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns how many of its bytes were missing, or no whole record.
+    async fn take_spill(
+        &mut self,
+        source: &Source<'_>,
+        length: u64,
+        runs: &[conclave_transaction::RunMeta],
+    ) -> Result<usize> {
+        self.runtime.probe("feed: a spilled change log was read");
+        let (mut log, mut left) = (Vec::new(), length as usize);
+        for run in runs {
+            let mut next = Some(Vec::new());
+            while let Some(from) = next.filter(|_| left > 0) {
+                next = source.read_spill(run, from, &mut log).await?;
+                log.truncate(left);
+                let taken = log.len() - self.take_records(source, &log).await?;
+                left -= log.drain(..taken).len();
+            }
+        }
+        Ok(left)
+    }
+
+    /// Returns how many bytes follow the last whole record.
+    async fn take_records(&mut self, source: &Source<'_>, mut log: &[u8]) -> Result<usize> {
+        while !log.is_empty()
+            && let Ok((record, rest)) = codec::decode_prefix(log)
+        {
+            self.take_record(record).ok_or_else(|| source.damaged(Flaw::Malformed))?;
+            self.transaction.position.0 += (log.len() - rest.len()) as u64;
+            log = rest;
+            if self.output.bytes.len() >= CHUNK_BYTES {
+                self.flush().await?;
+            }
+        }
+        Ok(log.len())
+    }
+
+    fn take_record(&mut self, record: Record) -> Option<()> {
+        let Self { transaction, output, .. } = self;
+        match record {
+            Record::Row { table, action, old, new } => {
+                let table = self.tables.get_mut(&table)?;
+                if transaction.admits(table, action, output) {
+                    output.row(transaction.position, &table.relation, action, [old, new]).ok()?;
+                }
+            }
+            Record::Truncate { tables, cascades, restarts_identity } => {
+                let mut wanted = Vec::new();
+                for oid in tables {
+                    wanted.extend(
+                        transaction
+                            .admits(self.tables.get_mut(&oid)?, Action::Truncate, output)
+                            .then_some(oid),
+                    );
+                }
+                if !wanted.is_empty() {
+                    output.truncate(transaction.position, &wanted, cascades, restarts_identity);
+                }
+            }
+            Record::Relation(relation) => self.redefine(&relation),
+            Record::Unpublished(table) => self.remove(table),
+        }
+        Some(())
+    }
+
+    fn redefine(&mut self, new: &Arc<Relation>) {
+        self.remove(new.oid);
+        self.enter(new.clone());
+        Arc::make_mut(&mut self.relations).insert(new.oid, new.clone());
+        let is_wanted = self.options.wants_messages
+            && !self.transaction.is_repeated
+            && self.tables[&new.oid].is_wanted.contains(&true);
+        let has_risen = self
+            .removed
+            .get(&new.oid)
+            .is_some_and(|old| old.relation.retained_from != new.retained_from);
+        if let Some(horizon) = new.retained_from.as_ref().filter(|_| is_wanted && has_risen) {
+            self.transaction.begin(&mut self.output);
+            self.output.horizon(self.transaction.position, new, horizon);
+        }
+    }
+
+    /// Waits while the client is slow.
+    pub async fn flush(&mut self) -> Result<()> {
+        if self.told.replace(self.through) != Some(self.through) || !self.output.bytes.is_empty() {
+            let next = Vec::with_capacity(self.output.bytes.len().min(CHUNK_BYTES) + 4096);
+            let chunk = Chunk {
+                bytes: std::mem::replace(&mut self.output.bytes, next),
+                through: self.through,
+            };
+            self.chunks.send(Ok(chunk)).await.map_err(|_| not_serving())?;
+        }
+        self.output.now = timestamp_of(self.runtime.wall_clock());
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! The feed: replication slots, and the changes of published tables in PostgreSQL's format `pgoutput`.
+//!
+//! A transaction logs what it does to published tables, and the change stream carries that with its commit. A *slot*
+//! is a reader of the stream, and a row that says how far its client has come. Any member can serve it.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `slot`, `tenure` | a slot's rows, and the one session that may use them |
+//! | `source` | the stream's commits, each at its position |
+//! | `create` | finding a position that is also a snapshot |
+//! | `decode`, `pgoutput` | from change logs to messages |
+//! | `send` | reading a slot, and moving it on |
+//!
+//! # Invariants
+//!
+//! 1. **A change has one position, for every slot and on every member.** It counts the bytes of the change logs before it
+//!    in the stream. Conflicting transactions come in their serial order. (`source`)
+//! 2. **A slot's snapshot shows just the transactions before its start.** (`create`)
+//! 3. **A slot moves only past what its client has confirmed.** Its row is durable before the stream lets go, and has
+//!    the tables' definitions at the very place from which it would be read again. (`send`)
+//! 4. **One session uses a slot at a time.** Its row names that session, and each change of the row checks so. (`tenure`)
+//! 5. **Nothing is passed over in silence.** A slot that the stream has broken or does not know is *lost* for good. Damage,
+//!    or a commit that wrote a published table and logged nothing, is an error that names its place. (`source`, `decode`)
+//! 6. **Memory is bounded** by a few segments and the largest row, however large a transaction is.
+
+#![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
+
+mod create;
+mod decode;
+mod pgoutput;
+mod send;
+mod slot;
+mod source;
+mod tenure;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_plan::replication::{FeedOptions, NewSlot, SlotReport, Slots, Transmission};
+use conclave_plan::stop::{error, not_serving};
+use conclave_runtime::Runtime;
+use conclave_stream::{Error, Kind, Order, Reach, Request, Stream, Survey};
+use conclave_transaction::Database;
+use conclave_types::codec;
+use conclave_value::{Lsn, Result, SqlError};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use crate::tenure::Tenure;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// For how long the stream is asked again. It outlasts a change of the control node.
+const STREAM_PATIENCE: Duration = Duration::from_secs(30);
+
+/// One incarnation's handle on the slots. Cheap to clone.
+#[derive(Clone)]
+pub struct Feed {
+    database: Database,
+    stream: Stream,
+    /// Those of this member's sessions, by name.
+    temporary_slots: Arc<Mutex<BTreeMap<String, Weak<Tenure>>>>,
+}
+
+impl Feed {
+    pub fn start(database: &Database, stream: &Stream) -> Self {
+        let feed = Self {
+            database: database.clone(),
+            stream: stream.clone(),
+            temporary_slots: Arc::default(),
+        };
+        database.runtime().spawn(feed.clone().keep_sweeping());
+        feed
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.database.runtime()
+    }
+
+    /// Asks the stream on behalf of a slot.
+    async fn ask(&self, slot: &str, request: Request) -> Result<Bytes> {
+        let deadline = self.runtime().now() + STREAM_PATIENCE;
+        loop {
+            match self.stream.answer(request.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(Error::Broken(why)) => return Err(lost(slot, why)),
+                Err(Error::Refused(why)) => {
+                    return Err(error!(
+                        CONFIGURATION_LIMIT_EXCEEDED,
+                        "replication slot \"{slot}\" is refused, as {why}"
+                    ));
+                }
+                Err(Error::ForNow(why)) if self.runtime().now() > deadline => {
+                    return Err(not_serving().with_detail(why));
+                }
+                Err(Error::ForNow(_)) => self.runtime().sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn order<T: DeserializeOwned>(&self, slot: &str, order: Order) -> Result<T> {
+        Ok(codec::decode(&self.ask(slot, Request::Order(order)).await?)
+            .expect("members speak one protocol"))
+    }
+
+    async fn survey(&self, reach: Reach) -> Result<Survey> {
+        self.order("", Order::Survey(reach)).await
+    }
+
+    async fn reports(&self) -> Result<Vec<SlotReport>> {
+        let mut slots = self.all_slots().await?;
+        slots.retain(|(_, slot)| !self.is_abandoned(slot));
+        if slots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let readers = self.survey(Reach::AsItIs).await?.status.readers;
+        let report = |(name, slot): (String, slot::Slot)| SlotReport {
+            is_temporary: !slot.is_lasting,
+            active_pid: self.user_of(&slot).map(|it| it.pid),
+            positions: slot.progress.map(|it| (it.restart, it.confirmed)),
+            is_lost: slot.progress.is_some()
+                && readers.get(&Kind::Slot.reader(&name)).is_none_or(|it| it.is_broken),
+            name,
+        };
+        Ok(slots.into_iter().map(report).collect())
+    }
+}
+
+fn lost(slot: &str, why: impl std::fmt::Display) -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "replication slot \"{slot}\" is lost, as {why}")
+        .with_hint("Drop the slot, and begin again from a new snapshot.")
+}
+
+impl Slots for Feed {
+    fn list(&self) -> BoxFuture<'_, Result<Vec<SlotReport>>> {
+        Box::pin(self.reports())
+    }
+
+    fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>> {
+        Box::pin(async { Ok(Lsn(self.survey(Reach::Acknowledged).await?.offset)) })
+    }
+
+    fn create<'a>(
+        &'a self,
+        name: &'a str,
+        pid: i32,
+        is_temporary: bool,
+    ) -> BoxFuture<'a, Result<NewSlot>> {
+        Box::pin(create::create(self, name, pid, is_temporary))
+    }
+
+    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { Tenure::take(self, name, pid).await?.remove().await })
+    }
+
+    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> BoxFuture<'a, Result<Lsn>> {
+        Box::pin(send::advance(self, name, pid, target))
+    }
+
+    fn start<'a>(
+        &'a self,
+        name: &'a str,
+        pid: i32,
+        options: FeedOptions,
+    ) -> BoxFuture<'a, Result<Transmission>> {
+        Box::pin(send::start(self, name, pid, options))
+    }
+}

@@ -1,0 +1,245 @@
+//! Reading a slot for a client, and moving it on as that confirms (invariant 3).
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::replication::{Chunk, FeedOptions, Transmission};
+use conclave_plan::stop::{error, not_serving};
+use conclave_runtime::{Bug, Instant, Watched};
+use conclave_stream::{Break, Kind, Order, Reach, Time};
+use conclave_value::{Lsn, Result};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::decode::Decoder;
+use crate::slot::{Progress, Relations, Slot};
+use crate::source::{Boundary, Source};
+use crate::tenure::Tenure;
+use crate::{Feed, lost};
+
+const POLL_PAUSE: Duration = Duration::from_millis(25);
+const CHUNKS_AHEAD: usize = 4;
+/// How often a slot is stored if its client has confirmed more,
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
+/// and if only the stream has gone on.
+const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(5);
+const CHECKPOINTS_MAX: usize = 1024;
+/// Some clients add the length of the last message to its position. That is less than any transaction takes.
+const OVERSHOOT_MAX: u64 = 32;
+
+/// A place from which the slot could be read again.
+#[derive(Clone)]
+struct Checkpoint {
+    boundary: Boundary,
+    closed: Time,
+    relations: Relations,
+}
+
+struct Sender {
+    tenure: Arc<Tenure>,
+    confirmed: Watched<Lsn>,
+    /// Those that have been passed, from the last that is confirmed on.
+    checkpoints: Mutex<VecDeque<Checkpoint>>,
+}
+
+/// What the slot's rows have.
+struct Stored {
+    progress: Progress,
+    relations: Relations,
+    since: Instant,
+}
+
+pub(crate) async fn start(
+    feed: &Feed,
+    name: &str,
+    pid: i32,
+    mut options: FeedOptions,
+) -> Result<Transmission> {
+    let (tenure, runtime) = (Tenure::take(feed, name, pid).await?, feed.runtime());
+    let progress = tenure.change(None, |slot| slot).await?.ok_or_else(not_serving)?;
+    let survey = feed.survey(Reach::AsItIs).await?;
+    let missing = format!("Its client has confirmed {}.", progress.confirmed);
+    match survey.status.readers.get(&Kind::Slot.reader(name)) {
+        None => {
+            return Err(lost(name, "this cluster's change stream was never kept for it")
+                .with_detail(missing));
+        }
+        Some(it) if it.is_broken => {
+            return Err(
+                lost(name, it.last_break.map_or(Break::Lost, |it| it.1)).with_detail(missing)
+            );
+        }
+        _ if options.from.0 > survey.offset + OVERSHOOT_MAX => {
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "{} is beyond the end of the feed, {}",
+                options.from,
+                Lsn(survey.offset)
+            )
+            .with_hint("The position is another cluster's. Begin again from a new snapshot."));
+        }
+        _ => options.from = options.from.max(progress.confirmed),
+    }
+    let stored =
+        Stored { progress, relations: feed.relations_of(name).await?, since: runtime.now() };
+    let ((chunks, mut receiver), (end, ended)) = (mpsc::channel(CHUNKS_AHEAD), oneshot::channel());
+    let confirmed = Watched::new(progress.confirmed);
+    let sender =
+        Arc::new(Sender { tenure, confirmed: confirmed.clone(), checkpoints: Mutex::default() });
+    runtime.spawn(async move { _ = end.send(sender.run(stored, options, chunks).await) });
+    Ok(Transmission {
+        chunks: futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed(),
+        confirmed,
+        ended: Box::pin(async { ended.await.map_err(|_| not_serving())? }),
+    })
+}
+
+/// The stream is read, since it may change the definitions that the slot has to store.
+pub(crate) async fn advance(feed: &Feed, name: &str, pid: i32, target: Lsn) -> Result<Lsn> {
+    let mut transmission = start(feed, name, pid, FeedOptions::default()).await?;
+    let minimum = transmission.confirmed.get();
+    if target < minimum {
+        return Err(error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot advance replication slot to {target}, minimum is {minimum}"
+        ));
+    }
+    let target = target.min(Lsn(feed.survey(Reach::Acknowledged).await?.offset));
+    while transmission.chunks.next().await.ok_or_else(not_serving)??.through < target {}
+    transmission.confirmed.set(target);
+    transmission.finish().await
+}
+
+impl Sender {
+    async fn run(
+        self: Arc<Self>,
+        mut stored: Stored,
+        options: FeedOptions,
+        chunks: mpsc::Sender<Result<Chunk>>,
+    ) -> Result<Lsn> {
+        let (runtime, sender, progress) =
+            (self.tenure.feed.runtime(), self.clone(), stored.progress);
+        let decoder =
+            Decoder::new(runtime.clone(), options, stored.relations.clone(), chunks.clone());
+        let mut reading = runtime.spawn_owned(async move { sender.read(progress, decoder).await });
+        // A save is never given up halfway, or `stored` might not be what the rows have.
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                () = chunks.closed() => break self.save(&mut stored).await,
+                ended = &mut reading => break Err(ended.map_or_else(|_| not_serving(), |Err(error)| error)),
+                () = runtime.sleep(SAVE_PERIOD) => {}
+            }
+            if let Err(error) = self.save(&mut stored).await {
+                break Err(error);
+            }
+        };
+        drop(reading);
+        if let Err(error) = &outcome {
+            tracing::info!(slot = self.tenure.name, %error, "a replication slot is no longer read");
+            _ = chunks.send(Err(error.clone())).await;
+        }
+        outcome?;
+        if !self
+            .tenure
+            .feed
+            .temporary_slots
+            .lock()
+            .values()
+            .any(|it| it.as_ptr() == Arc::as_ptr(&self.tenure))
+        {
+            self.tenure.release().await?;
+        }
+        Ok(stored.progress.confirmed)
+    }
+
+    async fn read(&self, progress: Progress, mut decoder: Decoder) -> Result<Infallible> {
+        let (runtime, mut source) =
+            (self.tenure.feed.runtime(), Source::new(&self.tenure, progress.boundary));
+        decoder.flush().await?;
+        loop {
+            let contents = source.next().await?;
+            if let Some(contents) = &contents {
+                let decoding = async {
+                    let commits = source.commits(contents)?;
+                    for commit in
+                        commits.iter().filter(|(positions, _)| positions.start >= progress.restart)
+                    {
+                        decoder.take_commit(&source, commit).await?;
+                    }
+                    source.pass(contents, &commits);
+                    Result::<()>::Ok(())
+                };
+                runtime.aside(decoding).await?;
+            }
+            if source.boundary.position >= progress.restart {
+                self.note(Checkpoint {
+                    boundary: source.boundary,
+                    closed: source.closed,
+                    relations: decoder.relations.clone(),
+                });
+            }
+            decoder.flush().await?;
+            if runtime.planted(Bug::SlotConfirmsWhatWasSent) {
+                self.confirmed.set(source.boundary.position);
+            }
+            match contents {
+                Some(_) => runtime.yield_now().await,
+                None => runtime.sleep(POLL_PAUSE).await,
+            }
+        }
+    }
+
+    fn note(&self, checkpoint: Checkpoint) {
+        let mut all = self.checkpoints.lock();
+        all.pop_back_if(|last| last.boundary.position == checkpoint.boundary.position);
+        if all.len() == CHECKPOINTS_MAX {
+            *all = all.drain(..).step_by(2).collect();
+        }
+        all.push_back(checkpoint);
+    }
+
+    fn last_checkpoint_by(&self, confirmed: Lsn) -> Option<Checkpoint> {
+        let mut all = self.checkpoints.lock();
+        let last = all.partition_point(|it| it.boundary.position <= confirmed).checked_sub(1)?;
+        all.drain(..last);
+        all.front().cloned()
+    }
+
+    async fn save(&self, stored: &mut Stored) -> Result<()> {
+        let (Tenure { feed, name, .. }, old) = (&*self.tenure, stored.progress);
+        let (confirmed, now) = (self.confirmed.get().max(old.confirmed), feed.runtime().now());
+        let checkpoint = self.last_checkpoint_by(confirmed);
+        let (progress, relations) = match checkpoint.clone() {
+            Some(Checkpoint { boundary, relations, .. }) => {
+                (Progress { boundary, restart: boundary.position, confirmed }, relations)
+            }
+            None => (Progress { confirmed, ..old }, stored.relations.clone()),
+        };
+        if progress.restart > old.restart
+            || confirmed > old.confirmed
+            || (progress != old && now - stored.since >= IDLE_SAVE_PERIOD)
+        {
+            let are_new = !Arc::ptr_eq(&relations, &stored.relations)
+                && !feed.runtime().planted(Bug::SlotKeepsOldDefinitions);
+            self.tenure
+                .change(are_new.then_some(&relations), move |slot| Slot {
+                    progress: Some(progress),
+                    ..slot
+                })
+                .await?;
+            feed.runtime().probe("feed: a slot has moved");
+            *stored = Stored { progress, relations, since: now };
+        }
+        let (link, through) =
+            (stored.progress.boundary.link, checkpoint.map_or(Time(0), |it| it.closed));
+        feed.order(
+            name,
+            Order::Confirm { reader: Kind::Slot.reader(name), link, through, has_base: true },
+        )
+        .await
+    }
+}

@@ -1,0 +1,200 @@
+//! How slots lie in the root tree.
+//!
+//! | key | value |
+//! |---|---|
+//! | `12`, its name | the format, one byte, and a [`Slot`] |
+//! | `13`, its name | the format, and its [`Relations`] |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_plan::catalog::Oid;
+use conclave_plan::replication::Relation;
+use conclave_plan::stop::{Flow, Retry, Stop, error};
+use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
+use conclave_types::{Member, codec};
+use conclave_value::{Lsn, Result};
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Feed;
+use crate::source::Boundary;
+
+const FORMAT: u8 = 1;
+const SLOT_PREFIX: u8 = 12;
+const RELATIONS_PREFIX: u8 = 13;
+
+/// All published tables, at some position.
+pub(crate) type Relations = Arc<BTreeMap<Oid, Arc<Relation>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub user: Option<User>,
+    /// Otherwise it ends with its user: it is temporary, or is being made or dropped.
+    pub is_lasting: bool,
+    /// Absent while it is made or dropped.
+    pub progress: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct User {
+    /// Members' names repeat in a copy of the cluster.
+    pub founding_id: u64,
+    pub member: Member,
+    pub pid: i32,
+    /// Drawn at random for each use.
+    pub token: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The last before `restart`.
+    pub boundary: Boundary,
+    /// Its relations are those at this position.
+    pub restart: Lsn,
+    pub confirmed: Lsn,
+}
+
+fn key(prefix: u8, name: &str) -> Vec<u8> {
+    [&[prefix], name.as_bytes()].concat()
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    codec::encode(&(FORMAT, value))
+}
+
+fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    match codec::decode(bytes) {
+        Ok((FORMAT, value)) => Ok(value),
+        _ => Err(error!(
+            DATA_CORRUPTED,
+            "replication slot \"{name}\" is stored in a form that this program does not know"
+        )),
+    }
+}
+
+impl Feed {
+    /// Commits what `attempt` does, which is run again after a conflict.
+    async fn transact<T>(
+        &self,
+        attempt: impl for<'t> Fn(&'t mut Transaction) -> BoxFuture<'t, Flow<T>>,
+    ) -> Result<T> {
+        let mut transaction = self.database.begin_for_system();
+        let run = async {
+            loop {
+                // An error too may rest on reads that do not stand.
+                let outcome = match attempt(&mut transaction).await {
+                    outcome @ (Ok(_) | Err(Stop::Error(_))) => {
+                        transaction.commit().await.map_err(Stop::from).and(outcome)
+                    }
+                    outcome => outcome,
+                };
+                match outcome {
+                    Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+                    outcome => return outcome,
+                }
+            }
+        };
+        run.await.map_err(Stop::into_error)
+    }
+
+    pub(crate) async fn all_slots(&self) -> Result<Vec<(String, Slot)>> {
+        self.transact(|transaction| Box::pin(scan(transaction))).await
+    }
+
+    pub(crate) async fn relations_of(&self, name: &str) -> Result<Relations> {
+        let stored = self.transact(|transaction| {
+            let key = key(RELATIONS_PREFIX, name);
+            Box::pin(async move {
+                Ok(transaction.get(TreeId::ROOT, &key, Intent::Read).await?.map(Vec::from))
+            })
+        });
+        decode(name, &stored.await?.unwrap_or_default())
+    }
+
+    /// Replaces a slot's row by what `change` makes of it, and returns that. If it stays, any `relations` are stored too.
+    pub(crate) async fn change_slot(
+        &self,
+        name: &str,
+        relations: Option<&Relations>,
+        change: impl Fn(&Self, &str, Option<Slot>) -> Result<Option<Slot>>
+        + Copy
+        + Send
+        + Sync
+        + 'static,
+    ) -> Result<Option<Slot>> {
+        self.transact(|transaction| {
+            let (feed, name, relations) = (self.clone(), name.to_owned(), relations.map(encode));
+            Box::pin(async move {
+                let [own, theirs] =
+                    [SLOT_PREFIX, RELATIONS_PREFIX].map(|prefix| key(prefix, &name));
+                transaction.expect_writes();
+                let old = transaction
+                    .get(TreeId::ROOT, &own, Intent::Read)
+                    .await?
+                    .map(|it| decode(&name, it))
+                    .transpose()?;
+                let new = change(&feed, &name, old)?;
+                if new != old {
+                    write(transaction, &own, new.as_ref().map(encode)).await?;
+                }
+                if (old.is_some() && new.is_none()) || relations.is_some() {
+                    write(transaction, &theirs, new.and(relations)).await?;
+                }
+                Ok(new)
+            })
+        })
+        .await
+    }
+}
+
+async fn write(transaction: &mut Transaction, key: &[u8], value: Option<Vec<u8>>) -> Flow<()> {
+    // The pieces of a long value are found by reading it.
+    transaction.get(TreeId::ROOT, key, Intent::Write).await?;
+    Ok(match value {
+        Some(value) => transaction.put(TreeId::ROOT, key, &value),
+        None => transaction.delete(TreeId::ROOT, key),
+    }?)
+}
+
+async fn scan(transaction: &mut Transaction) -> Flow<Vec<(String, Slot)>> {
+    let (mut cursor, mut slots) = (
+        Cursor::prefix(TreeId::ROOT, &[SLOT_PREFIX], Direction::Forward, Intent::Read),
+        Vec::new(),
+    );
+    loop {
+        let rows = transaction.scan(&mut cursor, usize::MAX).await?;
+        if rows.is_empty() {
+            return Ok(slots);
+        }
+        for (key, value) in rows.iter() {
+            let name = String::from_utf8_lossy(&key[1..]);
+            slots.push((name.to_string(), decode(&name, value)?));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_stream::Link;
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes_of_a_slot() {
+        let user =
+            User { founding_id: 9, member: codec::decode(&[1, 2]).unwrap(), pid: 3, token: 4 };
+        let boundary = Boundary { link: Link::start_of(77), position: Lsn(5) };
+        let progress = Progress { boundary, restart: Lsn(6), confirmed: Lsn(7) };
+        let slot = Slot { user: Some(user), is_lasting: true, progress: Some(progress) };
+        let stored = [1, 1, 9, 1, 2, 6, 4, 1, 1, 77, 0, 0, 5, 6, 7];
+        assert_eq!((key(SLOT_PREFIX, "s"), encode(&slot)), (b"\x0cs".into(), stored.into()));
+        assert_eq!(decode("s", &stored).ok(), Some(slot));
+    }
+
+    #[test]
+    fn fuzz_slots() {
+        conclave_simulator::fuzz_codec!(Slot, Relations);
+    }
+}

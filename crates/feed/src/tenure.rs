@@ -1,0 +1,189 @@
+//! One session's exclusive use of a slot (invariant 4).
+//!
+//! A slot is a row and a reader of the stream, which cannot change together. So the row comes first and goes last,
+//! and is not lasting meanwhile. Whatever dies between the steps leaves an *abandoned* slot, which counts as none.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use conclave_plan::stop::{error, fail, not_serving};
+use conclave_stream::{Kind, Order};
+use conclave_syntax::NAME_LENGTH_MAX;
+use conclave_value::{Result, SqlError, SqlState};
+
+use crate::slot::{Progress, Relations, Slot, User};
+use crate::{Feed, RETRY_PAUSE};
+
+/// A client that connects again at once may come before its last session's end has been noticed.
+const IN_USE_PATIENCE: Duration = Duration::from_secs(3);
+const SWEEP_PERIOD: Duration = Duration::from_secs(2);
+
+/// Dropping it frees the slot.
+pub(crate) struct Tenure {
+    pub feed: Feed,
+    pub name: String,
+    user: User,
+}
+
+fn missing(name: &str) -> SqlError {
+    error!(UNDEFINED_OBJECT, "replication slot \"{name}\" does not exist")
+}
+
+impl Feed {
+    pub(crate) fn user_of(&self, slot: &Slot) -> Option<User> {
+        let view = self.database.membership().view();
+        slot.user.filter(|it| it.founding_id == view.founding_id && !view.has_evicted(it.member))
+    }
+
+    pub(crate) fn is_abandoned(&self, slot: &Slot) -> bool {
+        !slot.is_lasting && self.user_of(slot).is_none()
+    }
+
+    /// On the control node, frees the stream of the slots that have been abandoned.
+    pub(crate) async fn keep_sweeping(self) {
+        loop {
+            self.runtime().sleep(SWEEP_PERIOD).await;
+            if let Err(error) = self.sweep().await {
+                tracing::debug!(%error, "a sweep of the replication slots was put off");
+            }
+        }
+    }
+
+    async fn sweep(&self) -> Result<()> {
+        let Some(status) =
+            self.stream.status().filter(|it| it.of_kind(Kind::Slot).next().is_some())
+        else {
+            return Ok(());
+        };
+        let slots = self.all_slots().await?;
+        let readers = status.of_kind(Kind::Slot).map(|(name, _)| name);
+        let mut names = Vec::from_iter(readers.filter(|name| slots.iter().all(|it| it.0 != *name)));
+        names.extend(slots.iter().filter(|it| self.is_abandoned(&it.1)).map(|it| it.0.as_str()));
+        for name in names {
+            self.runtime().probe("feed: an abandoned slot was swept");
+            Tenure::reserve(self, name, 0).await?.release().await?;
+        }
+        Ok(())
+    }
+
+    /// It may be repeated.
+    async fn release(&self, name: &str, user: User) -> Result<()> {
+        let free = move |it: Slot| {
+            if it.user == Some(user) && it.is_lasting { Slot { user: None, ..it } } else { it }
+        };
+        let left = self.change_slot(name, None, move |_, _, old| Ok(old.map(free))).await?;
+        if left.is_some_and(|it| it.user == Some(user)) {
+            self.order::<bool>(name, Order::Unsubscribe(Kind::Slot.reader(name))).await?;
+            self.runtime().probe("feed: a slot is half dropped");
+            self.change_slot(name, None, move |_, _, old| {
+                Ok(old.filter(|it| it.user != Some(user)))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+impl Tenure {
+    /// It is made before its row is written, so that it is released even if the outcome of that is never known.
+    fn new(feed: &Feed, name: &str, pid: i32) -> Self {
+        let (founding_id, member) =
+            (feed.database.membership().view().founding_id, feed.database.me());
+        Self {
+            feed: feed.clone(),
+            name: name.to_owned(),
+            user: User { founding_id, member, pid, token: feed.runtime().random() },
+        }
+    }
+
+    /// That of a new slot, which has no progress and is not lasting.
+    pub async fn reserve(feed: &Feed, name: &str, pid: i32) -> Result<Self> {
+        let is_plain = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_';
+        if !(1..=NAME_LENGTH_MAX).contains(&name.len()) || !name.bytes().all(is_plain) {
+            return Err(error!(INVALID_NAME, "replication slot name \"{name}\" is not valid")
+                .with_hint("It must have 1 to 63 lower case letters, digits and underscores."));
+        }
+        let tenure = Self::new(feed, name, pid);
+        let new = Slot { user: Some(tenure.user), is_lasting: false, progress: None };
+        let reserving = feed.change_slot(name, None, move |feed, name, old| match old {
+            Some(old) if !feed.is_abandoned(&old) => {
+                fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")
+            }
+            _ => Ok(Some(new)),
+        });
+        reserving.await.map(|_| tenure)
+    }
+
+    pub async fn take(feed: &Feed, name: &str, pid: i32) -> Result<Arc<Self>> {
+        let own = feed.temporary_slots.lock().get(name).and_then(Weak::upgrade);
+        if let Some(own) = own.filter(|it| it.user.pid == pid) {
+            return Ok(own);
+        } else if name.len() > NAME_LENGTH_MAX {
+            return Err(missing(name));
+        }
+        let (tenure, deadline) =
+            (Self::new(feed, name, pid), feed.runtime().now() + IN_USE_PATIENCE);
+        let user = Some(tenure.user);
+        loop {
+            let taking = feed.change_slot(name, None, move |feed, name, old| {
+                let old = old.filter(|it| !feed.is_abandoned(it)).ok_or_else(|| missing(name))?;
+                match feed.user_of(&old) {
+                    Some(User { pid, .. }) => {
+                        fail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for PID {pid}")
+                    }
+                    None => Ok(Some(Slot { user, ..old })),
+                }
+            });
+            match taking.await {
+                Err(error)
+                    if error.state == SqlState::OBJECT_IN_USE
+                        && feed.runtime().now() < deadline =>
+                {
+                    feed.runtime().sleep(RETRY_PAUSE).await
+                }
+                outcome => return outcome.map(|_| tenure.into()),
+            }
+        }
+    }
+
+    /// Changes the slot's row, and returns its progress.
+    pub async fn change(
+        &self,
+        relations: Option<&Relations>,
+        change: impl Fn(Slot) -> Slot + Copy + Send + Sync + 'static,
+    ) -> Result<Option<Progress>> {
+        let user = Some(self.user);
+        // Another has the slot only if this member has been evicted.
+        let changing = self.feed.change_slot(&self.name, relations, move |_, _, old| {
+            Ok(Some(change(old.filter(|it| it.user == user).ok_or_else(not_serving)?)))
+        });
+        Ok(changing.await?.and_then(|slot| slot.progress))
+    }
+
+    pub async fn remove(&self) -> Result<()> {
+        self.change(None, |slot| Slot { is_lasting: false, progress: None, ..slot }).await?;
+        self.feed.temporary_slots.lock().remove(&self.name);
+        tracing::info!(target: "audit", slot = self.name, pid = self.user.pid, "dropped a replication slot");
+        self.release().await
+    }
+
+    /// Does at once what dropping it would. A slot that is not lasting ends.
+    pub async fn release(&self) -> Result<()> {
+        self.feed.release(&self.name, self.user).await
+    }
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        let (feed, name, user) = (self.feed.clone(), std::mem::take(&mut self.name), self.user);
+        self.feed.runtime().spawn(async move {
+            while feed
+                .release(&name, user)
+                .await
+                .is_err_and(|it| it.state != SqlState::DATA_CORRUPTED)
+            {
+                feed.runtime().sleep(SWEEP_PERIOD).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,186 @@
+//! Making, moving, losing and guarding slots.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use conclave_follower::query;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{Probe, World, catch_bug_by, simulate};
+use conclave_stream::Kind;
+
+use super::changes::{compare, start};
+use super::{follower, follower_as};
+use crate::archive_rules::{self, run};
+use crate::drains::{Clients, ask, code, connect, increment};
+use crate::run::{PATIENCE, SECOND};
+
+async fn count_slots(cluster: &SimulatedCluster, condition: &str) -> i64 {
+    let sql = format!("SELECT count(*) FROM pg_replication_slots WHERE {condition}");
+    ask(&mut connect(cluster, 1).await.unwrap(), &sql).await.results[0][0][0]
+}
+
+/// Those that the stream is kept for.
+fn readers(cluster: &SimulatedCluster) -> Option<usize> {
+    (1..=3).find_map(|id| Some(cluster.stack(id)?.stream.status()?.of_kind(Kind::Slot).count()))
+}
+
+async fn restart_all(cluster: &SimulatedCluster) {
+    cluster.nodes().iter().for_each(|it| drop(it.restart()));
+    cluster.world.sleep(3 * SECOND).await;
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+}
+
+async fn slots_begin_under_load(world: World) {
+    let (cluster, mut follower) = start(&world, 3).await;
+    let clients = Clients::start(&cluster);
+    for round in 0..4 {
+        follower.begin(1 + round % 3, 1 + round / 2).await.unwrap();
+        compare(&cluster, &mut follower).await;
+    }
+    clients.finish(&cluster).await;
+}
+
+#[test]
+fn a_slot_begins_exactly_at_its_snapshot() {
+    simulate(0..6, slots_begin_under_load);
+    catch_bug_by(Bug::SlotBeginsLate, &["differs"], 0..2, slots_begin_under_load);
+}
+
+async fn a_slot_outlives_all_instances(world: World) {
+    let (cluster, mut follower) = start(&world, 2).await;
+    let runtime = world.runtime();
+    run(&cluster, 1, "ALTER TABLE counts DROP filler; CREATE TABLE late AS SELECT 1 AS n").await;
+    assert!(runtime.timeout(3 * SECOND, follower.follow(2, u64::MAX)).await.is_err());
+    assert_eq!(count_slots(&cluster, "confirmed_flush_lsn = pg_current_wal_lsn()").await, 1);
+    follower.confirms = false;
+    run(&cluster, 1, &format!("UPDATE late SET n = 2; {}", increment(1))).await;
+    let rival = async {
+        world.sleep(SECOND).await;
+        ask(&mut connect(&cluster, 1).await.unwrap(), "SELECT pg_drop_replication_slot('f')").await
+    };
+    tokio::select! {
+        biased;
+        ended = follower.follow(2, u64::MAX) => panic!("{}", ended.unwrap_err()),
+        reply = rival => assert_eq!(code(&reply), Some("55006")),
+    }
+    restart_all(&cluster).await;
+    let is_kept =
+        count_slots(&cluster, "confirmed_flush_lsn < pg_current_wal_lsn() AND NOT active").await
+            == 1;
+    assert!(is_kept, "what was not confirmed is not kept");
+    run(&cluster, 2, &increment(2)).await;
+    compare(&cluster, &mut follower).await;
+    run(&cluster, 2, "SELECT * FROM pg_replication_slot_advance('f', 'FFFF/0')").await;
+    assert_eq!(count_slots(&cluster, "confirmed_flush_lsn = pg_current_wal_lsn()").await, 1);
+}
+
+#[test]
+fn a_slot_keeps_just_what_its_client_has_yet_to_confirm() {
+    simulate(0..3, a_slot_outlives_all_instances);
+    catch_bug_by(
+        Bug::SlotConfirmsWhatWasSent,
+        &["is not kept"],
+        0..1,
+        a_slot_outlives_all_instances,
+    );
+    catch_bug_by(Bug::FeedPositionsRestart, &["is not kept"], 0..1, a_slot_outlives_all_instances);
+    catch_bug_by(
+        Bug::SlotKeepsOldDefinitions,
+        &["is malformed"],
+        0..1,
+        a_slot_outlives_all_instances,
+    );
+}
+
+#[test]
+fn a_slot_that_is_half_made_or_half_dropped_leaves_nothing() {
+    const STEPS: [&str; 2] = ["feed: a slot is half made", "feed: a slot is half dropped"];
+    simulate(0..6, async |world: World| {
+        let cluster = archive_rules::start(&world, 3, |_| {}).await;
+        let (step, is_reached) = (STEPS[world.seed() as usize % 2], AtomicBool::new(false));
+        world.observe(move |origin, Probe(name)| {
+            if *name == step && !is_reached.swap(true, Ordering::Relaxed) {
+                origin.process.kill();
+            }
+        });
+        let both = "SELECT lsn IS NULL FROM pg_create_logical_replication_slot('s', 'pgoutput') WHERE lsn IS NULL;
+            DO $$ BEGIN PERFORM pg_drop_replication_slot('s'); END $$";
+        let victim = 1 + world.seed() as u16 % 3;
+        assert!(connect(&cluster, victim).await.unwrap().query(&[both.to_owned().into()]).await.is_err());
+        cluster.node(victim).revive();
+        world.within(PATIENCE, cluster.whole()).await;
+        assert_eq!(count_slots(&cluster, "true").await, 0);
+        world.until(PATIENCE, || readers(&cluster) == Some(0)).await;
+        run(&cluster, victim, both).await;
+    })
+    .assert_reached(&[STEPS[0], STEPS[1], "feed: an abandoned slot was swept"]);
+}
+
+#[test]
+fn a_slot_that_is_too_far_behind_is_lost_and_holds_up_nobody() {
+    simulate(0..2, async |world: World| {
+        let cluster = archive_rules::start(&world, 2, |it| {
+            (it.stream.spool_bytes, it.storage.extent_size) = (300 << 10, 64 << 10)
+        })
+        .await;
+        run(&cluster, 1, "CREATE PUBLICATION f FOR TABLE counts").await;
+        let mut follower = follower(&cluster);
+        follower.begin(1, 2).await.unwrap();
+        let writing = async {
+            while count_slots(&cluster, "wal_status = 'lost'").await == 0 {
+                run(&cluster, 2, "UPDATE counts SET filler = gen_random_uuid() WHERE id < 100")
+                    .await;
+                world.sleep(SECOND / 5).await;
+            }
+        };
+        world.within(PATIENCE, writing).await;
+        restart_all(&cluster).await;
+        let error = follower.follow(2, u64::MAX).await.unwrap_err();
+        assert!(
+            error.is("55000")
+                && error.to_string().contains("\"f\" is lost, as it fell too far behind"),
+            "{error}"
+        );
+        follower.begin(2, 1).await.unwrap();
+        run(&cluster, 2, &increment(1)).await;
+        compare(&cluster, &mut follower).await;
+    });
+}
+
+async fn roles_try_to_read(world: World) {
+    let (cluster, _) = start(&world, 2).await;
+    run(&cluster, 1, "CREATE USER r PASSWORD 'password'; GRANT SELECT ON counts TO r").await;
+    let mut role = follower_as(&cluster, "r");
+    assert!(role.connect(2).await.is_err_and(|it| it.to_string().contains("42501")));
+    run(&cluster, 1, "ALTER ROLE r REPLICATION").await;
+    role.begin(1, 2).await.unwrap();
+    let mut idle = role.connect(2).await.unwrap();
+    let revoke = async {
+        world.sleep(SECOND).await;
+        run(&cluster, 1, "ALTER ROLE r NOREPLICATION").await;
+        world.sleep(2 * SECOND).await;
+    };
+    tokio::select! {
+        biased;
+        ended = role.follow(2, u64::MAX) => assert!(ended.unwrap_err().is("42501")),
+        () = revoke => panic!("the feed has outlived the right to it"),
+    }
+    for sql in [
+        "START_REPLICATION SLOT f LOGICAL 0/0 (proto_version '1', publication_names 'f')",
+        "DROP_REPLICATION_SLOT f",
+        "SELECT pg_drop_replication_slot('f')",
+        "SELECT pg_replication_slot_advance('f', 'FF/0')",
+        "SELECT pg_create_logical_replication_slot('g', 'pgoutput')",
+        "ALTER ROLE r REPLICATION",
+        "DROP PUBLICATION f",
+    ] {
+        let outcome = query(&mut idle, sql).await;
+        assert!(outcome.as_ref().is_err_and(|it| it.is("42501")), "{sql}: {outcome:?}");
+    }
+}
+
+#[test]
+fn only_a_role_with_the_right_reads_the_feed() {
+    simulate(0..2, roles_try_to_read);
+    catch_bug_by(Bug::FeedOutlivesRight, &["outlived the right"], 0..1, roles_try_to_read);
+}

@@ -1,0 +1,53 @@
+//! Calls of the functions that concern the feed.
+
+use conclave_value::{Result, Type, choose_overload};
+
+use super::Binder;
+use super::call::Called;
+use crate::plan::{Builtin, Expression, ListSource, Task};
+use crate::replication::FeedFunction;
+use crate::stop::unsupported;
+
+impl FeedFunction {
+    pub(super) fn named(name: &str) -> Option<Self> {
+        Some(match name {
+            "pg_current_wal_lsn" | "pg_current_wal_flush_lsn" | "pg_current_wal_insert_lsn" => {
+                Self::CurrentLsn
+            }
+            "pg_current_xact_id" | "txid_current" => Self::TransactionId,
+            "pg_create_logical_replication_slot" => Self::CreateSlot,
+            "pg_drop_replication_slot" => Self::DropSlot,
+            "pg_replication_slot_advance" => Self::AdvanceSlot,
+            _ => return None,
+        })
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn feed_function(
+        &mut self,
+        name: &str,
+        function: FeedFunction,
+        arguments: Vec<Expression>,
+    ) -> Result<Called> {
+        use Type::{Array, Int8, Lsn, Name, Record, Void};
+        // With the second column of those that give a row.
+        let (parameters, result, column): (&[_], _, _) = match function {
+            FeedFunction::CurrentLsn => (&[], Lsn, None),
+            FeedFunction::TransactionId => (&[], Int8, None),
+            FeedFunction::CreateSlot => (&[Name, Name], Array(&Record), Some("lsn")),
+            FeedFunction::DropSlot => (&[Name], Void, None),
+            FeedFunction::AdvanceSlot => (&[Name, Lsn], Array(&Record), Some("end_lsn")),
+        };
+        if choose_overload(&[parameters], &Vec::from_iter(arguments.iter().map(Expression::base)))
+            .is_err()
+        {
+            unsupported!("this form of the function {name}");
+        }
+        let arguments = self.convert_all(arguments, parameters)?;
+        let value = self.task(Task::Builtin(Builtin::Feed(function)), arguments, result);
+        let Some(column) = column else { return Ok(Called::Value(value)) };
+        let columns = vec![("slot_name".into(), Name.into()), (column.into(), Lsn.into())];
+        Ok(self.unnest(ListSource::Array(value), columns))
+    }
+}

@@ -1,0 +1,108 @@
+//! Publications: which changes of which tables the feed carries.
+//!
+//! A table's definition has a copy of each publication that it is in. So its writers look at nothing else, and
+//! publishing it conflicts with them as any change of the table does.
+
+use std::sync::Arc;
+
+use conclave_types::Level;
+use conclave_value::{Result, Type};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table};
+use crate::replication::Action;
+use crate::stop::error;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    pub oid: Oid,
+    pub name: String,
+    pub is_for_all_tables: bool,
+    pub actions: Vec<Action>,
+    /// Its tables may have a retention column, although no deletes are sent for the rows that expire.
+    pub accepts_retention: bool,
+}
+
+/// What a table's definition says about the feed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Publishing {
+    /// `REPLICA IDENTITY FULL`.
+    pub has_full_identity: bool,
+    pub publications: Vec<Arc<Publication>>,
+}
+
+impl Table {
+    #[inline]
+    pub fn is_published(&self) -> bool {
+        !self.publishing.publications.is_empty()
+    }
+
+    /// Whether the feed names a row by all its columns, and not by its primary key.
+    pub fn logs_old_rows(&self) -> bool {
+        self.publishing.has_full_identity || (self.key.is_empty() && self.is_published())
+    }
+
+    pub fn is_in(&self, publication: &Publication) -> bool {
+        self.publishing.publications.iter().any(|own| own.oid == publication.oid)
+    }
+}
+
+impl Catalog {
+    /// Every draft depends on these.
+    pub fn publications(&self) -> impl Iterator<Item = &Arc<Publication>> {
+        let rest = self.whole().objects.range(ObjectKey::Publication(String::new())..);
+        rest.map_while(
+            |(_, object)| if let Object::Publication(it) = object { Some(it) } else { None },
+        )
+    }
+
+    pub fn publication(&self, name: &str) -> Result<&Arc<Publication>> {
+        let found = self.publications().find(|it| it.name == name);
+        found.ok_or_else(|| error!(UNDEFINED_OBJECT, "publication \"{name}\" does not exist"))
+    }
+
+    /// For a definition that is about to be stored. A new table joins the publications for all tables.
+    pub(super) fn settle_publishing(&self, table: &mut Table) -> Result<()> {
+        if table.oid == NEW_OID && !table.is_temporary() {
+            table.publishing.publications =
+                self.publications().filter(|it| it.is_for_all_tables).cloned().collect();
+        }
+        match table.publishing.publications.iter().find(|it| !it.accepts_retention) {
+            Some(publication) if table.retention.is_some() => Err(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "publication \"{}\" does not accept table \"{}\" with a retention column",
+                publication.name,
+                table.name
+            )
+            .with_detail(
+                "Rows that expire are not sent as deletes, so a key may be inserted twice.",
+            )
+            .with_hint("Give the publication the option accept_retention.")),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Object {
+    /// Whether it is stored in a form that came with the feed.
+    pub(super) fn concerns_the_feed(&self) -> bool {
+        match self {
+            Self::Publication(_) => true,
+            Self::Role(role) => role.can_replicate,
+            Self::Table(table) if table.publishing != Publishing::default() => true,
+            _ => self.types().iter().any(|it| it.element().unwrap_or(*it) == Type::Lsn),
+        }
+    }
+}
+
+pub fn require_feed_at(level: Level) -> Result<()> {
+    let error = || {
+        error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "logical replication needs the upgrade to {} to be final",
+            Level::V0_4.release()
+        )
+        .with_hint("Run `conclave upgrade finalize`.")
+    };
+    if level >= Level::V0_4 { Ok(()) } else { Err(error()) }
+}

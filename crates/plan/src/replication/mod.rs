@@ -1,0 +1,111 @@
+//! What the SQL layers and the feed say to each other: the changes that transactions log, and the uses of slots.
+
+mod record;
+
+use conclave_runtime::Watched;
+use conclave_transaction::ExportedSnapshot;
+use conclave_value::{Context, Lsn, Result};
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+
+pub use self::record::{Action, Attribute, Record, Relation};
+use crate::stop::unsupported;
+
+/// The only output plugin.
+pub const PLUGIN: &str = "pgoutput";
+
+pub fn require_plugin(name: &str) -> Result<()> {
+    if name != PLUGIN {
+        unsupported!("the output plugin \"{name}\", or any but {PLUGIN},");
+    }
+    Ok(())
+}
+
+/// The replication slots of the cluster. The caller checks rights, and gives the `pid` of its session.
+/// Each future may be dropped at any point.
+pub trait Slots: Send + Sync {
+    fn list(&self) -> BoxFuture<'_, Result<Vec<SlotReport>>>;
+
+    /// It is past all commits that were acknowledged before the call.
+    fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
+
+    fn create<'a>(
+        &'a self,
+        name: &'a str,
+        pid: i32,
+        is_temporary: bool,
+    ) -> BoxFuture<'a, Result<NewSlot>>;
+
+    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>>;
+
+    /// Returns how far it has then been confirmed.
+    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> BoxFuture<'a, Result<Lsn>>;
+
+    fn start<'a>(
+        &'a self,
+        name: &'a str,
+        pid: i32,
+        options: FeedOptions,
+    ) -> BoxFuture<'a, Result<Transmission>>;
+}
+
+/// A row of `pg_replication_slots`.
+pub struct SlotReport {
+    pub name: String,
+    pub is_temporary: bool,
+    pub active_pid: Option<i32>,
+    /// From where the stream is kept for it, and how far it has been confirmed. Absent while it is made or dropped.
+    pub positions: Option<(Lsn, Lsn)>,
+    pub is_lost: bool,
+}
+
+pub struct NewSlot {
+    /// The snapshot shows just the commits before this, and the slot gives just those after it.
+    pub start: Lsn,
+    pub snapshot: ExportedSnapshot,
+    /// A temporary slot lasts while this does.
+    pub tenure: Option<Box<dyn Send + Sync>>,
+}
+
+#[derive(Default)]
+pub struct FeedOptions {
+    /// Transactions that commit before this are not sent.
+    pub from: Lsn,
+    pub publications: Vec<String>,
+    pub is_binary: bool,
+    pub wants_messages: bool,
+    pub context: Context,
+}
+
+/// A slot that is being read. Dropping it frees the slot.
+pub struct Transmission {
+    pub chunks: BoxStream<'static, Result<Chunk>>,
+    /// How far the client says that it has stored the transactions.
+    pub confirmed: Watched<Lsn>,
+    /// Once the chunks have been dropped and the slot is free: how far it is confirmed.
+    pub ended: BoxFuture<'static, Result<Lsn>>,
+}
+
+pub struct Chunk {
+    /// Whole `CopyData` messages.
+    pub bytes: Vec<u8>,
+    /// All transactions before this end in it, or in an earlier one.
+    pub through: Lsn,
+}
+
+impl Transmission {
+    pub async fn finish(self) -> Result<Lsn> {
+        drop(self.chunks);
+        self.ended.await
+    }
+}
+
+/// The functions that concern the feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum FeedFunction {
+    CurrentLsn,
+    TransactionId,
+    CreateSlot,
+    DropSlot,
+    AdvanceSlot,
+}

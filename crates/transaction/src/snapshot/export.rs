@@ -1,0 +1,115 @@
+//! Snapshots that a transaction on any member can take up by name.
+//!
+//! The opener keeps such a snapshot open for each borrower, so the others know only of the one.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
+
+use conclave_cluster::View;
+use conclave_pages::Position;
+use conclave_types::{Incarnation, Level, Member, NodeId};
+
+use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
+use crate::{Database, Error, Result};
+
+/// Names one borrowing.
+pub(super) type Loan = (Member, u64);
+
+/// Of this member's own snapshots.
+#[derive(Default)]
+pub(super) struct Exports {
+    offered: BTreeMap<SnapshotId, Weak<Snapshot>>,
+    lent: BTreeMap<Loan, Arc<Snapshot>>,
+}
+
+impl Exports {
+    pub fn lend(&mut self, id: SnapshotId, loan: Loan) -> Reply {
+        let Some(snapshot) = self.offered.get(&id).and_then(Weak::upgrade) else {
+            return Reply::GivenUp;
+        };
+        let (members, lives) = (snapshot.view.members.clone(), snapshot.view.latest_lives.clone());
+        let reply = Reply::Lent { cut: snapshot.cut, members, lives };
+        self.lent.insert(loan, snapshot);
+        reply
+    }
+
+    pub fn end_loans(&mut self, has_ended: impl Fn(Loan) -> bool) {
+        self.lent.retain(|&loan, _| !has_ended(loan));
+    }
+}
+
+/// It can be imported while this lasts.
+pub struct ExportedSnapshot(Arc<Snapshot>);
+
+/// No snapshot separates two commits of one generation that agree in this.
+pub fn era_of(position: Position) -> u64 {
+    Timestamp(position.timestamp).era().0
+}
+
+impl ExportedSnapshot {
+    /// For [`crate::Transaction::import_snapshot`].
+    pub fn name(&self) -> String {
+        let SnapshotId { opener, number } = self.0.id;
+        format!("{:08X}-{:08X}-{number:X}", opener.node.0, opener.incarnation.0)
+    }
+
+    /// Whether it shows the commit that has this position in the log of `member`.
+    pub fn includes(&self, member: Member, position: Position) -> bool {
+        let Snapshot { view, cut, .. } = &*self.0;
+        view.has_evicted(member) || (view.contains(member) && era_of(position) < cut.0)
+    }
+}
+
+fn id_named(name: &str) -> Option<SnapshotId> {
+    let mut numbers = name.splitn(3, '-').map(|part| u64::from_str_radix(part, 16).ok());
+    let (node, incarnation) =
+        (NodeId(numbers.next()??.try_into().ok()?), Incarnation(numbers.next()??));
+    Some(SnapshotId { opener: Member { node, incarnation }, number: numbers.next()?? })
+}
+
+impl Database {
+    /// A snapshot of all trees at some instant during the call.
+    pub async fn export_snapshot(&self) -> Result<ExportedSnapshot> {
+        let snapshot = self.unless_blocked(self.0.snapshots.open(Coverage::All)).await?;
+        let offered = &mut self.0.snapshots.keeping.exports.lock().offered;
+        offered.retain(|_, it| it.strong_count() > 0);
+        offered.insert(snapshot.id, Arc::downgrade(&snapshot));
+        Ok(ExportedSnapshot(snapshot))
+    }
+}
+
+impl Snapshot {
+    /// The exported one of this name, if there is one.
+    pub async fn borrow(database: &Database, name: &str) -> Result<Option<Self>> {
+        let (shared, view) = (&database.0, database.membership().view());
+        let Some(id) =
+            id_named(name).filter(|id| view.level >= Level::V0_4 && view.contains(id.opener))
+        else {
+            return Ok(None);
+        };
+        let loan = (database.me(), shared.runtime.random());
+        // It is made first, so that the loan is ended even if the answer is never heard.
+        let mut snapshot = Self {
+            runtime: shared.runtime.clone(),
+            membership: shared.membership.clone(),
+            view,
+            id,
+            loan: Some(loan),
+            coverage: Coverage::All,
+            cut: Era::default(),
+            quiet_trees: QuietTrees::default(),
+            is_too_old: AtomicBool::new(false),
+            blocked_limit: shared.settings.blocked_limit,
+        };
+        match snapshot.ask(id.opener, &Request::Borrow(loan)).await {
+            Ok(Reply::Lent { cut, members, lives }) => {
+                let view: &mut View = Arc::make_mut(&mut snapshot.view);
+                (view.members, view.latest_lives, snapshot.cut) = (members, lives, cut);
+                Ok(Some(snapshot))
+            }
+            Ok(_) | Err(Error::Conflict) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
