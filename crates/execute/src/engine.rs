@@ -39,6 +39,9 @@ pub struct Settings {
     /// What they may hold together with all else that clients make an instance keep.
     pub client_memory_bytes: usize,
     pub memory_alarm: MemoryAlarm,
+    /// Once a statement and its routines have come to so many steps, registers and parts of expressions, the rest of
+    /// them is not lowered. With none, everything takes the plain way, which tests compare the other with.
+    pub lowered_parts_max: usize,
     /// An insert of so many rows is sent to the hub, instead of fetching its leaves.
     pub batch_rows: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
@@ -94,6 +97,7 @@ impl Default for Settings {
             parallel_rows: 30_000,
             client_memory_bytes: 384 << 20,
             memory_alarm: MemoryAlarm::default(),
+            lowered_parts_max: 8192,
             batch_rows: 24,
             load_threshold_bytes: 24 << 20,
             busy_entries_max: 32_768,

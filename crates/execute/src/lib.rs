@@ -3,6 +3,7 @@
 //! An [`Engine`] is what the sessions of one incarnation share. A statement is parsed once for each instance
 //! (`statement`), and run by an `executor` on its transaction's `work`: `query` reads rows, `change` changes them,
 //! `define` changes the schema, and `routine` runs PL/pgSQL. What an operator holds is in `spill`.
+//! A short statement has a quicker way through all those: see `lowered`.
 //!
 //! # Invariants
 //!
@@ -89,6 +90,7 @@ pub mod large;
 pub mod lifetimes;
 mod loader;
 pub mod locks;
+pub mod lowered;
 pub mod query;
 pub mod replay;
 pub mod routine;

@@ -41,6 +41,8 @@ pub struct Strategy {
     pub first_planned_by_cost: Option<u32>,
     /// It was too large, so even middling changes are made in bulk.
     pub prefers_loads: bool,
+    /// A statement has done what its lowered form did not allow for.
+    pub(crate) is_interpreted: bool,
     /// What its patches have found.
     pub space: Space,
     /// Its earlier steps are dropped once they take too much memory.
@@ -91,6 +93,7 @@ impl Default for Strategy {
             is_brief: false,
             first_planned_by_cost: None,
             prefers_loads: false,
+            is_interpreted: false,
             space: Space::Ample,
             is_replayable: true,
             subjects: Vec::new(),

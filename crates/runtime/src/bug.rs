@@ -241,6 +241,10 @@ bugs! {
     PanicOnRequest,
     /// `random()` gives a value of another type than it is bound with. No table may take it.
     MistypedValue,
+    /// A lowered assignment of several variables overwrites one before it has read it.
+    LoweringOverwritesSources,
+    /// A lowered statement reads the rows that it has changed itself.
+    LoweredStatementSeesItsChanges,
 
     // The schema.
     /// A transaction outlives every change of schema.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use conclave_execute::change::copy_format;
 use conclave_execute::executor::{Executor, Frame, HeldCursor, HeldCursors, Portal, RowStore};
+use conclave_execute::lowered;
 use conclave_execute::query::Cursor;
 use conclave_execute::routine::run_statement;
 use conclave_plan::plan::{Body, Plan, Query};
@@ -29,6 +30,32 @@ impl<'e, 'a> Responder<'e, 'a> {
         arguments: &[Value],
         formats: &Formats,
     ) -> Flow<Outcome> {
+        let Some(form) = lowered::form_of(plan, self.executor) else {
+            return self.answer_in_plain_way(plan, arguments, formats).await;
+        };
+        let mut rows = RowStore::default();
+        let outcome = lowered::run(self.executor, &form, arguments, &mut rows).await?;
+        if let Some(fields) = &plan.fields {
+            self.put_rows(fields, formats, &rows).await?;
+        }
+        self.complete(outcome).map(|()| outcome)
+    }
+
+    #[inline]
+    async fn put_rows(&mut self, fields: &[Field], formats: &Formats, rows: &RowStore) -> Flow<()> {
+        for position in 0..rows.len() {
+            self.put_row(fields, formats, rows.get(position).expect("it is there"))?;
+            self.executor.relieve(false).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer_in_plain_way(
+        &mut self,
+        plan: &Plan,
+        arguments: &[Value],
+        formats: &Formats,
+    ) -> Flow<Outcome> {
         let mut frame = Frame::new(arguments, plan.slot_count);
         let fields = plan.fields.as_deref().unwrap_or_default();
         let outcome = match &plan.body {
@@ -49,10 +76,7 @@ impl<'e, 'a> Responder<'e, 'a> {
                 let mut rows = RowStore::default();
                 let outcome =
                     run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
-                for position in 0..rows.len() {
-                    self.put_row(fields, formats, rows.get(position).expect("it is there"))?;
-                    self.executor.relieve(false).await?;
-                }
+                self.put_rows(fields, formats, &rows).await?;
                 outcome
             }
         };

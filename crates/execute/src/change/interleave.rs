@@ -123,7 +123,7 @@ impl Changer<'_, '_> {
 
     /// Whether anything could tell that a change in `WITH` was complete before its rows were read. A
     /// needless yes would refuse large work.
-    pub(super) fn must_interleave(&self, plan: &Plan) -> bool {
+    pub(crate) fn must_interleave(&self, plan: &Plan) -> bool {
         if plan.preludes.iter().all(|it| it.is_postponed) {
             return false;
         }

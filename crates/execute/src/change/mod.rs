@@ -21,6 +21,7 @@ use conclave_types::HashSet;
 pub use self::load::copy_format;
 use self::reference::Pending;
 use self::trigger::Firing;
+pub(crate) use self::trigger::{TRIGGER_NESTING, event_of, precedes_foreign_keys};
 pub use self::write::check_row;
 use crate::executor::Executor;
 
@@ -61,5 +62,9 @@ impl<'e, 'a> Changer<'e, 'a> {
             reads_afresh: false,
             spiller: None,
         }
+    }
+
+    pub(crate) fn returning(executor: &'e mut Executor<'a>, returns_rows: bool) -> Self {
+        Self { returns_rows, ..Self::new(executor) }
     }
 }

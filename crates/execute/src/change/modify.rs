@@ -7,7 +7,7 @@ use std::future::ready;
 
 use conclave_plan::catalog::{Path, Table, encode_columns};
 use conclave_plan::memory::Charge;
-use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Uses};
+use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Slot, Uses};
 use conclave_plan::protocol::Outcome;
 use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_transaction::{AccessSet, Intent, Lock, LockMode, Savepoint};
@@ -17,7 +17,7 @@ use futures::future::Either;
 
 use super::Changer;
 use super::write::encode_entry;
-use crate::executor::{Frame, MostlyReady, RowStore};
+use crate::executor::{Executor, Frame, MostlyReady, RowStore};
 use crate::large::draft::Concern;
 use crate::query::{Cursor, Returned};
 
@@ -188,10 +188,7 @@ impl Changer<'_, '_> {
             .note_table_lock(&modify.table, conclave_transaction::LockMode::RowExclusive);
         self.upserted = modify.is_upsert().then(HashSet::default);
         self.shares_table = modify.shares_table(plan);
-        if modify.is_interleaved(&plan.uses)
-            || self.session_shows_order(modify, &plan.uses)
-            || self.executor.reach().may_watch(&plan.uses.routines, &modify.table)
-        {
+        if self.must_go_row_by_row(plan, modify) {
             return Box::pin(self.apply_each(modify, frame, returned)).await;
         }
         if !self.executor.work.is_draft() {
@@ -204,6 +201,13 @@ impl Changer<'_, '_> {
         let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
         self.executor.watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
         outcome
+    }
+
+    /// Whether anything could tell that all changes were worked out before the first was made.
+    pub(crate) fn must_go_row_by_row(&self, plan: &Plan, modify: &Modify) -> bool {
+        modify.is_interleaved(&plan.uses)
+            || self.session_shows_order(modify, &plan.uses)
+            || self.executor.reach().may_watch(&plan.uses.routines, &modify.table)
     }
 
     /// As `RETURNING currval(…)` does, if all rows are worked out before the first is changed.
@@ -297,18 +301,27 @@ impl Changer<'_, '_> {
     #[inline]
     fn finish_working_out(&self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
         match &modify.action {
-            Action::Insert { values, .. } if modify.table.key.is_empty() => {
-                let key = self.executor.engine.database().unique_key();
-                frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
+            Action::Delete { .. } => Ok(()),
+            _ => {
+                self.complete_row(&modify.table, &mut frame.slots[modify.new..], modify.is_insert())
             }
-            Action::Delete { .. } => return Ok(()),
-            _ => {}
+        }
+    }
+
+    #[inline]
+    pub(crate) fn complete_row(
+        &self,
+        table: &Table,
+        row: &mut [Value],
+        is_insert: bool,
+    ) -> Flow<()> {
+        if is_insert && table.key.is_empty() {
+            let key = self.executor.engine.database().unique_key();
+            row[table.columns.len()] = Value::Bytes(key[..].into());
         }
         // A trigger may yet change what they are made from, and `apply` sees to that.
-        if !modify.table.generated.is_empty()
-            && !modify.table.triggers.iter().any(|it| it.is_enabled)
-        {
-            self.generate(&modify.table, &mut frame.slots[modify.new..])?;
+        if !table.generated.is_empty() && !table.has_enabled_triggers() {
+            self.generate(table, row)?;
         }
         Ok(())
     }
@@ -519,7 +532,7 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
-        self.verify_unwritten(table, &key, found_at)?;
+        self.executor.verify_unwritten(table, &key, found_at)?;
         let value =
             self.executor.work.transaction.get(table.tree_for(&key), &key, Intent::Write).await?;
         let is_there = value
@@ -532,19 +545,9 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// A row has been changed even if it was given the values that it had.
-    fn verify_unwritten(&self, table: &Table, key: &[u8], since: Option<Savepoint>) -> Flow<()> {
-        let transaction = &self.executor.work.transaction;
-        if since.is_some_and(|point| transaction.has_written_since(table.tree_for(key), key, point))
-        {
-            unsupported!("changing a row twice in one statement");
-        }
-        Ok(())
-    }
-
     /// An upsert finds a row as it is now, and so must ask whether another part of `WITH` made it so.
     async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
-        self.verify_unwritten(table, key, frame.as_of)?;
+        self.executor.verify_unwritten(table, key, frame.as_of)?;
         let mut read = async |as_of| -> Flow<_> {
             let row =
                 self.executor.get(table, table.tree_for(key), key, Intent::Write, as_of).await?;
@@ -563,37 +566,11 @@ impl Changer<'_, '_> {
         clause: &OnConflict,
         frame: &mut Frame,
     ) -> Flow<Option<bool>> {
-        self.check_row(&modify.table, modify.new_row(&frame.slots))?;
-        let Some((key, entry)) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
+        let terms = (&clause.arbiters[..], clause.assignments.is_some());
+        if !self.meet_obstacle(&modify.table, terms, [modify.old, modify.new], frame).await? {
             return Ok(Some(false));
-        };
-        let Some(assignments) = &clause.assignments else {
-            self.executor.locking().note_obstacle(&modify.table, entry);
-            return Ok(None);
-        };
-        // It is locked even if the condition leaves it as it is.
-        let (lock, mode) =
-            (Lock::row(modify.table.tree_for(&key), &key), LockMode::FOR_NO_KEY_UPDATE);
-        self.executor.locking().note_change(&modify.table, lock, mode, self.returns_rows);
-        // So it is if a function or a trigger of this statement has written the row.
-        let is_written = |start| {
-            self.executor.work.transaction.has_written_since(
-                modify.table.tree_for(&key),
-                &key,
-                start,
-            )
-        };
-        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key))
-            || (!self.shares_table && frame.as_of.is_some_and(is_written))
-        {
-            fail!(
-                CARDINALITY_VIOLATION,
-                "ON CONFLICT DO UPDATE command cannot affect row a second time"
-            );
         }
-        if self.shares_table {
-            self.verify_untouched(&modify.table, &key, frame).await?;
-        }
+        let Some(assignments) = &clause.assignments else { return Ok(None) };
         if !self.executor.all_hold(clause.filter.as_slice(), frame).await? {
             return Ok(None);
         }
@@ -603,6 +580,43 @@ impl Changer<'_, '_> {
         frame.restore(modify.new.., &row);
         self.generate(&modify.table, &mut frame.slots[modify.new..])?;
         Ok(Some(true))
+    }
+
+    /// Returns whether a row is in the way of the one at `new`. It is then at `old`, and locked if the insert `updates` it.
+    pub(crate) async fn meet_obstacle(
+        &mut self,
+        table: &Table,
+        (arbiters, updates): (&[Path], bool),
+        [old, new]: [Slot; 2],
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        self.check_row(table, &frame.slots[new..][..table.width()])?;
+        let Some((key, entry)) = self.read_obstacle(table, arbiters, [old, new], frame).await?
+        else {
+            return Ok(false);
+        };
+        if !updates {
+            self.executor.locking().note_obstacle(table, entry);
+            return Ok(true);
+        }
+        // It is locked even if the condition leaves it as it is.
+        let (tree, mode) = (table.tree_for(&key), LockMode::FOR_NO_KEY_UPDATE);
+        self.executor.locking().note_change(table, Lock::row(tree, &key), mode, self.returns_rows);
+        // So it is if a function or a trigger of this statement has written the row.
+        let is_written =
+            |start| self.executor.work.transaction.has_written_since(tree, &key, start);
+        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key))
+            || (!self.shares_table && frame.as_of.is_some_and(is_written))
+        {
+            fail!(
+                CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+            );
+        }
+        if self.shares_table {
+            Box::pin(self.verify_untouched(table, &key, frame)).await?;
+        }
+        Ok(true)
     }
 
     async fn assigned_row(
@@ -621,20 +635,18 @@ impl Changer<'_, '_> {
     /// that they share.
     async fn read_obstacle(
         &mut self,
-        modify: &Modify,
+        table: &Table,
         arbiters: &[Path],
+        [old, new]: [Slot; 2],
         frame: &mut Frame,
     ) -> Flow<Option<(Vec<u8>, Lock)>> {
-        let (table, mut key) = (&modify.table, Vec::new());
+        let mut key = Vec::with_capacity(64);
         for &path in arbiters {
             // A key with a null in it is never found: its entries go on with the row's key.
             match table.index(path).filter(|index| !index.is_plain()) {
-                None => {
-                    encode_columns(table.columns_of(path), modify.new_row(&frame.slots), &mut key)
-                }
+                None => encode_columns(table.columns_of(path), &frame.slots[new..], &mut key),
                 Some(index) => {
-                    let (interrupts, row) =
-                        (self.executor.interrupts(), modify.new_row(&frame.slots));
+                    let (interrupts, row) = (self.executor.interrupts(), &frame.slots[new..]);
                     if encode_entry(interrupts, index, (row, &[0]), &mut key)? != Some(&[0]) {
                         continue;
                     }
@@ -654,16 +666,34 @@ impl Changer<'_, '_> {
             if let Some(value) =
                 self.executor.get(table, table.tree_for(&key), &key, Intent::Write, None).await?
             {
-                table.decode(
-                    &key,
-                    value,
-                    |_| true,
-                    &mut frame.slots[modify.old..][..table.width()],
-                )?;
+                table.decode(&key, value, |_| true, &mut frame.slots[old..][..table.width()])?;
                 return Ok(Some((key, entry)));
             }
         }
         Ok(None)
+    }
+}
+
+impl Executor<'_> {
+    /// A row has been changed even if it was given the values that it had.
+    fn verify_unwritten(&self, table: &Table, key: &[u8], since: Option<Savepoint>) -> Flow<()> {
+        let transaction = &self.work.transaction;
+        if since.is_some_and(|point| transaction.has_written_since(table.tree_for(key), key, point))
+        {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// All that `verify_unchanged` comes to, if every change since that point is among the buffered writes.
+    pub(crate) fn require_unwritten(
+        &mut self,
+        table: &Table,
+        row: &[Value],
+        since: Savepoint,
+    ) -> Flow<()> {
+        table.encode_key(row, &mut self.work.key);
+        self.verify_unwritten(table, &self.work.key, Some(since))
     }
 }
 

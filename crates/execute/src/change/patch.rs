@@ -82,7 +82,7 @@ impl Changer<'_, '_> {
             self.publish_in_bulk(table, old, new).await?;
             if let Some(rows) = &mut returned {
                 if self.executor.work.request.is_interactive {
-                    self.note_returned(table, old, new)?;
+                    self.writer().note_returned(table, old, new)?;
                 }
                 self.executor.add_row(&modify.returning, frame, rows).await?;
             }
@@ -178,7 +178,7 @@ impl Changer<'_, '_> {
             if let Some((key, _)) = transaction.look_up_all(tree, &keys).await?.get(0) {
                 // The transaction may go on from the error, and then rests on that row.
                 transaction.get(tree, key, Intent::Read).await?;
-                return Err(self.duplicate(table, path, Lock::key(tree, key)));
+                return Err(self.writer().duplicate(table, path, Lock::key(tree, key)));
             }
             self.executor.count_read(entries.len());
             self.executor.pause().await?;

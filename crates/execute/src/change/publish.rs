@@ -12,19 +12,6 @@ use super::Changer;
 use crate::work::Work;
 
 impl Changer<'_, '_> {
-    /// Must follow the row's writes, if its table is published. Returns whether the log is due to be spilled.
-    #[inline(never)]
-    pub(super) fn publish(
-        &mut self,
-        table: &Table,
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
-    ) -> Flow<bool> {
-        let Work { transaction, value, .. } = &mut *self.executor.work;
-        transaction.log_change(|log| table.log_row((old, new), value, log))?;
-        Ok(transaction.has_many_changes())
-    }
-
     /// For each row of a statement that is run in bulk.
     pub(super) async fn publish_in_bulk(
         &mut self,
@@ -52,6 +39,19 @@ impl Changer<'_, '_> {
 }
 
 impl Work {
+    /// Must follow the row's writes, if its table is published. Returns whether the log is due to be spilled.
+    #[inline(never)]
+    pub(super) fn publish(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<bool> {
+        let Work { transaction, value, .. } = self;
+        transaction.log_change(|log| table.log_row((old, new), value, log))?;
+        Ok(transaction.has_many_changes())
+    }
+
     fn log_record(&mut self, record: &Record) -> Flow<()> {
         Ok(self.transaction.log_change(|log| codec::encode_into(record, log))?)
     }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use conclave_plan::bind::Binder;
 use conclave_plan::catalog::{
-    Catalog, Column, ForeignKey, Object, Path, Referrer, Table, age_of_value,
+    Catalog, Column, ForeignKey, Object, Path, Referrer, Table, age_of_value, encode_columns,
+    has_null,
 };
+use conclave_plan::lowered::Reference;
 use conclave_plan::plan::{Access, Choices, Expression, Scan};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_syntax::ast::{Privilege, ReferentialAction};
@@ -17,7 +19,7 @@ use super::Changer;
 use super::parents::Parents;
 use super::patch::Unchecked;
 use super::write::differ;
-use crate::executor::{Deferred, Duty, Frame, Principal};
+use crate::executor::{Deferred, Duty, Executor, Frame, Principal};
 use crate::large::draft::Concern;
 use crate::locks::rows::lock_of_row;
 use crate::query::TableReader;
@@ -79,6 +81,18 @@ fn reference_of(child: &Table, key: &ForeignKey, row: &[Value]) -> Option<Vec<Va
     let mut values = pick_whole(&key.columns, row)?;
     values.extend(child.age_of(row).map(|age| Value::Int(age.0)));
     Some(values)
+}
+
+/// The new row, if it refers to a parent, and to another than the old one did.
+#[inline]
+fn referring_anew<'r>(
+    key: &ForeignKey,
+    old: Option<&[Value]>,
+    new: Option<&'r [Value]>,
+) -> Option<&'r [Value]> {
+    new.filter(|new| {
+        old.is_none_or(|old| differ(&key.columns, old, new)) && !has_null(&key.columns, new)
+    })
 }
 
 /// Only a unique key can be referred to.
@@ -150,7 +164,6 @@ impl Pending {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) {
-        let changes = |columns| old.zip(new).is_none_or(|(old, new)| differ(columns, old, new));
         if let Some(old) = old {
             for referrer in catalog.referrers(table) {
                 let columns = &referrer.key().parent_columns;
@@ -167,7 +180,7 @@ impl Pending {
         }
         for (position, key) in table.foreign_keys.iter().enumerate() {
             if let Some(values) =
-                new.filter(|_| changes(&key.columns)).and_then(|new| reference_of(table, key, new))
+                referring_anew(key, old, new).and_then(|new| reference_of(table, key, new))
             {
                 self.events.push_back((
                     Referrer { child: table.clone(), position },
@@ -370,31 +383,9 @@ impl Changer<'_, '_> {
                 true,
             )?);
         }
-        let found = self.executor.get(&parent, parent.tree_of(path), &sought, Intent::Read, None);
-        let Some(value) = found.await? else { return Ok(false) };
-        let key = if path == Path::Primary { sought } else { value.to_vec() };
-        self.executor.work.transaction.exempt_row_from_anchor(parent.tree_for(&key), &key);
-        self.executor.locking().note_parent(&parent, &key, false);
-        match (parent.retention, age.first().and_then(age_of_value)) {
-            (None, _) => Ok(true),
-            (Some(_), None) => Ok(false),
-            (Some(_), age) => Ok(Box::pin(self.age_of_row(&parent, &key)).await? >= age),
-        }
-    }
-
-    async fn age_of_row(&mut self, table: &Table, key: &[u8]) -> Flow<Option<RowAge>> {
-        let (tree, mut row) = (table.tree_for(key), vec![Value::Null; table.width()]);
-        let Some(value) = self.executor.get(table, tree, key, Intent::Read, None).await? else {
-            return Ok(None);
-        };
-        table.decode(
-            key,
-            value,
-            |at| table.retention.is_some_and(|it| it.column == at),
-            &mut row,
-        )?;
-        self.executor.work.transaction.exempt_row_from_anchor(tree, key);
-        Ok(table.age_of(&row))
+        self.executor
+            .has_parent((&parent, path), &mut sought, age.first().and_then(age_of_value))
+            .await
     }
 
     async fn require_parent(
@@ -700,6 +691,70 @@ impl Changer<'_, '_> {
         );
         let detail = format!("Key {described} is still referenced from table \"{child}\".");
         Ok(referrer.child.blame(name, error.with_detail(detail)))
+    }
+}
+
+impl Executor<'_> {
+    /// Does at once for one foreign key of a row what noting and settling would.
+    pub(crate) async fn check_reference(
+        &mut self,
+        reference: &Reference,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let Reference { referrer, parent, path, is_disturbed, .. } = reference;
+        let (child, key) = (&referrer.child, referrer.key());
+        let Some(row) = referring_anew(key, old, new) else { return Ok(()) };
+        if !self.work.attempt.deferred.defers(key.oid, key.deferral) {
+            let mut sought = std::mem::take(&mut self.work.key);
+            encode_columns(&key.columns, row, &mut sought);
+            let has_parent =
+                self.has_parent((parent, *path), &mut sought, child.age_of(row)).await?;
+            self.work.key = sought;
+            if has_parent {
+                return Ok(());
+            }
+        }
+        let event = Event::Refers(reference_of(child, key, row).expect("it has no null"));
+        Box::pin(async { Changer::new(self).settle_event(referrer, event, *is_disturbed).await })
+            .await
+    }
+
+    /// Whether a child of this `age` may refer to `key`. If so, the parent's row is locked.
+    #[inline]
+    async fn has_parent(
+        &mut self,
+        (parent, path): (&Table, Path),
+        key: &mut Vec<u8>,
+        age: Option<RowAge>,
+    ) -> Flow<bool> {
+        let found = self.get(parent, parent.tree_of(path), key, Intent::Read, None);
+        let Some(value) = found.await? else { return Ok(false) };
+        if path != Path::Primary {
+            value.clone_into(key);
+        }
+        self.work.transaction.exempt_row_from_anchor(parent.tree_for(key), key);
+        self.locking().note_parent(parent, key, false);
+        match (parent.retention, age) {
+            (None, _) => Ok(true),
+            (Some(_), None) => Ok(false),
+            (Some(_), age) => Ok(Box::pin(self.age_of_row(parent, key)).await? >= age),
+        }
+    }
+
+    async fn age_of_row(&mut self, table: &Table, key: &[u8]) -> Flow<Option<RowAge>> {
+        let (tree, mut row) = (table.tree_for(key), vec![Value::Null; table.width()]);
+        let Some(value) = self.get(table, tree, key, Intent::Read, None).await? else {
+            return Ok(None);
+        };
+        table.decode(
+            key,
+            value,
+            |at| table.retention.is_some_and(|it| it.column == at),
+            &mut row,
+        )?;
+        self.work.transaction.exempt_row_from_anchor(tree, key);
+        Ok(table.age_of(&row))
     }
 }
 

@@ -10,16 +10,15 @@ use conclave_plan::catalog::{Object, Oid, RoutineId, Table, Trigger};
 use conclave_plan::plan::{Expression, Modify};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_runtime::Bug;
-use conclave_transaction::{LockMode, Savepoint};
+use conclave_transaction::Savepoint;
 use conclave_value::{Record, Type, Value};
 use smallvec::SmallVec;
 
 use super::Changer;
 use crate::executor::{Duty, Frame, RowStore};
-use crate::locks::rows::lock_of_row;
 
 /// What a change of rows adds to the depth of calls, in the units of a plan's nesting.
-const NESTING: usize = 32;
+pub(crate) const TRIGGER_NESTING: usize = 32;
 /// PostgreSQL's foreign keys are triggers, and take their turn among the others by names that begin so.
 const KEYS_NAME: &str = "RI_ConstraintTrigger_";
 
@@ -32,7 +31,11 @@ pub(super) struct Firing {
     begun: Vec<(Oid, &'static str)>,
 }
 
-fn event_of(old: Option<&[Value]>, new: Option<&[Value]>) -> &'static str {
+pub(crate) fn precedes_foreign_keys(trigger: &Trigger) -> bool {
+    *trigger.name < *KEYS_NAME
+}
+
+pub(crate) fn event_of<Row>(old: Option<Row>, new: Option<Row>) -> &'static str {
     match (old, new) {
         (None, _) => "INSERT",
         (_, None) => "DELETE",
@@ -63,13 +66,13 @@ impl Changer<'_, '_> {
     }
 
     /// The events that the statement stands for.
-    pub(super) fn begin_events(&mut self, modify: &Modify) -> &'static [&'static str] {
+    pub(crate) fn begin_events(&mut self, modify: &Modify) -> &'static [&'static str] {
         let (events, assignments) = modify.events();
         self.assigned = assignments.iter().map(|(column, _)| *column).collect();
         events
     }
 
-    fn fired<'t>(
+    pub(crate) fn fired<'t>(
         &self,
         table: &'t Table,
         event: &str,
@@ -107,7 +110,7 @@ impl Changer<'_, '_> {
         static ARGUMENTS: LazyLock<[Expression; 3]> =
             LazyLock::new(|| [0, 1, 2].map(|slot| Expression::slot(slot, Type::Void)));
         let mut rows = RowStore::default();
-        (frame.nesting, frame.slots) = (NESTING, arguments);
+        (frame.nesting, frame.slots) = (TRIGGER_NESTING, arguments);
         (self.executor.caller)(
             self.executor,
             (routine, Default::default()),
@@ -173,17 +176,7 @@ impl Changer<'_, '_> {
             table.generated.iter().for_each(|(column, _)| new[*column] = Value::Null);
         }
         for trigger in self.fired(table, event_of(old, new.as_deref()), true, true) {
-            // It stays locked even if the trigger calls the change off.
-            if let Some(old) = old {
-                let mode =
-                    if new.is_some() { LockMode::FOR_NO_KEY_UPDATE } else { LockMode::FOR_UPDATE };
-                self.executor.locking().note_change(
-                    table,
-                    lock_of_row(table, old),
-                    mode,
-                    self.returns_rows,
-                );
-            }
+            self.writer().lock_for_trigger(table, old, new.is_some());
             let arguments = arguments(table, old, new.as_deref())?;
             if !self.is_wanted(trigger, &arguments).await? {
                 continue;
@@ -226,7 +219,7 @@ impl Changer<'_, '_> {
         new: Option<&[Value]>,
     ) -> Flow<()> {
         let fired = self.fired(table, event_of(old, new), false, true);
-        let (early, late) = fired.split_at(fired.partition_point(|it| *it.name < *KEYS_NAME));
+        let (early, late) = fired.split_at(fired.partition_point(|it| precedes_foreign_keys(it)));
         self.note_triggers(table, early, (old, new)).await?;
         self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
         self.note_triggers(table, late, (old, new)).await

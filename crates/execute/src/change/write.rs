@@ -9,7 +9,8 @@ use conclave_transaction::{Intent, KEY_LENGTH_MAX, Lock, LockMode, Transaction, 
 use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Changer;
-use crate::executor::Interrupts;
+use crate::executor::{Executor, Interrupts};
+use crate::locks::rows::lock_of_row;
 use crate::work::Work;
 
 /// An error quotes as much of each value as PostgreSQL's does.
@@ -115,11 +116,10 @@ pub(super) fn encode_entry<'a>(
     Ok(interrupts.run(|| index.encode(row, row_key, key))??)
 }
 
-impl Changer<'_, '_> {
+impl<'a> Changer<'_, 'a> {
     #[inline]
     pub(super) fn check_row<'r>(&self, table: &Table, row: &'r [Value]) -> Flow<TypedRow<'r>> {
-        let context = &self.executor.work.context;
-        Ok(self.executor.interrupts().run(|| check_row(table, row, context))??)
+        self.executor.check_row(table, row)
     }
 
     pub(super) fn generate(&self, table: &Table, row: &mut [Value]) -> Flow<()> {
@@ -131,23 +131,88 @@ impl Changer<'_, '_> {
         if !self.executor.has_access_at_once(table)? {
             Box::pin(self.executor.await_access(table)).await?;
         }
-        self.note_writing(table);
+        self.executor.note_writing(table);
         Ok(())
+    }
+
+    #[inline]
+    pub(super) fn writer(&mut self) -> RowWriter<'_, 'a> {
+        RowWriter {
+            executor: self.executor,
+            is_batch: self.is_batch,
+            returns_rows: self.returns_rows,
+        }
+    }
+
+    /// [`RowWriter::write_row`]. What is left to do about triggers and foreign keys is added to `pending`.
+    #[inline]
+    pub(super) async fn write_row(
+        &mut self,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        self.writer().write_row(table, old, new).await?;
+        if !table.triggers.is_empty() {
+            return Box::pin(self.note_after_row(table, old, new)).await;
+        }
+        self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
+        Ok(())
+    }
+}
+
+impl<'a> Executor<'a> {
+    #[inline]
+    fn check_row<'r>(&self, table: &Table, row: &'r [Value]) -> Flow<TypedRow<'r>> {
+        Ok(self.interrupts().run(|| check_row(table, row, &self.work.context))??)
+    }
+
+    /// For a table on which there is no hold, in a transaction that is no draft and changes no schema.
+    #[inline]
+    pub(crate) fn begin_writing_unheld(&mut self, table: &Table) {
+        self.work.expect_writes();
+        self.note_writing(table);
     }
 
     #[inline(never)]
     fn note_writing(&mut self, table: &Table) {
-        self.executor.locking().note_table_lock(table, LockMode::RowExclusive);
-        if !self.executor.work.attempt.written.contains(&table.storage_id()) {
-            self.executor.work.attempt.written.push(table.storage_id());
+        self.locking().note_table_lock(table, LockMode::RowExclusive);
+        if !self.work.attempt.written.contains(&table.storage_id()) {
+            self.work.attempt.written.push(table.storage_id());
         }
     }
 
-    /// Replaces the row `old`, which has been read, with `new`. Either may be absent. What is left
-    /// to do about foreign keys is added to `pending`.
+    #[inline]
+    pub(crate) fn writer(&mut self, returns_rows: bool) -> RowWriter<'_, 'a> {
+        RowWriter { executor: self, is_batch: false, returns_rows }
+    }
+}
+
+/// Its fields are those of a [`Changer`].
+pub(crate) struct RowWriter<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+    is_batch: bool,
+    returns_rows: bool,
+}
+
+impl RowWriter<'_, '_> {
+    /// The row stays locked even if the trigger calls the change off.
+    pub fn lock_for_trigger(&mut self, table: &Table, old: Option<&[Value]>, has_new: bool) {
+        let mode = if has_new { LockMode::FOR_NO_KEY_UPDATE } else { LockMode::FOR_UPDATE };
+        if let Some(old) = old {
+            self.executor.locking().note_change(
+                table,
+                lock_of_row(table, old),
+                mode,
+                self.returns_rows,
+            );
+        }
+    }
+
+    /// Replaces the row `old`, which has been read, with `new`. Either may be absent.
     ///
     /// What cannot wait is in plain functions, whose variables stay in registers.
-    pub(super) async fn write_row(
+    pub async fn write_row(
         &mut self,
         table: &Arc<Table>,
         old: Option<&[Value]>,
@@ -183,13 +248,9 @@ impl Changer<'_, '_> {
             }
         }
         self.executor.work.key = key;
-        if table.is_published() && self.publish(table, old, new)? {
+        if table.is_published() && self.executor.work.publish(table, old, new)? {
             Box::pin(self.executor.work.transaction.spill_changes()).await?;
         }
-        if !table.triggers.is_empty() {
-            return Box::pin(self.note_after_row(table, old, new)).await;
-        }
-        self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
         Ok(())
     }
 
@@ -208,7 +269,7 @@ impl Changer<'_, '_> {
         if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
             new.into_iter().for_each(fail_as_requested);
         }
-        let typed = new.map(|row| self.check_row(table, row)).transpose()?;
+        let typed = new.map(|row| self.executor.check_row(table, row)).transpose()?;
         old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
         new.or(old).inspect(|row| self.executor.work.note_row(table, row));
         if new.is_some() && self.executor.work.is_draft() {

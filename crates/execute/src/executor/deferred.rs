@@ -30,6 +30,10 @@ impl Deferred {
         self.duties.is_empty()
     }
 
+    pub(crate) fn has_modes(&self) -> bool {
+        !self.modes.is_empty()
+    }
+
     pub(crate) fn defers(&self, oid: Oid, deferral: Deferral) -> bool {
         let mut modes = self.modes.iter().filter(|(own, _)| own.is_none_or(|it| it == oid));
         deferral.is_deferrable && modes.next().map_or(deferral.is_initially_deferred, |(_, it)| *it)

@@ -20,13 +20,13 @@ mod temporary;
 use std::future::Ready;
 use std::sync::{Arc, Weak};
 
-use conclave_plan::catalog::{Catalog, RoutineId};
+use conclave_plan::catalog::{Catalog, RoutineId, Table};
 use conclave_plan::memory::{Charge, GRAIN, size_of_values};
 use conclave_plan::plan::{Expression, Query, Slot, Uses};
 use conclave_plan::protocol::{Client, Response, Severity};
 use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_runtime::Instant;
-use conclave_transaction::{Allowance, Savepoint, TreeId};
+use conclave_transaction::{Allowance, LockMode, Savepoint, TreeId};
 use conclave_value::{SqlError, Value, fuel};
 use futures::future::{BoxFuture, Either};
 
@@ -332,18 +332,12 @@ impl<'a> Executor<'a> {
             uses.tables.iter().for_each(|table| self.locking().note_reading(table));
         }
         if uses.locks_rows {
-            self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
-            self.work.expect_writes();
-            self.leave_snapshot()?;
-            uses.locked_tables.iter().for_each(|it| {
-                self.locking().note_table_lock(it, conclave_transaction::LockMode::RowShare)
-            });
+            self.begin_locking(&uses.locked_tables)?;
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.forget_statement();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
-        let readers = uses.routines.len() + usize::from(frame.reads_tables);
-        frame.is_disturbed = readers > 1 && self.reach().may_write(&uses.routines);
+        frame.is_disturbed = self.reach().may_disturb(uses);
         let may_see_changes = frame.is_disturbed || uses.rereads;
         frame.as_of =
             self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));
@@ -351,7 +345,15 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// The same for a query that other statements may overtake.
+    pub(crate) fn begin_locking(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
+        self.work.expect_writes();
+        self.leave_snapshot()?;
+        tables.iter().for_each(|it| self.locking().note_table_lock(it, LockMode::RowShare));
+        Ok(())
+    }
+
+    /// [`Self::enter`], for a query that other statements may overtake.
     pub fn enter_cursor(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
         self.enter(uses, frame)?;
         frame.pay(self.engine)?;

@@ -19,6 +19,18 @@ impl Reach<'_, '_> {
         self.may_reach(self.executor.catalog(), routines, &|program, _| program.writes)
     }
 
+    /// Whether a statement's functions may change what it, or another of them, reads.
+    #[inline]
+    pub(crate) fn may_disturb(&self, uses: &Uses) -> bool {
+        uses.routines.len() + usize::from(!uses.tables.is_empty()) > 1
+            && self.may_write(&uses.routines)
+    }
+
+    /// See [`Program::keeps_surroundings`]. It knows nothing of the triggers that they fire.
+    pub(crate) fn may_change_surroundings(&self, routines: &[RoutineId]) -> bool {
+        self.may_reach(self.executor.catalog(), routines, &|it, _| !it.keeps_surroundings())
+    }
+
     /// Whether a call of one of the routines may see how far a change of the table has come.
     pub(crate) fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
         self.may_reach(self.executor.catalog(), routines, &|program, catalog| {

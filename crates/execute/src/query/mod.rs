@@ -25,5 +25,6 @@ pub(crate) use self::hash_join::Matches;
 pub use self::returned::{Producer, Returned};
 pub use self::rows::Cursor;
 pub use self::scan::TableReader;
+pub(crate) use self::scan::entry_without_row;
 pub(crate) use self::spooled::Filling;
 pub(crate) use self::subquery::{Memo, Shared, subquery};

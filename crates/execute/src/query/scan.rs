@@ -3,9 +3,9 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Path, Table};
+use conclave_plan::catalog::{Index, Path, Table};
 use conclave_plan::plan::{Choices, Expression, Scan, Slot};
-use conclave_plan::stop::{Flow, fail};
+use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::Task;
 use conclave_transaction as transaction;
 use conclave_transaction::{
@@ -270,9 +270,9 @@ fn encode_point<'s>(
     )
 }
 
-#[inline(never)]
+#[inline]
 fn decode(scan: &Scan, key: &[u8], value: &[u8], frame: &mut Frame) -> conclave_value::Result<()> {
-    scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])
+    scan.table.decode_wanted(key, value, &scan.wanted, &mut frame.slots[scan.row()])
 }
 
 #[inline]
@@ -633,9 +633,13 @@ async fn follow(
     // Most likely the entry was read just before a change; then this error is never confirmed.
     let is_there = read_row(executor, scan, table.row_key_in(index, key, value)?, frame).await?;
     if !is_there && !scan.skips_locked {
-        fail!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name);
+        return Err(entry_without_row(index));
     }
     Ok(is_there)
+}
+
+pub(crate) fn entry_without_row(index: &Index) -> Stop {
+    error!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name).into()
 }
 
 fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {

@@ -9,6 +9,7 @@ use conclave_plan::plan::{Call, Expression};
 use conclave_plan::protocol::Outcome;
 use conclave_plan::routine::{Program, Source};
 use conclave_plan::stop::{Flow, unsupported};
+use conclave_transaction::Savepoint;
 use conclave_value::{Collation, Value};
 use futures::future::BoxFuture;
 
@@ -117,53 +118,87 @@ async fn prepare(
     Ok((!is_skipped).then_some(program))
 }
 
+/// What an executor had before it entered a routine.
+pub(crate) struct Outside {
+    path: Option<Box<CallersPath>>,
+    principal: Option<Principal>,
+    open_statements: usize,
+    as_of: Option<Savepoint>,
+    runs_alone: bool,
+    is_called_with_name: bool,
+}
+
+impl Outside {
+    /// Gives the executor the routine's rights and path. The calling statement reads `as_of` that point.
+    #[inline]
+    pub fn enter(
+        executor: &mut Executor,
+        (id, collation): (RoutineId, Collation),
+        program: &Program,
+        (as_of, reads_tables): (Option<Savepoint>, bool),
+    ) -> Flow<Self> {
+        let routine = &program.source.routine;
+        let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
+        let is_ascii = collation.is_ascii(&executor.work.context);
+        let outside = Self {
+            path: CallersPath::replace(executor, &program.source)?,
+            principal: own.map(|own| replace(&mut executor.authority.principal, own)),
+            open_statements: executor.open_statements,
+            as_of: replace(&mut executor.as_of, as_of.filter(|_| !routine.volatile)),
+            runs_alone: executor.runs_alone,
+            is_called_with_name: replace(&mut executor.work.context.is_called_with_name, is_ascii),
+        };
+        executor.open_statements += usize::from(reads_tables);
+        executor.runs_alone &= routine.is_procedure
+            && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
+        // It must not see what a volatile function that it calls has changed.
+        if !routine.volatile
+            && executor.as_of.is_none()
+            && !program.callees.is_empty()
+            && executor.reach().may_write(&[id])
+        {
+            executor.as_of = Some(executor.work.transaction.savepoint());
+        }
+        Ok(outside)
+    }
+
+    #[inline]
+    pub fn restore(self, executor: &mut Executor) {
+        executor.work.context.is_called_with_name = self.is_called_with_name;
+        self.path.inspect(|path| path.restore(executor.work));
+        (executor.open_statements, executor.as_of, executor.runs_alone) =
+            (self.open_statements, self.as_of, self.runs_alone);
+        if let Some(principal) = self.principal {
+            executor.authority.principal = principal;
+        }
+    }
+}
+
 /// Runs a routine with its own rights and path, until it ends or pauses.
 async fn enter(
     executor: &mut Executor<'_>,
-    (id, collation): (RoutineId, Collation),
+    callee: (RoutineId, Collation),
     program: &Program,
     (frame, activation): (&mut Frame, &mut Activation),
     caller: &Frame,
     rows: &mut RowStore,
 ) -> Flow<()> {
     let routine = &program.source.routine;
-    let path = CallersPath::replace(executor, &program.source)?;
-    let before = (executor.open_statements, executor.as_of, executor.runs_alone);
-    executor.runs_alone &= routine.is_procedure
-        && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
-    executor.as_of = caller.as_of.filter(|_| !routine.volatile);
-    // It must not see what a volatile function that it calls has changed.
-    if !routine.volatile
-        && executor.as_of.is_none()
-        && !program.callees.is_empty()
-        && executor.reach().may_write(&[id])
-    {
-        executor.as_of = Some(executor.work.transaction.savepoint());
-    }
     let owner = routine.security_definer.then(|| program.source.owner.as_deref());
     let _excuse = owner.and_then(|owner| executor.holding().excuse_call(routine.oid, owner));
-    let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
-    let outer = own.map(|own| replace(&mut executor.authority.principal, own));
-    executor.open_statements += usize::from(caller.reads_tables);
+    let outside = Outside::enter(executor, callee, program, (caller.as_of, caller.reads_tables))?;
     let mut result = Ok(());
     // One that has paused goes on in the same program, whatever has changed meanwhile.
-    if path.is_some() && !activation.pauses && !program.is_for(executor.catalog()) {
+    if outside.path.is_some() && !activation.pauses && !program.is_for(executor.catalog()) {
         result = compiled_for_path(executor, &program.source)
             .map(|it| activation.own_program = Some(it));
     }
-    let is_ascii = collation.is_ascii(&executor.work.context);
-    let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
     if result.is_ok() {
         result = Interpreter { executor, activation }
             .interpret(program, caller.nesting, frame, rows)
             .await;
     }
-    executor.work.context.is_called_with_name = was_ascii;
-    path.inspect(|path| path.restore(executor.work));
-    (executor.open_statements, executor.as_of, executor.runs_alone) = before;
-    if let Some(outer) = outer {
-        executor.authority.principal = outer;
-    }
+    outside.restore(executor);
     result
 }
 

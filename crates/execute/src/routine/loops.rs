@@ -18,7 +18,7 @@ use crate::query::Cursor;
 const FIRST_BATCH: usize = 10;
 const LATER_BATCH: usize = 50;
 
-pub(super) struct Loop {
+pub(crate) struct Loop {
     /// The positions of its instructions. Its end is known from its first turn on.
     pub turns: Range<usize>,
     pub shape: Vec<Field>,

@@ -29,7 +29,7 @@ fn unexpected_records(
     })
 }
 
-pub(super) fn has_expected_records(program: &Program, position: usize, frame: &Frame) -> bool {
+pub(crate) fn has_expected_records(program: &Program, position: usize, frame: &Frame) -> bool {
     unexpected_records(program, position, frame).next().is_none()
 }
 

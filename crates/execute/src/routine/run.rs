@@ -34,12 +34,12 @@ const FAILED_CONVERSION_BYTES: usize = 64 << 10;
 
 /// What one running routine has, besides its frame.
 #[derive(Default)]
-pub(super) struct Activation {
+pub(crate) struct Activation {
     position: usize,
     /// Those over rows that are around `position`, the innermost last.
     loops: Vec<Loop>,
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
-    guards: Vec<(Protection, Mark)>,
+    guards: Vec<(Arc<Protection>, Mark)>,
     /// Its caller can ask for one row at a time.
     pub may_pause: bool,
     /// So it stops after each.
@@ -87,6 +87,21 @@ impl Activation {
             }
             _ => false,
         }
+    }
+
+    #[inline]
+    fn leave_loops(&mut self, position: usize) {
+        while self.loops.last().is_some_and(|it| !it.turns.contains(&position)) {
+            self.loops.pop();
+        }
+    }
+
+    /// The one whose rows the instruction at `position` fetches, and which ends at `exit`.
+    pub fn loop_at(&mut self, position: usize, exit: usize) -> &mut Loop {
+        self.leave_loops(position);
+        let state = self.loops.last_mut().expect("it was opened");
+        state.turns.end = exit;
+        state
     }
 
     fn error(&self, state: Slot) -> &SqlError {
@@ -145,6 +160,34 @@ fn store_any(
     frame.store(target.slot, value, executor.engine)
 }
 
+/// That within a routine which is called by a statement of this `nesting`.
+#[inline]
+pub(crate) fn depth_of_call(outer_depth: usize, nesting: usize) -> Flow<usize> {
+    match outer_depth + nesting + CALL_DEPTH {
+        depth @ ..=DEPTH_MAX => Ok(depth),
+        _ => fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded"),
+    }
+}
+
+/// After how many rows a routine's query stops.
+pub(crate) fn rows_wanted(has_targets: bool, is_strict: bool) -> usize {
+    if has_targets { 1 + usize::from(is_strict) } else { usize::MAX }
+}
+
+/// Whether `INTO` takes the first of several rows.
+pub(crate) fn admits_many_rows(program: &Program, plan: &Plan, is_strict: bool) -> bool {
+    !is_strict && (program.is_sql() || !matches!(plan.body, Body::Modify(_)))
+}
+
+#[inline]
+pub(crate) fn require_row_count(count: usize, is_strict: bool, admits_many: bool) -> Flow<()> {
+    match count {
+        0 if is_strict => fail!(NO_DATA_FOUND, "query returned no rows"),
+        2.. if !admits_many => fail!(TOO_MANY_ROWS, "query returned more than one row"),
+        _ => Ok(()),
+    }
+}
+
 /// Sets `FOUND` and the count of rows.
 #[inline]
 fn note_outcome(program: &Program, plan: &Plan, Outcome { count, .. }: Outcome, frame: &mut Frame) {
@@ -159,7 +202,7 @@ fn note_outcome(program: &Program, plan: &Plan, Outcome { count, .. }: Outcome, 
 }
 
 /// Runs one call of a routine.
-pub(super) struct Interpreter<'e, 'a> {
+pub(crate) struct Interpreter<'e, 'a> {
     pub executor: &'e mut Executor<'a>,
     pub activation: &'e mut Activation,
 }
@@ -173,10 +216,7 @@ impl Interpreter<'_, '_> {
         rows: &mut RowStore,
     ) -> Flow<()> {
         let (outer_depth, depth) =
-            (self.executor.depth, self.executor.depth + nesting + CALL_DEPTH);
-        if depth > DEPTH_MAX {
-            fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
+            (self.executor.depth, depth_of_call(self.executor.depth, nesting)?);
         let mut catalog_changes = self.executor.work.attempt.catalog_changes;
         let mut own = self.activation.own_program.take();
         let mut program = own.as_deref().unwrap_or(shared);
@@ -187,9 +227,7 @@ impl Interpreter<'_, '_> {
             if !self.executor.try_tick() {
                 self.executor.tick().await?;
             }
-            self.activation.position = position + 1;
-            let is_bare = program.is_bare[position];
-            if !is_bare
+            if !program.is_bare[position]
                 && !has_expected_records(program, position, frame)
                 && let Some(new) = self.activation.rare().reshaping.fit(
                     self.executor,
@@ -200,18 +238,7 @@ impl Interpreter<'_, '_> {
                 program = own.insert(new);
                 frame.widen(program.slot_count);
             }
-            while self.activation.loops.last().is_some_and(|it| !it.turns.contains(&position)) {
-                self.activation.loops.pop();
-            }
-            let runs_alone = self.executor.runs_alone;
-            self.executor.runs_alone = runs_alone && !self.activation.confines(program, position);
-            let mut outcome = self.execute(program, position, frame, rows).await;
-            self.executor.runs_alone = runs_alone;
-            if !is_bare && outcome.is_ok() {
-                // It may have changed the time zone between two readings of a literal.
-                outcome = self.check_literal_times(program, position);
-            }
-            if let Err(stop) = outcome {
+            if let Err(stop) = self.run_one(program, position, frame, rows).await {
                 let Stop::Error(mut error) = stop else { return Err(stop) };
                 self.executor.redact(&mut error);
                 rows.drop_unfinished();
@@ -230,6 +257,35 @@ impl Interpreter<'_, '_> {
         self.activation.own_program = own;
         self.executor.depth = outer_depth;
         Ok(())
+    }
+
+    /// Runs an instruction that has the records which it expects. Returns the position of the next.
+    #[inline]
+    pub async fn run_one(
+        &mut self,
+        program: &Program,
+        position: usize,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<usize> {
+        self.activation.position = position + 1;
+        self.activation.leave_loops(position);
+        let runs_alone = self.executor.runs_alone;
+        self.executor.runs_alone = runs_alone && !self.activation.confines(program, position);
+        let outcome = self.execute(program, position, frame, rows).await;
+        self.executor.runs_alone = runs_alone;
+        outcome?;
+        if !program.is_bare[position] {
+            // It may have changed the time zone between two readings of a literal.
+            self.check_literal_times(program, position)?;
+        }
+        Ok(self.activation.position)
+    }
+
+    /// In place of the instruction at `position`, whose query has given these rows.
+    pub fn begin_loop_over(&mut self, rows: RowStore, plan: &Plan, position: usize) {
+        self.activation.leave_loops(position);
+        self.activation.loops.push(Loop::over_rows(self.executor, position + 1, plan, rows, None));
     }
 
     /// Runs assignments and forward jumps for as long as their values are at hand, or have a shortcut. Returns the
@@ -364,7 +420,7 @@ impl Interpreter<'_, '_> {
         }
     }
 
-    fn protect(&mut self, protection: &Protection, position: usize) -> Flow<()> {
+    pub fn protect(&mut self, protection: &Arc<Protection>, position: usize) -> Flow<()> {
         let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
         self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
         self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
@@ -420,18 +476,11 @@ impl Interpreter<'_, '_> {
         };
         let targets = self.executor.interrupts().run(fill)??;
         match (command.mode, result.len()) {
-            (DynamicMode::First { strict: true }, 0) => {
-                fail!(NO_DATA_FOUND, "query returned no rows")
+            (DynamicMode::First { strict }, count) => {
+                require_row_count(count, strict, !strict)?;
+                let nulls = vec![Value::Null; fields.len()];
+                store(self.executor, &targets, result.get(0).unwrap_or(&nulls), frame)
             }
-            (DynamicMode::First { strict: true }, 2..) => {
-                fail!(TOO_MANY_ROWS, "query returned more than one row")
-            }
-            (DynamicMode::First { .. }, _) => store(
-                self.executor,
-                &targets,
-                result.get(0).unwrap_or(&vec![Value::Null; fields.len()]),
-                frame,
-            ),
             (DynamicMode::Return, count) => {
                 frame.slots[program.found] = Value::Bool(count > 0);
                 for row in (0..count).filter_map(|position| result.get(position)) {
@@ -502,8 +551,7 @@ impl Interpreter<'_, '_> {
         (into, clears): (&Targets, bool),
         frame: &mut Frame,
     ) -> Flow<bool> {
-        let state = self.activation.loops.last_mut().expect("it was opened");
-        state.turns.end = exit;
+        let state = self.activation.loop_at(self.activation.position - 1, exit);
         if state.shape != shape {
             unsupported!("changing the columns of a query within a loop over it");
         }
@@ -524,13 +572,9 @@ impl Interpreter<'_, '_> {
         strict: bool,
         frame: &mut Frame,
     ) -> Flow<()> {
-        let is_change = || matches!(plan.body, Body::Modify(_));
-        if result.len() > 1 && (strict || is_change() && !program.source.routine.is_sql) {
-            fail!(TOO_MANY_ROWS, "query returned more than one row");
-        }
+        require_row_count(result.len(), strict, admits_many_rows(program, plan, strict))?;
         match result.get(0) {
             Some(row) => store(self.executor, targets, row, frame),
-            None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
             None => store(
                 self.executor,
                 targets,
@@ -540,14 +584,15 @@ impl Interpreter<'_, '_> {
         }
     }
 
-    /// Hands an error at `position` to the innermost handler that wants it, or else to the caller.
-    fn catch(
+    /// Hands an error at `position` to the innermost handler that wants it, or else to the caller. Returns where
+    /// the handler begins.
+    pub fn catch(
         &mut self,
         error: SqlError,
         program: &Program,
         position: usize,
         frame: &mut Frame,
-    ) -> Flow<()> {
+    ) -> Flow<usize> {
         self.executor.note_copied(error.memory_size());
         let wants = |condition: &Condition| match condition {
             Condition::Others => {
@@ -572,7 +617,7 @@ impl Interpreter<'_, '_> {
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
                 self.activation.rare().caught.retain(|(own, _)| *own != guard.state);
                 self.activation.rare().caught.push((guard.state, error));
-                return self.activation.weigh(self.executor.engine);
+                return self.activation.weigh(self.executor.engine).map(|()| *start);
             }
         }
         let routine = &program.source.routine;

@@ -39,6 +39,12 @@ impl Catalog {
         Self { lookups: Some(Arc::default()), oid_floor, ..self.with_path(self.path.clone()) }
     }
 
+    /// Whether it must be told of lookups that were made in another.
+    #[inline]
+    pub fn notes_lookups(&self) -> bool {
+        self.notes_topics() || self.notes_absences() || self.lookups.is_some()
+    }
+
     #[inline]
     pub fn note_name(&self, name: &str) {
         self.note_topic(|| Topic::name(name));

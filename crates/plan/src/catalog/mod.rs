@@ -137,6 +137,12 @@ struct Compiled {
 /// Keeps a program alive, nearly always without touching the reference count that all threads share.
 pub struct LentProgram(Guard<Option<Arc<Program>>>);
 
+impl LentProgram {
+    pub fn to_arc(&self) -> Arc<Program> {
+        self.0.clone().expect("only a program is lent")
+    }
+}
+
 impl std::ops::Deref for LentProgram {
     type Target = Program;
 

@@ -255,6 +255,11 @@ pub fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<u8>) {
     }
 }
 
+#[inline]
+pub fn has_null(columns: &[usize], row: &[Value]) -> bool {
+    columns.iter().any(|&column| row[column].is_null())
+}
+
 impl Table {
     /// One that has no columns and no tree yet.
     pub fn new(name: String, on_commit: OnCommit) -> Self {
@@ -590,6 +595,12 @@ impl Table {
         }
     }
 
+    /// The key of a unique `path` that these values would have. Returns false if one is null, which equals nothing.
+    pub fn encode_sought(&self, path: Path, row: &[Value], output: &mut Vec<u8>) -> bool {
+        encode_columns(self.columns_of(path), row, output);
+        !has_null(self.columns_of(path), row)
+    }
+
     pub fn check_types<'r>(&self, row: &'r [Value]) -> Result<TypedRow<'r>> {
         for (column, value) in self.columns.iter().zip(&row[..self.columns.len()]) {
             if !column.is_dropped {
@@ -636,6 +647,17 @@ impl Table {
             }
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    pub fn decode_wanted(
+        &self,
+        key: &[u8],
+        value: &[u8],
+        wanted: &[bool],
+        values: &mut [Value],
+    ) -> Result<()> {
+        self.decode(key, value, |column| wanted[column], values)
     }
 
     /// How runs should group the keys of `path`: by all but the last column if they are unique, and
@@ -753,7 +775,7 @@ impl Index {
             return Ok(None);
         }
         encode_columns(&self.columns, row, key);
-        let mut has_null = self.columns.iter().any(|&column| row[column].is_null());
+        let mut has_null = has_null(&self.columns, row);
         for value in self.expressions.iter().map(evaluate) {
             let value = value?;
             has_null |= value.is_null();

@@ -4,8 +4,8 @@
 //! one the evaluator halts, the executor performs it and notes its result, and evaluation starts
 //! over. The common expression therefore costs no future, and `CASE` stays lazy.
 //!
-//! Small expressions of integers have a shortcut, which makes no [`Value`] and counts no effort. It calls the
-//! same functions, and leaves nulls, errors and all else to the [`Evaluator`].
+//! Arithmetic on integers and comparisons have a shortcut, which copies no [`Value`] and counts no effort. It only
+//! calls the bodies of functions, and leaves nulls, errors and all other operations to the [`Evaluator`].
 
 use conclave_value::{Context, Function, SqlError, Type, Value, fuel};
 use smallvec::SmallVec;
@@ -15,8 +15,7 @@ use super::{Expression, Operation, Task};
 
 /// Nothing interrupts a shortcut, so it goes no deeper than this.
 const SHORTCUT_DEPTH: u32 = 3;
-/// Of a `CASE`. The one that guards each field of a routine's record has two.
-const SHORTCUT_BRANCHES: usize = 2;
+const BRIEF_PARTS_MAX: usize = 32;
 
 impl Expression {
     /// Evaluates an expression that has no tasks.
@@ -65,41 +64,43 @@ impl Expression {
         match (&self.operation, &self.operands[..]) {
             (Operation::Function(it), [a]) => it.on_integers()?(operand(a)?, 0).ok(),
             (Operation::Function(it), [a, b]) => it.on_integers()?(operand(a)?, operand(b)?).ok(),
-            (Operation::Field(position), [row]) => {
-                row.peek(slots)?.items()?.get(*position)?.as_int()
-            }
-            (Operation::Least, [a, b]) => Some(operand(a)?.min(operand(b)?)),
-            (Operation::Greatest, [a, b]) => Some(operand(a)?.max(operand(b)?)),
-            (Operation::Case, [branches @ .., otherwise])
-                if branches.len() <= 2 * SHORTCUT_BRANCHES =>
-            {
-                for [condition, result] in branches.as_chunks().0 {
-                    if condition.truth_within(slots, depth.checked_sub(1)?)? {
-                        return operand(result);
-                    }
-                }
-                operand(otherwise)
-            }
             _ => None,
         }
     }
 
     /// Its value, if the shortcut finds a truth.
-    #[inline]
     pub fn truth(&self, slots: &[Value]) -> Option<bool> {
-        self.truth_within(slots, SHORTCUT_DEPTH)
+        let (Operation::Function(function), [a, b]) = (&self.operation, &self.operands[..]) else {
+            return self.peek(slots)?.as_bool();
+        };
+        let comparison = function.comparison()?;
+        match a.integer(slots) {
+            Some(a) => Some(comparison.holds(a.cmp(&b.integer(slots)?))),
+            None => comparison.between(a.at_hand(slots)?, b.at_hand(slots)?),
+        }
     }
 
-    fn truth_within(&self, slots: &[Value], depth: u32) -> Option<bool> {
-        let integer = |it: &Self| it.integer_within(slots, depth);
-        match (&self.operation, &self.operands[..]) {
-            (Operation::Function(it), [a, b]) => {
-                Some(it.comparison()?.holds(integer(a)?.cmp(&integer(b)?)))
-            }
-            (Operation::In, [a, b]) => Some(integer(a)? == integer(b)?),
-            (Operation::Not, [operand]) => Some(!operand.peek(slots)?.as_bool()?),
-            _ => self.peek(slots)?.as_bool(),
+    /// Its value, if it is a function's and the shortcut finds it.
+    #[inline(always)]
+    pub fn shortcut(&self, slots: &[Value]) -> Option<Value> {
+        let Operation::Function(function) = self.operation else { return None };
+        match function.comparison() {
+            Some(_) => self.truth(slots).map(Value::Bool),
+            None => self.compute_integer(slots, SHORTCUT_DEPTH).map(Value::Int),
         }
+    }
+
+    /// Whether it is sure to take no time, so that nothing need count or interrupt its evaluation.
+    pub fn is_brief(&self) -> bool {
+        let parts = std::cell::Cell::new(0);
+        !self.any(&|part| {
+            use Type::{Bool, Date, Timestamp, TimestampTz, Uuid};
+            let is_fixed = part.base().is_integer()
+                || matches!(part.base(), Bool | Date | Timestamp | TimestampTz | Uuid);
+            parts.replace(parts.get() + 1) == BRIEF_PARTS_MAX
+                || !is_fixed
+                || matches!(part.operation, Operation::Check(_) | Operation::Task(_))
+        })
     }
 }
 
@@ -146,11 +147,6 @@ impl Evaluator<'_> {
                     return Ok(Value::Bool(truth));
                 }
                 self.call(function, &expression.operands)?
-            }
-            Operation::Case | Operation::Least | Operation::Greatest
-                if let Some(integer) = expression.integer(self.slots) =>
-            {
-                Value::Int(integer)
             }
             _ => self.operate(expression)?,
         };

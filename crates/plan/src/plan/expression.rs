@@ -169,6 +169,14 @@ impl Task {
     }
 }
 
+impl Operation {
+    /// Whether the operand at this position is evaluated, after those before it, whatever their values are.
+    pub fn always_evaluates(&self, position: usize) -> bool {
+        position == 0
+            || !matches!(self, Self::And | Self::Or | Self::In | Self::Case | Self::Coalesce)
+    }
+}
+
 impl Default for Expression {
     fn default() -> Self {
         Self::null(Type::Unknown)
@@ -267,7 +275,7 @@ impl Expression {
         Self::new(Operation::Task(Arc::new(task)), operands, declared)
     }
 
-    pub(crate) fn negated(self) -> Self {
+    pub fn negated(self) -> Self {
         Self::condition(Operation::Not, vec![self])
     }
 
@@ -282,6 +290,11 @@ impl Expression {
     pub fn as_subquery(&self) -> Option<&Subquery> {
         let Operation::Task(task) = &self.operation else { return None };
         if let Task::Subquery(subquery) = &**task { Some(subquery) } else { None }
+    }
+
+    pub fn as_row_lock(&self) -> Option<&super::RowLock> {
+        let Operation::Task(task) = &self.operation else { return None };
+        if let Task::LockRow(lock) = &**task { Some(lock) } else { None }
     }
 
     pub(crate) fn as_constant(&self) -> Option<&Value> {

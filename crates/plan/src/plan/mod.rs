@@ -91,6 +91,8 @@ pub struct Plan {
     payment: OnceLock<Reservation>,
     /// It depends on the routines that it calls, and so is worked out for each version.
     prediction: ArcSwapOption<Prediction>,
+    /// So is this.
+    pub lowered: ArcSwapOption<crate::lowered::Lowered>,
 }
 
 /// What a statement uses of the catalog.
@@ -315,6 +317,7 @@ impl Plan {
             memory_bytes: 0,
             payment: OnceLock::new(),
             prediction: ArcSwapOption::empty(),
+            lowered: ArcSwapOption::empty(),
         }
     }
 

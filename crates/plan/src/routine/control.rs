@@ -113,7 +113,7 @@ impl Compiler<'_> {
         }
         self.handlers.pop();
         self.land(ends);
-        self.program.instructions[start] = Instruction::Protect(Box::new(protection));
+        self.program.instructions[start] = Instruction::Protect(protection.into());
     }
 
     fn steps(&mut self, steps: &[Step]) {

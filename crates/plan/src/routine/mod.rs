@@ -159,7 +159,7 @@ pub enum Instruction {
     Reraise(Slot),
     /// Stores a field of that same error, as a row of one text.
     Diagnose(Slot, ast::ErrorField, Targets),
-    Protect(Box<Protection>),
+    Protect(Arc<Protection>),
     /// No handler of this routine gets the errors of what follows.
     Unprotect,
     Fail(SqlError),
@@ -176,12 +176,29 @@ pub struct Raise {
 }
 
 /// A block with an `EXCEPTION` clause.
-#[derive(Clone)]
 pub struct Protection {
     pub body: Range<usize>,
     pub handlers: Vec<(Vec<Condition>, usize)>,
     /// Where `SQLSTATE` is. `SQLERRM` follows it.
     pub state: Slot,
+}
+
+impl Instruction {
+    /// Where it puts the values of a row.
+    pub fn targets(&self) -> &[Target] {
+        match self {
+            Self::Run { into: Some(into), .. }
+            | Self::Fetch { into, .. }
+            | Self::Diagnose(_, _, into) => into,
+            _ => &[],
+        }
+    }
+}
+
+impl Raise {
+    pub fn parts(&self) -> impl Iterator<Item = &Expression> {
+        self.message.iter().chain([&self.detail, &self.hint, &self.code].into_iter().flatten())
+    }
 }
 
 impl Source {
@@ -255,6 +272,27 @@ impl Routine {
 }
 
 impl Program {
+    /// Whether its own instructions leave the schema, the path and the transaction as they are, and assign only to
+    /// their [`Instruction::targets`]. Only such a routine is inlined.
+    pub fn keeps_surroundings(&self) -> bool {
+        use Instruction::*;
+        let keeps = |instruction: &Instruction| match instruction {
+            Run { plan, .. } | Open { plan, .. } => {
+                plan.is_forwardable() && !plan.uses.may_set_path
+            }
+            Assign(..) | Jump(_) | JumpUnless(..) | Fetch { .. } | Emit(_) | Fail(_) => true,
+            Raise(_) | Reraise(_) | Diagnose(..) | Protect(_) | Unprotect => true,
+            _ => false,
+        };
+        self.instructions.iter().all(keeps) && !self.uses.iter().flatten().any(|it| it.may_set_path)
+    }
+
+    /// Whether the instruction at this position is within a block that has handlers.
+    pub fn is_protected(&self, position: usize) -> bool {
+        let protects = |it: &Instruction| matches!(it, Instruction::Protect(it) if it.body.contains(&position));
+        self.instructions.iter().any(protects)
+    }
+
     pub fn may_use(&self, table: &Table) -> bool {
         self.is_dynamic || self.tables.iter().any(|it| it.storage_id() == table.storage_id())
     }

@@ -156,6 +156,16 @@ impl Record {
         ];
         Expression::new(Operation::Case, branches, declared)
     }
+
+    /// Undoes [`Self::guarded`], if the slot that it returns too is that of a record. No other expression reads those.
+    pub fn unguarded(expression: &Expression) -> Option<(Slot, &Expression)> {
+        match (&expression.operation, &expression.operands[..]) {
+            (Operation::Case, [test, _, _, value, _]) => {
+                Some((test.operands.first()?.as_slot()?, value))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Variables {

@@ -25,6 +25,7 @@ pub struct Inbox {
     error: Option<String>,
     /// Of the last error.
     pub detail: String,
+    pub context: Option<String>,
     /// The tags of the last batch, and "suspended" for a portal that was.
     pub tags: Vec<String>,
     pub status: Option<TransactionStatus>,
@@ -53,6 +54,7 @@ impl Client for Inbox {
                 );
                 self.tags.push(error.to_string());
                 self.detail = error.detail.clone().unwrap_or_default();
+                self.context.clone_from(&error.context);
             }
             _ => {}
         }

@@ -16,6 +16,7 @@ mod loads;
 mod lock_faults;
 mod locks;
 mod long_replies;
+mod lowering;
 mod mutations;
 mod overload;
 mod plans;

@@ -103,6 +103,12 @@ impl Comparison {
         }
     }
 
+    /// Unknown if either is null.
+    #[inline]
+    pub fn between(self, left: &Value, right: &Value) -> Option<bool> {
+        (!left.is_null() && !right.is_null()).then(|| self.holds(left.cmp(right)))
+    }
+
     /// The comparison that says the same with its sides exchanged.
     pub fn commuted(self) -> Self {
         match self {
@@ -178,10 +184,10 @@ impl Function {
     pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {
         match (&self.body, arguments) {
             (Body::Variadic(body) | Body::Lenient(body), _) => body(arguments, context),
-            _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
             (Body::Compare(comparison), [left, right]) => {
-                Ok(Value::Bool(comparison.holds(left.cmp(right))))
+                Ok(comparison.between(left, right).map_or(Value::Null, Value::Bool))
             }
+            _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
             (Body::Strict(body), _) => body(arguments, context),
             (Body::Integer(body), &[Value::Int(a)]) => body(a, 0).map(Value::Int),
             (Body::Integer(body), &[Value::Int(a), Value::Int(b)]) => body(a, b).map(Value::Int),

@@ -1,0 +1,306 @@
+//! Runs the steps of a lowered statement.
+
+use std::mem::take;
+
+use conclave_plan::catalog::Path;
+use conclave_plan::lowered::{Label, Lookup, Lowered, Origin, Register, RowChange, Step};
+use conclave_plan::plan::Expression;
+use conclave_plan::plan::effort::is_long;
+use conclave_plan::protocol::Outcome;
+use conclave_plan::stop::{Flow, Stop};
+use conclave_transaction::{Direction, Savepoint};
+use conclave_value::{Context, Type, Value};
+use smallvec::SmallVec;
+
+use crate::change::Changer;
+use crate::executor::{Duty, Executor, Frame, RowStore};
+use crate::query::entry_without_row;
+use crate::routine::{Activation, require_row_count};
+
+/// What a step counts for, of those that a loop repeats.
+const STEP_BYTES: usize = 256;
+
+pub(super) struct Machine<'m, 'a> {
+    pub executor: &'m mut Executor<'a>,
+    pub lowered: &'m Lowered,
+    /// Its slots are the registers.
+    pub frame: Frame,
+    /// The step after the one that is running.
+    pub next: Label,
+    pub points: SmallVec<[Savepoint; 4]>,
+    /// Of those running calls that have needed one, by their numbers.
+    pub activations: Vec<(u16, Activation)>,
+    /// That for which it has last ticked.
+    turn: u32,
+}
+
+/// Runs a statement that [`super::form_of`] has just given, and adds its rows to `rows`.
+#[inline]
+pub async fn run(
+    executor: &mut Executor<'_>,
+    lowered: &Lowered,
+    arguments: &[Value],
+    rows: &mut RowStore,
+) -> Flow<Outcome> {
+    let mut machine = Machine {
+        executor,
+        lowered,
+        frame: Frame::new(arguments, lowered.register_count),
+        next: 0,
+        points: SmallVec::new(),
+        activations: Vec::new(),
+        turn: u32::MAX,
+    };
+    for (register, value) in &lowered.constants {
+        machine.frame.slots[*register].clone_from(value);
+    }
+    while let Err(stop) = machine.run_on(rows).await {
+        let Stop::Error(error) = stop else { return Err(stop) };
+        machine.catch(error)?;
+    }
+    let count = lowered.count.and_then(|it| machine.frame.slots[it].as_int());
+    Ok(Outcome { verb: lowered.verb, count: count.map(i64::cast_unsigned) })
+}
+
+/// Runs steps for as long as they need only the registers, and succeed. Returns the position of the next.
+#[inline(never)]
+fn run_simple_steps(
+    steps: &[Step],
+    mut next: Label,
+    registers: &mut [Value],
+    context: &Context,
+) -> Label {
+    while let Some(step) = steps.get(next) {
+        let mut following = next.wrapping_add(1);
+        match *step {
+            Step::Copy { to, from, counts } => match registers[from] {
+                Value::Int(integer) => registers[to].set(Value::Int(integer)),
+                Value::Bool(truth) => registers[to].set(Value::Bool(truth)),
+                Value::Null => registers[to].set(Value::Null),
+                ref value if counts && is_long(value) => break,
+                ref value => {
+                    let value = value.clone();
+                    registers[to].set(value)
+                }
+            },
+            Step::Evaluate { to, ref value, is_brief } => match value.shortcut(registers) {
+                Some(value) => registers[to].set(value),
+                None if is_brief && let Ok(value) = value.evaluate(registers, context) => {
+                    registers[to].set(value)
+                }
+                None => break,
+            },
+            Step::Jump(target) => following = target,
+            Step::JumpUnless(flag, target) if !registers[flag].is_true() => following = target,
+            Step::JumpIfNull(register, target) if registers[register].is_null() => {
+                following = target
+            }
+            Step::JumpUnless(..) | Step::JumpIfNull(..) => {}
+            Step::ClearFlags(ref flags) => {
+                flags.iter().for_each(|&it| registers[it].set(Value::Bool(false)))
+            }
+            Step::CountFlags { to, ref flags } => {
+                let count = flags.iter().filter(|&&it| registers[it].is_true()).count();
+                registers[to].set(Value::Int(count as i64));
+            }
+            Step::ExpectShape(record, shape) if registers[record].as_int() == Some(shape) => {}
+            _ => break,
+        }
+        next = following;
+    }
+    next
+}
+
+fn sort_keys(keys: &mut [Value], direction: Direction) {
+    keys.sort_unstable();
+    for position in (1..keys.len()).rev() {
+        if keys[position] == keys[position - 1] {
+            keys[position] = Value::Null;
+        }
+    }
+    if direction == Direction::Backward {
+        keys.reverse();
+    }
+}
+
+impl<'m> Machine<'m, '_> {
+    /// That of the step which is running.
+    pub fn origin(&self) -> Origin {
+        self.lowered.origins[self.next - 1]
+    }
+
+    #[inline]
+    async fn run_on(&mut self, rows: &mut RowStore) -> Flow<()> {
+        while let Some(step) = self.run_ready_steps(rows)? {
+            match step {
+                Step::Find(lookup, absent) => {
+                    if !self.find(lookup).await? {
+                        self.next = *absent;
+                    }
+                }
+                Step::Write(change) => {
+                    let (old, new) = change.rows(&self.frame.slots);
+                    self.executor
+                        .writer(change.is_returned)
+                        .write_row(&change.table, old, new)
+                        .await?;
+                }
+                Step::CheckReference(reference) => {
+                    let (old, new) = reference.change.rows(&self.frame.slots);
+                    self.executor.check_reference(reference, old, new).await?;
+                }
+                Step::Perform { to, value, minds_caller: false } => {
+                    self.executor.tick().await?;
+                    let value = self.executor.value(value, &mut self.frame).await?;
+                    self.frame.slots[*to].set(value);
+                }
+                _ => Box::pin(self.run_rare_step(step)).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first step that may have to wait, if there is one.
+    #[inline(never)]
+    fn run_ready_steps(&mut self, rows: &mut RowStore) -> Flow<Option<&'m Step>> {
+        let steps = &self.lowered.steps[..];
+        loop {
+            let (executor, registers) = (&mut *self.executor, &mut self.frame.slots[..]);
+            let position = run_simple_steps(steps, self.next, registers, &executor.work.context);
+            let Some(step) = steps.get(position) else { return Ok(None) };
+            self.next = position + 1;
+            match *step {
+                Step::BeginWriting(ref table) => executor.begin_writing_unheld(table),
+                Step::BeginLocking(ref tables) => executor.begin_locking(tables)?,
+                Step::SetPoint(point) => {
+                    self.points.truncate(point);
+                    assert!(self.points.len() == point, "invariant 6: a statement lacks its point");
+                    self.points.push(executor.work.transaction.savepoint());
+                }
+                Step::SortKeys { first, count, direction } => {
+                    let keys = &mut registers[first..][..count];
+                    sort_keys(keys, direction)
+                }
+                Step::RequireRows { count, is_strict, admits_many } => {
+                    let count = registers[count].as_int().unwrap_or(0);
+                    require_row_count(count as usize, is_strict, admits_many)?
+                }
+                Step::RequireUnwritten { ref table, row, since } => {
+                    executor.require_unwritten(table, &registers[row..], self.points[since])?
+                }
+                Step::CompleteRow { ref table, row, is_insert } => {
+                    Changer::new(executor).complete_row(table, &mut registers[row..], is_insert)?
+                }
+                Step::LockForTrigger(ref change) => {
+                    let (old, new) = change.rows(registers);
+                    executor.writer(change.is_returned).lock_for_trigger(
+                        &change.table,
+                        old,
+                        new.is_some(),
+                    )
+                }
+                Step::Output(ref values) => {
+                    values.iter().for_each(|&it| rows.add_value(registers[it].clone()));
+                    rows.end_row(executor.engine)?
+                }
+                Step::Defer(oid, ref values) => {
+                    let values = values.iter().map(|&it| registers[it].clone()).collect();
+                    executor.work.attempt.deferred.add(Duty { oid, values, is_of_parent: false })
+                }
+                Step::Protect => self.protect()?,
+                Step::Open(ref rows) => self.open_loop(rows)?,
+                Step::Leave(call) => self.activations.retain(|it| it.0 < call),
+                Step::Evaluate { to, ref value, .. } if self.try_tick() => {
+                    self.evaluate(to, value)?
+                }
+                _ => return Ok(Some(step)),
+            }
+        }
+    }
+
+    /// Ticks once for each turn, unless that would take a pause.
+    fn try_tick(&mut self) -> bool {
+        let turn = self.origin().turn;
+        std::mem::replace(&mut self.turn, turn) == turn || self.executor.try_tick()
+    }
+
+    async fn tick(&mut self) -> Flow<()> {
+        self.executor.depth = self.call().map_or(0, |(_, call)| call.depth);
+        let outcome = self.executor.tick().await;
+        self.executor.depth = 0;
+        outcome
+    }
+
+    #[inline(never)]
+    fn evaluate(&mut self, to: Register, value: &Expression) -> Flow<()> {
+        let value = self.executor.value_now(value, &mut self.frame)?;
+        self.frame.slots[to].set(value);
+        Ok(())
+    }
+
+    async fn run_rare_step(&mut self, step: &Step) -> Flow<()> {
+        match *step {
+            Step::Copy { to, from, .. } => {
+                if !self.try_tick() {
+                    self.tick().await?;
+                }
+                self.evaluate(to, &Expression::slot(from, Type::Void))
+            }
+            Step::Evaluate { to, ref value, .. } => {
+                self.tick().await?;
+                self.evaluate(to, value)
+            }
+            Step::Perform { to, ref value, .. } => {
+                self.tick().await?;
+                let entered = self.enter_call()?;
+                let value = self.executor.value(value, &mut self.frame).await;
+                self.leave_call(entered);
+                value.map(|value| self.frame.slots[to].set(value))
+            }
+            Step::Repeat(target) => {
+                self.executor.note_copied((self.next - target) * STEP_BYTES);
+                self.tick().await.map(|()| self.next = target)
+            }
+            Step::MeetObstacle(ref conflict, is_free) => {
+                let RowChange { ref table, old: Some(old), new: Some(new), is_returned } =
+                    conflict.change
+                else {
+                    unreachable!("it has both rows")
+                };
+                self.frame.as_of = conflict.as_of.map(|it| self.points[it]);
+                let mut changer = Changer::returning(self.executor, is_returned);
+                let clause = (&conflict.arbiters[..], conflict.updates);
+                if !changer.meet_obstacle(table, clause, [old, new], &mut self.frame).await? {
+                    self.next = is_free;
+                }
+                Ok(())
+            }
+            Step::Fetch(row, ended) => self.fetch(row, ended).await,
+            Step::Interpret | Step::ExpectShape(..) => Box::pin(self.interpret()).await,
+            _ => unreachable!("its caller knows the others"),
+        }
+    }
+
+    #[inline]
+    async fn find(&mut self, lookup: &Lookup) -> Flow<bool> {
+        let Lookup { ref table, path, row, intent, .. } = *lookup;
+        let (row, as_of) = (&mut self.frame.slots[row..], lookup.as_of.map(|it| self.points[it]));
+        let mut key = take(&mut self.executor.work.key);
+        let mut is_found = table.encode_sought(path, row, &mut key);
+        if is_found && path != Path::Primary {
+            let entry = self.executor.get(table, table.tree_of(path), &key, intent, as_of).await?;
+            is_found = entry.map(|row_key| row_key.clone_into(&mut key)).is_some();
+        }
+        if is_found {
+            match self.executor.get(table, table.tree_for(&key), &key, intent, as_of).await? {
+                Some(value) => table.decode_wanted(&key, value, &lookup.wanted, row)?,
+                None if let Some(index) = table.index(path) => {
+                    return Err(entry_without_row(index));
+                }
+                None => is_found = false,
+            }
+        }
+        self.executor.work.key = key;
+        Ok(is_found)
+    }
+}
