@@ -96,6 +96,7 @@ const STATEMENTS: &[&str] = &[
     "DELETE FROM a WHERE id = # + 4 RETURNING id, n",
     "WITH u AS (UPDATE a SET n = # WHERE id IN (#, #) RETURNING id, n) INSERT INTO b SELECT id, # FROM u RETURNING a, k",
     "WITH u AS (UPDATE a SET n = n + 1 WHERE id = 2) SELECT id, n FROM a WHERE id = 2",
+    "WITH u AS (UPDATE a SET n = n + 1 WHERE id = # RETURNING id) SELECT a.id, n FROM u JOIN a ON a.id = u.id",
     "WITH u AS (INSERT INTO log (what) VALUES (#)), v AS (INSERT INTO log (what) VALUES ('v')) SELECT #, #",
     "WITH u AS (UPDATE a SET n = # WHERE id = # RETURNING id), v AS (UPDATE a SET n = # WHERE id = # RETURNING id)
         INSERT INTO b SELECT id, # FROM v UNION ALL SELECT id, # FROM u RETURNING a, k",
@@ -224,9 +225,8 @@ fn draw(world: &World) -> (Vec<String>, Vec<String>) {
         writer.routine_count += 1;
     }
     writer.is_in_routine = false;
-    let statements = (0..120)
-        .map(|_| writer.fill(world.choose::<&str>(&["@", "CALL p^(#, #)", "SELECT f^(#, #)"]), 0));
-    (definitions, statements.collect())
+    let drawn = (0..100).map(|_| world.choose(&["@", "CALL p^(#, #)", "SELECT f^(#, #)"]));
+    (definitions, STATEMENTS.iter().chain(drawn).map(|it| writer.fill(it, 0)).collect())
 }
 
 /// All that clients can tell of a statement: its answer, the rows that it locks, and what it writes.
