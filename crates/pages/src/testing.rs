@@ -1,16 +1,18 @@
-//! Clusters with a page cache in the simulator, for the tests of this layer and those above it.
+//! Clusters with a page cache in the simulator or on real threads, for the tests of this layer and those above it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::Membership;
 pub use conclave_cluster::testing::{Cluster, Life, PATIENCE, Shape};
+use conclave_disk::DiskServer;
 use conclave_redo::Lsn;
 use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_storage::DiskGroup;
-use conclave_types::{Epoch, HashMap, Member};
+use conclave_types::{Epoch, HashMap, Member, NodeId};
 
 use crate::{Apply, Error, Event, Mode, Observation, PageId, Pages, Settings, Version};
 
@@ -81,6 +83,41 @@ impl Setup {
     ) -> Result<Pages, Error> {
         let group = DiskGroup::open(runtime, membership, self.storage.clone()).await?;
         Pages::open(runtime, membership, &group, self.pages.clone(), apply).await
+    }
+
+    /// Starts disks in `directory`, and opens the pages on each of `nodes`, all in this process.
+    pub async fn start_on_threads(
+        &self,
+        runtime: &Runtime,
+        (directory, nodes): (&Path, u16),
+        apply: Apply,
+    ) -> (Vec<Pages>, Vec<DiskServer>) {
+        let (mut config, mut servers) = (Shape::new(nodes, 3).config(), Vec::new());
+        for (&disk, entry) in &mut config.disks {
+            let (listen, path) = ("127.0.0.1:0".into(), directory.join(disk.to_string()));
+            let own = conclave_disk::Config { disk, listen, path, capacity: 4 << 30 };
+            let thread = runtime.dedicated("disk");
+            let server =
+                DiskServer::start(&thread, &config.credentials, own, &config.settings.disk);
+            let server = server.await.unwrap();
+            entry.address = server.address().to_owned();
+            servers.push(server);
+        }
+        let free_address = || {
+            std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+        };
+        for addresses in config.nodes.values_mut() {
+            (addresses.mesh, addresses.heartbeat) = (free_address(), free_address());
+        }
+        let formatter = conclave_cluster::format(runtime, &config).await.unwrap();
+        self.format(runtime, &formatter).await;
+        formatter.finish_format().await.unwrap();
+        let mut all = Vec::new();
+        for node in (1..=nodes).map(NodeId) {
+            let membership = conclave_cluster::join(runtime, &config, node).await.unwrap();
+            all.push(self.open(runtime, &membership, apply).await.unwrap());
+        }
+        (all, servers)
     }
 }
 

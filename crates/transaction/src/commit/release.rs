@@ -38,6 +38,11 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// Where its record ends.
+    pub fn logged_at(&self) -> Lsn {
+        self.validated.logged_at
+    }
+
     pub(crate) fn of(proposal: &mut Proposal, validated: Validated) -> Self {
         Self {
             validated,

@@ -3,43 +3,22 @@
 use std::path::Path;
 
 use conclave_disk::DiskServer;
-use conclave_pages::testing::{Setup, Shape};
+use conclave_pages::testing::Setup;
 use conclave_pages::{Lsn, Mode};
 use conclave_runtime::Runtime;
 use conclave_tree::{Forest, Settings, Side, Supplies, TreeId, Want, Write};
-use conclave_types::NodeId;
 
-fn free_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
-}
-
-/// Starts two disks in `directory`, and opens a forest on each of `nodes`.
+/// Starts disks in `directory`, and opens a forest on each of `nodes`.
 pub async fn start(
     runtime: &Runtime,
     directory: &Path,
     nodes: u16,
     (setup, settings): (Setup, Settings),
 ) -> (Vec<Forest>, Vec<DiskServer>) {
-    let (mut config, mut servers) = (Shape::new(nodes, 3).config(), Vec::new());
-    for (&disk, entry) in &mut config.disks {
-        let (listen, path) = ("127.0.0.1:0".into(), directory.join(disk.to_string()));
-        let own = conclave_disk::Config { disk, listen, path, capacity: 4 << 30 };
-        let thread = runtime.dedicated("disk");
-        let server = DiskServer::start(&thread, &config.credentials, own, &config.settings.disk);
-        let server = server.await.unwrap();
-        entry.address = server.address().to_owned();
-        servers.push(server);
-    }
-    for addresses in config.nodes.values_mut() {
-        (addresses.mesh, addresses.heartbeat) = (free_address(), free_address());
-    }
-    let formatter = conclave_cluster::format(runtime, &config).await.unwrap();
-    setup.format(runtime, &formatter).await;
-    formatter.finish_format().await.unwrap();
+    let (all, servers) =
+        setup.start_on_threads(runtime, (directory, nodes), conclave_tree::apply).await;
     let mut forests = Vec::new();
-    for node in (1..=nodes).map(NodeId) {
-        let membership = conclave_cluster::join(runtime, &config, node).await.unwrap();
-        let pages = setup.open(runtime, &membership, conclave_tree::apply).await.unwrap();
+    for pages in all {
         forests.push(Forest::open(pages, settings.clone()).await.unwrap());
     }
     (forests, servers)
