@@ -37,6 +37,13 @@ enum Payer {
 impl Share {
     pub const OF_SYSTEM: Self = Self { bytes: 0, payer: Payer::System };
 
+    /// Whether so much may be used without asking.
+    #[inline]
+    pub fn covers(&self, used_bytes: usize) -> bool {
+        used_bytes <= self.bytes + STEP_BYTES || self.is_of_system()
+    }
+
+    #[inline]
     pub fn is_of_system(&self) -> bool {
         matches!(self.payer, Payer::System)
     }
@@ -61,7 +68,7 @@ impl Budget {
     /// Grows `share` so that it covers `used_bytes`.
     #[inline]
     pub fn cover(&self, share: &mut Share, used_bytes: usize) -> Result<()> {
-        if used_bytes <= share.bytes + STEP_BYTES || matches!(share.payer, Payer::System) {
+        if share.covers(used_bytes) {
             return Ok(());
         }
         self.grow(share, used_bytes)

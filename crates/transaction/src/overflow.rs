@@ -36,14 +36,20 @@ pub(crate) struct Header {
 impl Header {
     /// The header that stands for `value`, if it needs one.
     pub fn for_value(key: &[u8], value: &[u8], age: Option<RowAge>) -> Result<Option<Self>> {
-        let size = key.len() + value.len() + age.map_or(0, |_| RowAge::SIZE);
-        if size <= ENTRY_SIZE_MAX && !Self::is_one(value) && value != TOMBSTONE {
+        if !Self::is_needed(key, value, age) {
             return Ok(None);
         }
         let length = u32::try_from(value.len()).map_err(|_| Error::TooLarge)?;
         Ok(Some(Self { length, checksum: crc32c::crc32c(value) }))
     }
 
+    #[inline]
+    pub fn is_needed(key: &[u8], value: &[u8], age: Option<RowAge>) -> bool {
+        let size = key.len() + value.len() + age.map_or(0, |_| RowAge::SIZE);
+        size > ENTRY_SIZE_MAX || Self::is_one(value) || value == TOMBSTONE
+    }
+
+    #[inline]
     pub fn is_one(stored: &[u8]) -> bool {
         stored.len() == HEADER_BYTES && stored[0] == MARK
     }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Side, Slot, Source, TreeId, Want};
+use conclave_tree::{Generation, Latched, Leaf, Seen, Side, Slot, Source, TreeId, Want};
 use conclave_types::{Direction, KeyBuffer, KeyRange, compare_keys};
 
 use crate::batch::{Assumption, Fact};
@@ -167,14 +167,14 @@ impl ReadSet {
     }
 
     /// `agrees_with` is the generation of the runs that gave the value, if the leaf did not.
-    #[inline]
+    #[inline(always)]
     pub fn add_point(
         &mut self,
         (tree, key): (TreeId, &[u8]),
         (agrees_with, value): (Generation, Option<&[u8]>),
         Spot { source, slot }: Spot,
     ) {
-        if self.points.is_empty() {
+        if self.points.capacity() == 0 {
             // Growing by doubling from nothing would cost a typical transaction eight allocations.
             self.points.reserve(8);
             self.point_rows.reserve(8, 256);
@@ -192,7 +192,7 @@ impl ReadSet {
     }
 
     /// What the latest `add_point` found.
-    #[inline]
+    #[inline(always)]
     pub fn last_value(&self) -> Option<&[u8]> {
         self.value(self.points.len() - 1)
     }
@@ -244,7 +244,7 @@ impl ReadSet {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn value(&self, index: usize) -> Option<&[u8]> {
         self.points[index].present.then(|| self.point_rows.row(index).1)
     }
@@ -308,11 +308,14 @@ impl ReadSet {
         points.chain(segments.map(move |read| want(read.tree, &read.range.low, read.source)))
     }
 
-    /// The state in which each of those leaves was read, if it was.
+    /// Adds the state in which each of those leaves was read, unless one was not.
     #[inline]
-    pub fn sources(&self) -> impl Iterator<Item = Option<Source>> {
-        let points = self.points.iter().map(|point| Some(point.source));
-        points.chain(self.segments.iter().map(|segment| segment.source))
+    pub fn add_leaves_to(&self, seen: &mut Vec<Seen>) -> Option<()> {
+        seen.extend(self.points.iter().map(|point| Seen::new(point.source, Mode::Shared)));
+        for segment in &self.segments {
+            seen.push(Seen::new(segment.source?, Mode::Shared));
+        }
+        Some(())
     }
 
     /// Nearly every transaction begins by looking up the same row there.
@@ -321,7 +324,16 @@ impl ReadSet {
     }
 
     /// Compares the reads with `latched`, whose first leaves are those of `wants`.
+    #[inline]
     pub fn check(&self, database: &Database, latched: &Latched) -> Verdict {
+        if latched.is_as_seen() && self.segments.is_empty() {
+            Verdict::Stand
+        } else {
+            self.compare(database, latched)
+        }
+    }
+
+    fn compare(&self, database: &Database, latched: &Latched) -> Verdict {
         let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
             let is_excused = point.agrees_with > Generation::NONE
@@ -425,7 +437,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// The value that was read for `key`. It finds any that was looked up, and most that were scanned.
-    #[inline]
+    #[inline(never)]
     pub fn value(&self, tree: TreeId, key: &[u8]) -> Option<Option<&'a [u8]>> {
         let reads = self.reads;
         if let Some(point) = self.point(tree, key) {

@@ -5,8 +5,8 @@
 
 use std::cmp::Ordering;
 
-use conclave_pages::Mode;
-use conclave_tree::{Side, TreeId, Want};
+use conclave_pages::{Mode, PageId};
+use conclave_tree::{Seen, Side, Source, TreeId, Want};
 use conclave_types::{compare_keys, key_head};
 
 use crate::reads::Spot;
@@ -65,19 +65,27 @@ pub(crate) struct WriteSet {
     /// Only the first chunk may be empty.
     index: Vec<Vec<Latest>>,
     key_count: usize,
+    /// Has the [`bit_of`] each key that was ever written.
+    filter: u64,
     has_savepoints: bool,
+}
+
+/// The keys of one transaction tend to differ in their lengths or at their ends.
+#[inline(always)]
+fn bit_of(key: &[u8]) -> u64 {
+    1_u64.rotate_left(u32::from(key.last().copied().unwrap_or(0)) + 8 * u32::from(key.len() as u8))
 }
 
 impl WriteSet {
     /// Forgets all, and keeps its buffers.
     pub fn clear(&mut self) {
-        let Self { trees, changes, bytes, index, key_count, has_savepoints } = self;
+        let Self { trees, changes, bytes, index, key_count, filter, has_savepoints } = self;
         trees.clear();
         changes.clear();
         bytes.clear();
         index.truncate(1);
         index.iter_mut().for_each(Vec::clear);
-        (*key_count, *has_savepoints) = (0, false);
+        (*key_count, *filter, *has_savepoints) = (0, 0, false);
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -92,6 +100,7 @@ impl WriteSet {
         self.key_count
     }
 
+    #[inline]
     pub fn touches(&self, tree: TreeId) -> bool {
         self.trees.iter().any(|&(other, count)| other == tree && count > 0)
     }
@@ -101,13 +110,18 @@ impl WriteSet {
     }
 
     /// Chunks may be half empty.
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.bytes.len() + self.changes.len() * (size_of::<Change>() + 2 * size_of::<Latest>())
     }
 
     /// `None` if the row has not been written; `Some(None)` if it has been deleted.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, tree: TreeId, key: &[u8], as_of: Option<Savepoint>) -> Option<Option<&[u8]>> {
+        if self.filter & bit_of(key) == 0 { None } else { self.find(tree, key, as_of) }
+    }
+
+    fn find(&self, tree: TreeId, key: &[u8], as_of: Option<Savepoint>) -> Option<Option<&[u8]>> {
         let mut change = self.latest(tree, key)?;
         while as_of.is_some_and(|savepoint| change as usize >= savepoint.0) {
             change = self.changes[change as usize].replaced?;
@@ -119,6 +133,7 @@ impl WriteSet {
         self.latest(tree, key).is_some_and(|change| change as usize >= savepoint.0)
     }
 
+    #[inline(always)]
     pub fn set(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>, spot: Option<Spot>) {
         if self.index.is_empty() {
             // Growing by doubling from nothing would cost a typical transaction many allocations.
@@ -142,6 +157,7 @@ impl WriteSet {
             }
             self.trees[tree as usize].1 += 1;
             self.key_count += 1;
+            self.filter |= bit_of(key);
         }
         let (start, key_length) = (self.bytes.len(), key.len() as u32);
         let value_length = value.map(|value| value.len() as u32);
@@ -233,6 +249,25 @@ impl WriteSet {
         }
     }
 
+    /// Adds the leaf of each write, in that order. If a key was not looked up, its leaf must be guessed.
+    #[inline]
+    pub fn add_leaves_to(
+        &self,
+        seen: &mut Vec<Seen>,
+        guess: impl Fn(Want) -> Option<PageId>,
+    ) -> Option<()> {
+        for chunk in &self.index {
+            for latest in chunk {
+                let source = match self.changes[latest.change as usize].spot {
+                    Some(spot) => spot.source,
+                    None => Source::unseen(guess(self.pending(latest).want())?),
+                };
+                seen.push(Seen::new(source, Mode::Exclusive));
+            }
+        }
+        Some(())
+    }
+
     #[inline(always)]
     fn pending(&self, &Latest { tree, change, .. }: &Latest) -> Pending<'_> {
         let (key, value) = self.row(change);
@@ -267,7 +302,10 @@ impl WriteSet {
             Ordering::Equal => self.compare(it.change, key),
             order => order,
         };
-        let number = self.index[1..].partition_point(|chunk| order(&chunk[0]).is_le());
+        let number = match &self.index[1..] {
+            [] => 0,
+            later => later.partition_point(|chunk| order(&chunk[0]).is_le()),
+        };
         let chunk = &self.index[number];
         match chunk.last().is_none_or(|last| rank(last.tree, last.head) < wanted) {
             true => (number, Err(chunk.len())),

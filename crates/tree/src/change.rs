@@ -4,11 +4,11 @@
 //! name entries by their index, and leave out whatever the page already holds. The steps that change
 //! a row say more than that: see `row`.
 
-use conclave_pages::{BODY_SIZE, Body, PageId, Prefetch};
+use conclave_pages::{Body, PageId, Prefetch};
 use conclave_types::codec;
 
 use crate::key::{Key, common_prefix_length};
-use crate::node::{self, Cell, Kind, Node, SLOT_SIZE, Shape, entry_size, put_length, take_length};
+use crate::node::{self, Cell, Kind, Node, Shape, put_length, take_length};
 use crate::row::{self, Effect, Row};
 use crate::{Marks, TreeId};
 
@@ -105,23 +105,22 @@ impl<'a> Step<'a> {
     #[inline]
     fn apply(self, body: &mut Body) -> Option<()> {
         match self {
-            Self::Insert(index, cell) => add(body, index, cell.suffix, cell.value),
+            Self::Insert(index, cell) => {
+                Node::any(body)?;
+                node::try_insert(body, index, cell.suffix, cell.value)
+            }
             Self::Remove(index) => remove_at(body, index),
             Self::Splice { index, front, back, middle } => {
                 splice(body, index, (front, back), middle)
             }
             Self::Truncate { kept, next: (high, right) } => {
-                cut_off(body, kept, high, PageId(right))
+                node::cut_off(body, kept, (high, PageId(right)))
             }
             Self::Image { shape: (tree, level, low, next, marks), count, mut cells } => {
                 let next = next.map(|(high, right)| (high, PageId(right)));
                 let shape = Shape { tree, level, low, next, marks };
                 let cells = (0..count).map_while(|_| take_cell(&mut cells));
-                node::fill(
-                    body,
-                    shape,
-                    cells.map(|it| (Key { prefix: &[], suffix: it.suffix }, it.value)),
-                )
+                node::fill(body, shape, cells.map(|cell| cell.parts(0)))
             }
             Self::Store(bytes) if bytes.first() == Some(&(Kind::Node as u8)) => None,
             Self::Store(bytes) => {
@@ -131,12 +130,7 @@ impl<'a> Step<'a> {
             Self::Mark(marks) => Node::any(body).is_some().then(|| node::set_marks(body, marks)),
             Self::Row(row, effect) => {
                 let leaf = Node::of(body, row.tree).filter(|node| node.level() == 0)?;
-                match (effect, row.key.get(leaf.prefix().len()..)?) {
-                    (Effect::None, _) => Some(()),
-                    (Effect::Insert(slot), suffix) => add(body, slot, suffix, row.value),
-                    (Effect::Replace(slot), _) => splice(body, slot, (0, 0), row.value),
-                    (Effect::Remove(slot), _) => remove_at(body, slot),
-                }
+                effect.apply(body, row.key.get(leaf.prefix().len()..)?, row.value)
             }
         }
     }
@@ -146,33 +140,30 @@ fn remove_at(body: &mut Body, index: usize) -> Option<()> {
     (index < Node::any(body)?.count()).then(|| node::remove(body, index))
 }
 
+/// Replaces all of a value but its first `front` and last `back` bytes with `middle`.
 fn splice(
     body: &mut Body,
     index: usize,
     (front, back): (usize, usize),
     middle: &[u8],
 ) -> Option<()> {
-    let node = Node::any(body).filter(|node| index < node.count())?;
-    let old = node.cell(index);
-    let size = node.size() - old.bytes.len() - SLOT_SIZE
-        + entry_size(old.suffix.len(), front + middle.len() + back);
-    (front + back <= old.value.len() && size <= BODY_SIZE)
-        .then(|| node::splice(body, index, front, back, middle))
+    let old = Node::any(body).filter(|node| index < node.count())?.cell(index).value;
+    let (front, rest) = old.split_at_checked(front)?;
+    let value = [front, middle, &rest[rest.len().checked_sub(back)?..]].concat();
+    node::replace(body, index, &value)
 }
 
-#[inline(never)] // It copies a page onto the stack.
-fn cut_off(body: &mut Body, kept: usize, high: &[u8], right: PageId) -> Option<()> {
-    let old = *body;
-    let old = Node::any(&old)?;
-    let shape = Shape { next: Some((high, right)), ..old.shape() };
-    node::fill(body, shape, shape.cells(old.entries().take(kept)))
-}
-
-#[inline(always)]
-fn add(body: &mut Body, index: usize, suffix: &[u8], value: &[u8]) -> Option<()> {
-    let node = Node::any(body)?;
-    (index <= node.count() && node.size() + entry_size(suffix.len(), value.len()) <= BODY_SIZE)
-        .then(|| node::insert(body, index, suffix, value))
+impl Effect {
+    /// Both a commit and a replay of its rows change the node so.
+    #[inline(always)]
+    pub(crate) fn apply(self, body: &mut Body, suffix: &[u8], value: &[u8]) -> Option<()> {
+        match self {
+            Self::None => Some(()),
+            Self::Insert(slot) => node::try_insert(body, slot, suffix, value),
+            Self::Replace(slot) => node::replace(body, slot, value),
+            Self::Remove(slot) => remove_at(body, slot),
+        }
+    }
 }
 
 pub(crate) fn insert(index: usize, suffix: &[u8], value: &[u8], output: &mut Vec<u8>) {
@@ -231,7 +222,7 @@ pub(crate) fn store(bytes: &[u8], output: &mut Vec<u8>) {
     put_bytes(bytes, output);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     put_length(bytes.len(), output);
     output.extend_from_slice(bytes);
@@ -258,6 +249,8 @@ pub(crate) fn take<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Optio
 
 #[cfg(test)]
 mod tests {
+    use conclave_pages::BODY_SIZE;
+
     use super::*;
     use crate::key::Place;
 

@@ -5,25 +5,77 @@
 //! for in the cache, and never fetched.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 
 use conclave_pages::PageId;
 use conclave_types::key_head;
+use prefetch_index::prefetch_index;
 
 use crate::key::{Side, common_prefix_length};
 use crate::node::Node;
 use crate::{TreeId, Want};
 
-const CHILDREN_MAX: usize = 512;
+/// So many heads fill a cache line. A search reads one line on each of three tiers.
+const WIDTH: usize = 8;
+const CHILDREN_MAX: usize = WIDTH * WIDTH * WIDTH;
 
 /// Heads begin after what a node's keys share beyond its prefix, if that is so long and they are so many.
 /// Keys of its first and last child may then go astray.
 const SHARED_BYTES_MIN: usize = 4;
 const SHARING_KEYS_MIN: usize = 8;
 
-#[repr(C)] // The small fields share a cache line.
+/// Ascending heads of keys.
+#[repr(align(64))]
+struct Line([AtomicU64; WIDTH]);
+
+impl Line {
+    const fn new() -> Self {
+        Self([const { AtomicU64::new(u64::MAX) }; _])
+    }
+
+    /// The index of the first that is not below `head`, or else of the last.
+    #[inline(always)]
+    fn rank(&self, head: u64) -> usize {
+        [4, 2, 1].into_iter().fold(0, |index, step| {
+            select_unpredictable(self.0[index + step - 1].load(Relaxed) < head, index + step, index)
+        })
+    }
+}
+
+/// A search of a dense node that has taken some of its three steps. Each has the processor load what the next will read.
+#[derive(Clone, Copy)]
+pub(crate) struct Descent<'a> {
+    node: &'a DenseNode,
+    head: u64,
+    index: usize,
+    /// Whether a fence with the same head lies above the wanted place.
+    is_below_ties: bool,
+}
+
+impl Descent<'_> {
+    #[inline(always)]
+    pub fn go_on(&mut self) {
+        let (node, line) = (self.node, self.index % WIDTH);
+        self.index = line * WIDTH + node.middle[line].rank(self.head);
+        prefetch_index(&node.highs, self.index);
+        prefetch_index(&node.children, self.index * WIDTH);
+    }
+
+    /// The child, unless it takes whole keys to tell.
+    #[inline(always)]
+    pub fn finish(&self) -> Option<PageId> {
+        let line = self.index % (WIDTH * WIDTH);
+        let (highs, first) = (&self.node.highs[line], line * WIDTH);
+        let index = highs.rank(self.head) % WIDTH;
+        let is_clear = highs.0[index].load(Relaxed) != self.head || self.is_below_ties;
+        is_clear.then(|| PageId(self.node.children[first + index].load(Relaxed).into()))
+    }
+}
+
+#[repr(C, align(128))] // The small fields share a cache line.
 pub(crate) struct DenseNode {
     /// Zero while it stands for no node.
     page: AtomicU64,
@@ -31,8 +83,11 @@ pub(crate) struct DenseNode {
     /// The bytes of each key that come before its head.
     skipped: AtomicUsize,
     level: AtomicU8,
-    /// Of each child's low fence but the first, and then the greatest number.
-    heads: [AtomicU64; CHILDREN_MAX + 1],
+    /// The last of each line of `middle`, which has the last of each line of `highs`.
+    top: Line,
+    middle: [Line; WIDTH],
+    /// The head of each child's high fence. From the last child on it is the greatest number.
+    highs: [Line; WIDTH * WIDTH],
     children: [AtomicU32; CHILDREN_MAX],
 }
 
@@ -49,25 +104,57 @@ fn shared_in(node: Node) -> usize {
 impl DenseNode {
     fn new() -> Box<Self> {
         let (page, tree, skipped, level) = Default::default();
-        let heads = [const { AtomicU64::new(0) }; _];
+        let (top, middle, highs) =
+            (Line::new(), [const { Line::new() }; _], [const { Line::new() }; _]);
         let children = [const { AtomicU32::new(0) }; _];
-        Box::new(Self { page, tree, skipped, level, heads, children })
+        Box::new(Self { page, tree, skipped, level, top, middle, highs, children })
     }
 
-    /// The child that leads to `want`, and its level, unless it takes whole keys to tell.
     #[inline]
-    pub fn child(&self, want: &Want) -> Option<(PageId, u8)> {
+    pub fn page(&self) -> PageId {
+        PageId(self.page.load(Acquire))
+    }
+
+    /// That of its children.
+    #[inline]
+    pub fn level(&self) -> u8 {
+        self.level.load(Relaxed)
+    }
+
+    /// Takes the first step towards `want`.
+    #[inline(always)]
+    pub fn descend(&self, want: &Want) -> Option<Descent<'_>> {
+        (want.side != Side::Last && self.tree.load(Relaxed) == tag_of(want.tree)).then_some(())?;
         let rest = want.key.get(self.skipped.load(Relaxed)..)?;
-        let (head, mut index) = (key_head(rest), 0);
-        for step in [256, 128, 64, 32, 16, 8, 4, 2, 1] {
-            let is_beyond = self.heads[index + step].load(Relaxed) < head;
-            index = select_unpredictable(is_beyond, index + step, index);
+        let (head, is_below_ties) =
+            (key_head(rest), want.side == Side::Below && rest.len() <= size_of::<u64>());
+        let index = self.top.rank(head);
+        prefetch_index(&self.middle, index);
+        Some(Descent { node: self, head, index, is_below_ties })
+    }
+
+    /// All three steps at once.
+    #[inline(always)]
+    pub fn child(&self, want: &Want) -> Option<(PageId, u8)> {
+        let mut descent = self.descend(want)?;
+        descent.go_on();
+        Some((descent.finish()?, self.level()))
+    }
+
+    #[inline]
+    fn high(&self, child: usize) -> &AtomicU64 {
+        &self.highs[child / WIDTH].0[child % WIDTH]
+    }
+
+    /// Brings the upper tiers up to date for these children.
+    fn sum_up(&self, children: Range<usize>) {
+        for line in children.start / WIDTH..children.end.div_ceil(WIDTH) {
+            let last = self.highs[line].0[WIDTH - 1].load(Relaxed);
+            self.middle[line / WIDTH].0[line % WIDTH].store(last, Relaxed);
+            if line % WIDTH == WIDTH - 1 {
+                self.top.0[line / WIDTH].store(last, Relaxed);
+            }
         }
-        let is_clear = self.heads[index + 1].load(Relaxed) != head
-            || want.side == Side::Below && rest.len() <= size_of::<u64>();
-        let child = PageId(self.children[index].load(Relaxed).into());
-        (is_clear && want.side != Side::Last && self.tree.load(Relaxed) == tag_of(want.tree))
-            .then(|| (child, self.level.load(Relaxed)))
     }
 
     fn copy(&self, page: PageId, node: Node) -> Option<()> {
@@ -75,7 +162,8 @@ impl DenseNode {
         (node.count() <= CHILDREN_MAX).then_some(())?;
         let shared = shared_in(node);
         (0..node.count()).try_for_each(|index| self.set(node, index, shared))?;
-        self.heads[node.count()..].iter().for_each(|head| head.store(u64::MAX, Relaxed));
+        (node.count() - 1..CHILDREN_MAX).for_each(|at| self.high(at).store(u64::MAX, Relaxed));
+        self.sum_up(0..CHILDREN_MAX);
         self.tree.store(tag_of(node.tree()), Relaxed);
         self.skipped.store(node.prefix().len() + shared, Relaxed);
         self.level.store(node.level() - 1, Relaxed);
@@ -83,7 +171,7 @@ impl DenseNode {
         Some(())
     }
 
-    /// Follows `node`, which has just gained the entry at `index`.
+    /// Follows `node`, which has just gained the entry at `index`. That is never the first.
     pub fn insert(&self, node: Node, index: usize) {
         let shared = shared_in(node);
         if node.count() > CHILDREN_MAX || node.prefix().len() + shared != self.skipped.load(Relaxed)
@@ -91,16 +179,17 @@ impl DenseNode {
             return self.void();
         }
         for at in (index..node.count() - 1).rev() {
-            self.heads[at + 1].store(self.heads[at].load(Relaxed), Relaxed);
+            self.high(at).store(self.high(at - 1).load(Relaxed), Relaxed);
             self.children[at + 1].store(self.children[at].load(Relaxed), Relaxed);
         }
         self.set(node, index, shared).unwrap_or_else(|| self.void());
+        self.sum_up(index - 1..node.count());
     }
 
     fn set(&self, node: Node, index: usize, shared: usize) -> Option<()> {
         let rest = node.cell(index).suffix.get(shared..).unwrap_or_default();
         self.children[index].store(node.child(index).0.try_into().ok()?, Relaxed);
-        self.heads[index].store(key_head(rest), Relaxed);
+        index.checked_sub(1).inspect(|&before| self.high(before).store(key_head(rest), Relaxed));
         Some(())
     }
 
@@ -125,7 +214,16 @@ impl DenseNodes {
     #[inline]
     pub fn get(&self, number: u32, page: PageId) -> Option<&DenseNode> {
         let dense = self.nodes.get(number as usize)?.get()?;
-        (dense.page.load(Acquire) == page.0).then_some(dense)
+        (dense.page() == page).then_some(dense)
+    }
+
+    /// The one with this number, whatever it stands for. The processor begins to load it.
+    #[inline]
+    pub fn prefetch(&self, number: u32) -> Option<&DenseNode> {
+        let dense = self.nodes.get(number as usize)?.get()?;
+        prefetch_index(std::slice::from_ref(&dense.page), 0);
+        prefetch_index(&dense.top.0, 0);
+        Some(dense)
     }
 
     /// Returns its number.

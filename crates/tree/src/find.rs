@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
-use crate::inner_cache::CachedNode;
+use crate::inner_cache::{CachedNode, GLIMPSED_AT_ONCE};
 use crate::key::{Place, Side};
 use crate::node::{self, Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, Slot, Source, TreeId};
@@ -27,9 +27,6 @@ const FAR_TRAILS_MAX: usize = 64;
 
 /// After so many, a search that splits keep overtaking follows the links instead.
 const GUESSES_MAX: u32 = 8;
-
-/// What is loaded for many more leaves would not stay in the processor's nearest cache.
-const WARMED_AT_ONCE: usize = 32;
 
 /// How long a lookup that the cached nodes cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
@@ -179,27 +176,34 @@ impl Forest {
     /// Like [`Self::read`] for the leaf [at](Side::At) a key, and also shows the slot of that.
     #[inline]
     pub fn look_up<R>(&self, want: &Want, look: impl FnOnce(&Leaf, Slot) -> R) -> Option<R> {
-        let (mut latch, mut tries) = (want.near.and_then(|page| self.pages().read(page)), 0);
+        let (mut latch, mut tries) = (
+            want.near.and_then(
+                #[inline(always)]
+                |page| self.pages().read(page),
+            ),
+            0,
+        );
         loop {
-            if let Some(latch) = &latch
-                && let Some(node) = Node::of(latch.body(), want.tree).filter(|it| it.level() == 0)
-            {
-                let leaf = leaf_in(latch, node);
-                let slot = leaf.slot_of(want.key);
-                // Only beyond a leaf's first or last key does it take the fences to tell.
-                let is_amid = slot.index().err().is_none_or(|at| 0 < at && at < node.count());
-                if is_amid || node.covers(Place::at(want.key)) {
-                    return Some(look(&leaf, slot));
+            if let Some(latch) = &latch {
+                // A busy leaf is in another processor's cache. Its lines come faster together than as the search asks for them.
+                node::prefetch_slots(latch.body());
+                if let Some(node) = Node::of(latch.body(), want.tree).filter(|it| it.level() == 0) {
+                    let leaf = leaf_in(latch, node);
+                    let slot = leaf.slot_of(want.key);
+                    if node.covers_searched(want.key, slot.index()) {
+                        return Some(look(&leaf, slot));
+                    }
                 }
             }
             drop(latch);
             tries += 1;
-            latch = match tries {
-                1 => self.glimpse(want).and_then(|page| self.pages().read(page)),
-                2 => self.find_cached(want),
-                _ => return None,
-            };
+            latch = (tries <= 2).then(|| self.look_further(want, tries))?;
         }
+    }
+
+    #[inline(never)]
+    fn look_further(&self, want: &Want, tries: u32) -> Option<ReadLatch<'_>> {
+        if tries == 1 { self.pages().read(self.glimpse(want)?) } else { self.find_cached(want) }
     }
 
     /// Whether a leaf is surely here and as it was. For one that all threads ask about, that is cheaper than reading it.
@@ -216,12 +220,12 @@ impl Forest {
     /// are here. It waits for no latch, and has the processor load what looking the keys up will read.
     pub fn warm(&self, wants: &mut [Want]) -> bool {
         let mut are_all_here = true;
-        for wants in wants.chunks_mut(WARMED_AT_ONCE) {
+        for wants in wants.chunks_mut(GLIMPSED_AT_ONCE) {
             wants.iter_mut().for_each(|want| want.near = Some(self.root_of(want.tree)));
             self.0.inner_cache.glimpse_all(wants);
             // Each step is taken for all before the next, which gives the memory its time.
             wants.iter().filter_map(|want| want.near).for_each(|page| self.pages().prefetch(page));
-            let mut peeks = [None; WARMED_AT_ONCE];
+            let mut peeks = [None; GLIMPSED_AT_ONCE];
             for (want, peek) in wants.iter_mut().zip(&mut peeks) {
                 *peek = self.peek(want);
                 peek.inspect(|it| it.look(|body| node::prefetch_slots(body)));

@@ -13,7 +13,7 @@ use conclave_types::HashMap;
 use parking_lot::Mutex;
 
 use crate::announce::{Boundary, News};
-use crate::dense::{DenseNode, DenseNodes};
+use crate::dense::{DenseNode, DenseNodes, Descent};
 use crate::key::{Key, Place};
 use crate::node::{self, Bearing, Node, Shape, child_value, entry_size};
 use crate::roots::Roots;
@@ -25,14 +25,18 @@ const WAYS: usize = 8;
 const CACHED_NODE_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
 
 /// Dense nodes have one of so many parts of the memory. Only the parents of cached leaves need any.
-const PARTS_PER_DENSE_PART: usize = 8;
+const PARTS_PER_DENSE_PART: usize = 6;
 
 /// Making a dense node costs about as much as so many searches without it.
 const SEARCHES_PER_DENSE_NODE: u8 = 32;
 
+/// What is loaded for many more leaves would not stay in the processor's nearest cache.
+pub(crate) const GLIMPSED_AT_ONCE: usize = 32;
+
 /// Copies of different ages may link in a circle, so a walk over them must be bounded.
 const STEPS_MAX: usize = 64;
 
+#[derive(Clone, Copy)]
 pub(crate) struct CachedNode {
     body: [u8; CACHED_NODE_SIZE],
 }
@@ -57,10 +61,10 @@ impl CachedNode {
         Self::new(Shape::whole(tree, level + 1), [(key, &value[..])].into_iter())
     }
 
-    fn changed(&self, change: impl FnOnce(&mut [u8])) -> Self {
-        let mut body = self.body;
-        change(&mut body);
-        Self { body }
+    fn changed(self: &Arc<Self>, change: impl FnOnce(&mut [u8])) -> Arc<Self> {
+        let mut copy = self.clone();
+        change(&mut Arc::make_mut(&mut copy).body);
+        copy
     }
 
     pub fn node(&self) -> Node<'_> {
@@ -69,15 +73,16 @@ impl CachedNode {
 }
 
 #[derive(Default)]
+#[repr(C, align(64))] // The way through a dense node reads only the first two cache lines.
 struct Set {
     /// The page of each cached node. Page 0 is never a node.
     pages: [AtomicU64; WAYS],
-    cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
     used: [AtomicBool; WAYS],
     /// The number of the dense node that each last had.
     dense: [AtomicU32; WAYS],
     /// Counts the searches of each that had none.
     slow_searches: [AtomicU8; WAYS],
+    cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
 }
 
 impl Set {
@@ -141,7 +146,7 @@ impl InnerNodeCache {
     }
 
     /// A quicker guess at a leaf, which is wrong more often. Its page must not be fetched.
-    #[inline]
+    #[inline(never)]
     pub fn glimpse(&self, root: PageId, want: &Want) -> Option<PageId> {
         let mut page = root;
         for _ in 0..STEPS_MAX {
@@ -153,24 +158,45 @@ impl InnerNodeCache {
         None
     }
 
-    /// Notes the same in each of up to 64 wants, which must be `near` their roots. Each level is searched
-    /// for all before the next, so that the processor waits for several at a time.
+    /// Notes the same in each want, which must be `near` its root. The parents of leaves are seldom in the processor's
+    /// cache, so each step there is taken for all before the next.
     pub fn glimpse_all(&self, wants: &mut [Want]) {
-        let mut open = u64::MAX.unbounded_shr(u64::BITS - wants.len() as u32);
-        for _ in 0..STEPS_MAX {
-            let mut rest = open;
-            while rest != 0 {
-                let index = rest.trailing_zeros();
-                let want = &mut wants[index as usize];
-                let next = want.near.and_then(|page| self.step(page, want));
-                want.near = next.map(|(page, _)| page);
-                open ^= u64::from(next.is_none_or(|(_, level)| level == 0)) << index;
-                rest &= rest - 1;
-            }
-            if open == 0 {
-                return;
+        let mut parents = [None; GLIMPSED_AT_ONCE];
+        for (want, parent) in wants.iter_mut().zip(&mut parents) {
+            *parent = self.approach(want);
+        }
+        let mut descents = [None; GLIMPSED_AT_ONCE];
+        for ((want, parent), descent) in wants.iter().zip(&parents).zip(&mut descents) {
+            *descent =
+                parent.filter(|it| Some(it.page()) == want.near).and_then(|it| it.descend(want));
+        }
+        descents[..wants.len()].iter_mut().flatten().for_each(Descent::go_on);
+        for ((want, parent), descent) in wants.iter_mut().zip(&parents).zip(&descents) {
+            if parent.is_some() {
+                want.near = descent
+                    .as_ref()
+                    .and_then(Descent::finish)
+                    .or_else(|| self.glimpse(want.near?, want));
             }
         }
+    }
+
+    /// Moves `want` down to the parent of its leaf, and returns what may be its dense node. Without one it goes all the way.
+    #[inline(always)]
+    fn approach(&self, want: &mut Want) -> Option<&DenseNode> {
+        for _ in 0..STEPS_MAX {
+            let next = self.step(want.near?, want);
+            want.near = next.map(|(page, _)| page);
+            let (page, level) = next.filter(|&(_, level)| level > 0)?;
+            let set = self.set_of(page);
+            if level == 1
+                && let Some(way) = set.visit(page)
+                && let parent @ Some(_) = self.dense.prefetch(set.dense[way].load(Relaxed))
+            {
+                return parent;
+            }
+        }
+        None
     }
 
     /// The next page on the way from `page` to `want`, and its level.
@@ -178,8 +204,12 @@ impl InnerNodeCache {
     fn step(&self, page: PageId, want: &Want) -> Option<(PageId, u8)> {
         let set = self.set_of(page);
         let way = set.visit(page)?;
-        let dense = self.dense.get(set.dense[way].load(Relaxed), page);
-        dense.and_then(|it| it.child(want)).or_else(|| self.step_slowly((set, way), page, want))
+        if let Some(dense) = self.dense.get(set.dense[way].load(Relaxed), page)
+            && let child @ Some(_) = dense.child(want)
+        {
+            return child;
+        }
+        self.step_slowly((set, way), page, want)
     }
 
     #[inline(never)]
@@ -216,7 +246,7 @@ impl InnerNodeCache {
         tree: TreeId,
         level: u8,
         place: Place,
-        look: impl FnOnce(PageId, &CachedNode) -> R,
+        look: impl FnOnce(PageId, &Arc<CachedNode>) -> R,
     ) -> Option<R> {
         let (mut page, mut expected_level) = (self.roots.of(tree), None);
         for _ in 0..STEPS_MAX {
@@ -311,10 +341,10 @@ impl InnerNodeCache {
                 return;
             }
             let found = node.search(&boundary.fence);
-            let changed = Arc::new(cached_node.changed(|body| {
+            let changed = cached_node.changed(|body| {
                 let index = found.inspect(|&index| node::remove(body, index));
                 node::insert(body, index.unwrap_or_else(|index| index), suffix, &value);
-            }));
+            });
             match (found, self.dense_of(page)) {
                 (Err(index), Some(dense)) => {
                     dense.insert(changed.node(), index);
@@ -329,13 +359,13 @@ impl InnerNodeCache {
     fn remove_child(&self, boundary: &Boundary) {
         self.with_parent_of(boundary, |page, cached_node| {
             if let Ok(index) = cached_node.node().search(&boundary.fence) {
-                self.put(page, Arc::new(cached_node.changed(|body| node::remove(body, index))));
+                self.put(page, cached_node.changed(|body| node::remove(body, index)));
             }
         });
     }
 
     /// Shows `look` the cached node above `boundary`, if the boundary lies inside it.
-    fn with_parent_of(&self, boundary: &Boundary, look: impl FnOnce(PageId, &CachedNode)) {
+    fn with_parent_of(&self, boundary: &Boundary, look: impl FnOnce(PageId, &Arc<CachedNode>)) {
         let Boundary { tree, level, fence } = boundary;
         self.with_parent(*tree, *level, Place::at(fence), |page, cached_node| {
             if cached_node.node().level() == level + 1 && cached_node.node().low() < &fence[..] {

@@ -1,22 +1,25 @@
 //! Changing leaves: all at once, in one redo record, with whatever splits that takes.
 
-use conclave_pages::{BiasedLatch, CommitHeader, Lsn, Mode, PageId, Reservation, WriteLatch};
+use conclave_pages::{
+    BiasedLatch, CommitHeader, Lsn, Mode, PageId, Reservation, WriteLatch, record_size,
+};
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
-use crate::key::{Key, Place, Side, compare};
+use crate::edit::{self, Edit};
+use crate::key::{Key, Side};
 use crate::latches::{Changes, Latches, Wanted};
 use crate::node::{Node, Shape, child_value};
 use crate::row::{Describe, NoRows, PlainRows};
 use crate::spares::{Allowance, Spares};
-use crate::split::{Edit, Split, edit_in_place};
+use crate::split::Split;
 use crate::upkeep::{Cause, UNDERFULL_SIZE};
-use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, Source, TreeId, Want, change};
+use crate::{Forest, Leaf, Result, Source, TreeId, Want, change};
 
 /// Roughly, beyond those that its page knows of. More are posted without the usual delay.
 const SPLITS_A_CACHED_NODE_HOLDS: usize = 16;
 
-/// Sets or removes one key, within the limits [`KEY_SIZE_MAX`] and [`ENTRY_SIZE_MAX`].
+/// Sets or removes one key, within the limits [`crate::KEY_SIZE_MAX`] and [`crate::ENTRY_SIZE_MAX`].
 #[derive(Clone, Copy, Debug)]
 pub struct Write<'a> {
     /// The index of a want whose leaf covers the key and was latched exclusively.
@@ -77,59 +80,75 @@ impl Supplies {
 pub struct Latched<'a> {
     forest: &'a Forest,
     /// The first want's leaf, if it has no ordinary latch.
-    kept: Option<(Source, BiasedLatch<'a>)>,
+    kept: Option<BiasedLatch<'a>>,
     pub(crate) latches: Latches<'a>,
-    /// For each want, the index of its latch.
-    places: SmallVec<[u32; 16]>,
+    /// For each want, its leaf as it is now.
+    leaves: Vec<Seen>,
+    is_as_seen: bool,
+}
+
+/// The state in which a leaf was seen to be the right one, and the mode in which it is to be latched.
+#[derive(Clone, Copy)]
+pub struct Seen {
+    source: Source,
+    mode: Mode,
+    /// Once it is latched: the index of that latch, and whether `source` had to be brought up to date.
+    latch: u32,
+    has_changed: bool,
+}
+
+impl Seen {
+    #[inline]
+    pub fn new(source: Source, mode: Mode) -> Self {
+        Self { source, mode, latch: u32::MAX, has_changed: false }
+    }
 }
 
 impl Forest {
     /// Latches all the wanted leaves, or none if any is not cached here in its mode.
     pub fn latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
         let latch_at = |locate: &dyn Fn(&Want) -> Option<PageId>| {
-            let unseen = wants.iter().map(|want| Some((Source::unseen(locate(want)?), want.mode)));
-            let unseen = unseen.collect::<Option<SmallVec<[_; 4]>>>()?;
-            self.latch_seen(&unseen, false, || wants.iter().copied())
+            let unseen =
+                wants.iter().map(|want| Some(Seen::new(Source::unseen(locate(want)?), want.mode)));
+            self.latch_seen(unseen.collect::<Option<_>>()?, false, || wants.iter().copied())
         };
         latch_at(&|want| want.near.or_else(|| self.guess(*want)))
             .or_else(|| latch_at(&|want| Some(self.find_cached(want)?.page())))
     }
 
-    /// The same, given the state in which each leaf was `seen` to be the right one. The `wants` are looked at only
+    /// The same, given the state in which each leaf was seen. The `wants` are looked at only
     /// if one has changed since, and no other page is tried.
     ///
     /// With `keeps_first`, the first leaf must be unchanged, and is only kept so: it cannot be [shown](Latched::leaf).
     #[inline]
     pub fn latch_seen<'w, Wants: Iterator<Item = Want<'w>>>(
         &self,
-        seen: &[(Source, Mode)],
+        mut leaves: Vec<Seen>,
         keeps_first: bool,
         wants: impl FnOnce() -> Wants,
     ) -> Option<Latched<'_>> {
-        let (first, others) = seen.split_at(keeps_first.into());
+        let (others, mut is_as_seen) = (&mut leaves[keeps_first.into()..], true);
         let mut wanted = SmallVec::<[_; 16]>::from_elem(Wanted::default(), others.len());
-        for (wanted, &(source, mode)) in wanted.iter_mut().zip(others) {
-            *wanted = Wanted::new(source.page, mode);
+        let wanted = &mut wanted[..];
+        for (number, (wanted, seen)) in wanted.iter_mut().zip(&*others).enumerate() {
+            *wanted = Wanted::new(number, seen.source.page, seen.mode);
         }
-        let latches = Latches::take(self.pages(), &mut wanted)?;
-        let (mut places, mut has_changed) =
-            (SmallVec::<[u32; 16]>::from_elem(u32::MAX, seen.len()), false);
-        for (place, (source, _)) in places[first.len()..].iter_mut().zip(others) {
-            let index = latches.index_of(source.page);
-            has_changed |= latches.state_at(index).1 != source.version;
-            *place = index as u32;
-        }
-        let is_right = |(index, want): (usize, Want)| {
-            let (body, version, _) = latches.state_at(places[index] as usize);
-            version == seen[index].0.version || want.found_in(body).is_some()
+        let latches = Latches::take(self.pages(), wanted, |number, latch, version| {
+            let seen = &mut others[number];
+            seen.latch = latch as u32;
+            if seen.source.version != version {
+                (seen.source.version, seen.has_changed, is_as_seen) = (version, true, false);
+            }
+        })?;
+        let is_right = |(seen, want): (&Seen, Want)| {
+            !seen.has_changed || want.found_in(latches.state_at(seen.latch as usize).0).is_some()
         };
-        (!has_changed || (0..seen.len()).zip(wants()).skip(first.len()).all(is_right))
-            .then_some(())?;
-        let kept = match *first {
-            [(source, _)] => Some((source, self.pages().try_keep(source.page, source.version)?)),
-            _ => None,
+        (is_as_seen || leaves.iter().zip(wants()).all(is_right)).then_some(())?;
+        let kept = match leaves.first().filter(|_| keeps_first) {
+            Some(Seen { source, .. }) => Some(self.pages().try_keep(source.page, source.version)?),
+            None => None,
         };
-        Some(Latched { forest: self, kept, latches, places })
+        Some(Latched { forest: self, kept, latches, leaves, is_as_seen })
     }
 
     /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
@@ -188,9 +207,9 @@ struct Effects {
 
 impl<'a> Latched<'a> {
     /// The leaf of the want with this index.
-    #[inline]
+    #[inline(always)]
     pub fn leaf(&self, want: usize) -> Leaf<'_> {
-        let place = self.places[want] as usize;
+        let place = self.leaves[want].latch as usize;
         let (body, version, logged_at) = self.latches.state_at(place);
         Leaf { node: Node::new(body), page: self.latches.page_at(place), version, logged_at }
     }
@@ -198,26 +217,27 @@ impl<'a> Latched<'a> {
     /// The state of that leaf.
     #[inline]
     pub fn source(&self, want: usize) -> Source {
-        match (&self.kept, self.places[want] as usize) {
-            (Some((source, _)), _) if want == 0 => *source,
-            (_, at) => {
-                Source { page: self.latches.page_at(at), version: self.latches.state_at(at).1 }
-            }
-        }
+        self.leaves[want].source
+    }
+
+    /// Whether no leaf has changed since it was seen.
+    #[inline]
+    pub fn is_as_seen(&self) -> bool {
+        self.is_as_seen
     }
 
     /// See [`Leaf::logged_at`].
     pub fn logged_at(&self, want: usize) -> Lsn {
         match &self.kept {
-            Some((_, latch)) if want == 0 => latch.logged_at(),
-            _ => self.latches.state_at(self.places[want] as usize).2,
+            Some(latch) if want == 0 => latch.logged_at(),
+            _ => self.latches.state_at(self.leaves[want].latch as usize).2,
         }
     }
 
     /// Makes `writes` and logs them as the rows of one commit. They may come in any order; of two with
     /// the same key, the later counts. Returns the position to wait for.
     pub fn apply(mut self, writes: &[Write], supplies: &mut Supplies) -> Result<Lsn, Needs> {
-        self.apply_as(&self.plain_commit(), &self.edits_of(writes), supplies, drop)
+        self.apply_as(&self.plain_commit(), &mut self.edits_of(writes), supplies, drop)
     }
 
     /// The same for entries that are no rows. They are logged for recovery alone.
@@ -226,7 +246,13 @@ impl<'a> Latched<'a> {
         writes: &[Write],
         supplies: &mut Supplies,
     ) -> Result<Lsn, Needs> {
-        self.apply_with((Changes::default(), None), &self.edits_of(writes), None, supplies, drop)
+        self.apply_with(
+            (Changes::default(), None),
+            &mut self.edits_of(writes),
+            None,
+            supplies,
+            drop,
+        )
     }
 
     /// Like [`Latched::apply`], for `edits` that have those of each leaf together. It gives `logged` its
@@ -235,11 +261,11 @@ impl<'a> Latched<'a> {
     pub fn apply_as(
         &mut self,
         commit: &Logging,
-        edits: &[Edit],
+        edits: &mut [Edit],
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
-        self.apply_with((Changes::with_capacity(512), None), edits, Some(commit), supplies, logged)
+        self.apply_with((Changes::default(), None), edits, Some(commit), supplies, logged)
     }
 
     pub(crate) fn plain_commit(&self) -> Logging<'static> {
@@ -253,57 +279,56 @@ impl<'a> Latched<'a> {
     pub(crate) fn apply_with(
         &mut self,
         (mut changes, spare): (Changes, Option<WriteLatch<'a>>),
-        edits: &[Edit],
+        edits: &mut [Edit],
         commit: Option<&Logging>,
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
-        let (forest, mut effects) = (self.forest, Effects::default());
-        let (rows, mut splits) =
-            (commit.map_or::<&dyn Describe, _>(&NoRows, |it| it.rows), Vec::new());
-        let places = &self.places[..];
-        for edits in edits.chunk_by(|one, other| places[one.want] == places[other.want]) {
-            let Leaf { node, page, .. } = self.leaf(edits[0].want);
-            require_fitting(node, edits);
-            let cut = self.cut_for_contention(places[edits[0].want] as usize, node, edits);
-            let edit = || changes.add(page, |output| edit_in_place(node, edits, rows, output));
-            match cut.is_none().then(edit).flatten() {
-                Some(size) if size < node.size() => effects.note_shrinking(node, size),
-                Some(_) => {}
-                None => {
-                    let split = Split::new(node, edits, rows, cut);
-                    let pushes_down =
-                        split.piece_count() > 1 && page == forest.root_of(node.tree());
-                    splits.push(Splitting { page, split, pushes_down });
+        let (forest, leaves) = (self.forest, &self.leaves[..]);
+        let rows = commit.map_or::<&dyn Describe, _>(&NoRows, |it| it.rows);
+        let latch_of = |edit: &Edit| leaves[edit.want].latch as usize;
+        let is_whimsical = forest.0.runtime.buggify("tree: a leaf is taken for contended");
+        let (mut effects, mut splits, mut log_bytes) = (Effects::default(), Vec::new(), 0);
+        for edits in edits.chunk_by_mut(|one, other| latch_of(one) == latch_of(other)) {
+            let latch = latch_of(&edits[0]);
+            let node = Node::new(self.latches.state_at(latch).0);
+            let is_contended = edits.len() == 1
+                && (self.latches.take_contention(latch)
+                    || is_whimsical && forest.0.runtime.random_in(0..16) == 0);
+            let cut = if is_contended { forest.cut_for_contention(node, &edits[0]) } else { None };
+            if cut.is_none()
+                && let Some(plan) = edit::plan(node, edits, rows)
+            {
+                log_bytes += record_size(1, plan.log_bytes);
+                if plan.node_size < node.size() {
+                    effects.note_shrinking(node, plan.node_size);
                 }
+            } else {
+                let (page, split) =
+                    (self.latches.page_at(latch), Split::new(node, edits, rows, cut));
+                let pushes_down = split.piece_count() > 1 && page == forest.root_of(node.tree());
+                splits.push(Splitting { page, split, pushes_down });
             }
         }
-
-        let spare_pages = splits.iter().map(Splitting::new_page_count).sum();
-        // Nothing can be dropped or emptied without a change to these.
-        let is_vital = |Splitting { page, .. }: &Splitting| {
-            TreeId::FIXED.contains(&Node::new(self.latches.body(*page)).tree())
+        let spares = match splits.is_empty() {
+            true => Vec::new(),
+            false => forest.give_pages_to(splits, supplies, &mut effects, &mut changes)?,
         };
-        supplies.spares.allowance = if supplies.only_deletes || splits.iter().all(is_vital) {
-            Allowance::Reserve
-        } else {
-            Allowance::Ordinary
-        };
-        let spares = forest.latch_spares(&mut supplies.spares, spare_pages);
-        let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
-        let mut new_pages = spares.iter().map(|latch| latch.page());
-        for splitting in splits {
-            let new_pages = new_pages.by_ref().take(splitting.new_page_count());
-            effects.note_split(splitting, new_pages, &mut changes);
-        }
 
-        let log_bytes = changes.log_size(commit);
+        let (spare_pages, log_bytes) = (spares.len(), log_bytes + changes.log_size(commit));
         let reservation = forest.reserve(&mut supplies.reservation, log_bytes);
-        let reservation = reservation.ok_or(Needs { spare_pages, log_bytes })?;
+        let mut record =
+            self.latches.begin(reservation.ok_or(Needs { spare_pages, log_bytes })?, commit);
+        for edits in edits.chunk_by(|one, other| latch_of(one) == latch_of(other)) {
+            if edits.iter().any(Edit::is_planned) {
+                let latch = self.latches.exclusive_at(latch_of(&edits[0]));
+                record.change_by(latch, |body, output| edit::make(body, edits, output));
+            }
+        }
         if spare_pages > 0 || spare.is_some() {
             self.latches.extend(spares.into_iter().chain(spare));
         }
-        let position = self.latches.commit(reservation, &changes, commit, logged);
+        let position = self.latches.commit(record, &changes, logged);
         supplies.spares.spend(spare_pages);
         self.kept = None;
         if !effects.news.is_empty() || !effects.underfull.is_empty() {
@@ -323,48 +348,62 @@ impl<'a> Latched<'a> {
         let reservation = self.forest.reserve(&mut supplies.reservation, log_bytes);
         let reservation = reservation.ok_or(Needs { spare_pages: 0, log_bytes })?;
         before(&self);
-        Ok(self.latches.commit(reservation, changes, None, drop))
-    }
-
-    /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they
-    /// update soon leave each of the busiest alone on its leaf.
-    #[inline]
-    fn cut_for_contention(&self, place: usize, node: Node, edits: &[Edit]) -> Option<usize> {
-        let [Edit { key, value: Some(_), .. }] = edits else { return None };
-        let runtime = &self.forest.0.runtime;
-        let on_a_whim = || {
-            runtime.buggify("tree: a leaf is taken for contended") && runtime.random_in(0..16) == 0
-        };
-        let is_contended = self.latches.take_contention(place) || on_a_whim();
-        if !is_contended || node.level() > 0 || node.count() < 2 || node.tree() == TreeId::ROOT {
-            return None;
-        }
-        // An update that needs no space must not wait for any, nor fail in a full disk group.
-        let index = node.search(key).ok().filter(|_| self.forest.0.pool.has_ready())?;
-        runtime.probe("tree: a contended leaf was split");
-        Some(index.max(1))
+        Ok(self.latches.rewrite(reservation, changes))
     }
 
     /// In order of leaf and key, and only the last for each key.
     fn edits_of<'w>(&self, writes: &[Write<'w>]) -> Vec<Edit<'w>> {
-        let edit = |&Write { want, key, value }: &Write<'w>| Edit { want, key, value, slot: None };
+        let edit = |&Write { want, key, value }: &Write<'w>| Edit::new(want, key, value, None);
         let mut edits = Vec::from_iter(writes.iter().rev().map(edit));
-        edits.sort_by_key(|edit| (self.places[edit.want], edit.key));
-        edits.dedup_by_key(|edit| (self.places[edit.want], edit.key));
+        edits.sort_by_key(|edit| (self.leaves[edit.want].latch, edit.key));
+        edits.dedup_by_key(|edit| (self.leaves[edit.want].latch, edit.key));
         edits
     }
 }
 
-#[inline]
-fn require_fitting(node: Node, edits: &[Edit]) {
-    assert!(edits.is_sorted_by(|a, b| compare(a.key, b.key).is_lt()), "a leaf's edits must ascend");
-    for &Edit { key, value, slot, .. } in edits {
-        let size = key.len() + value.map_or(0, <[u8]>::len);
-        assert!(key.len() <= KEY_SIZE_MAX && size <= ENTRY_SIZE_MAX, "an entry is too big");
-        assert!(
-            slot.is_some() || node.covers(Place::at(key)),
-            "tree invariant 1: this is the wrong leaf"
-        );
+impl Forest {
+    /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they
+    /// update soon leave each of the busiest alone on its leaf.
+    #[cold]
+    fn cut_for_contention(&self, node: Node, edit: &Edit) -> Option<usize> {
+        if edit.value.is_none()
+            || node.level() > 0
+            || node.count() < 2
+            || node.tree() == TreeId::ROOT
+        {
+            return None;
+        }
+        // An update that needs no space must not wait for any, nor fail in a full disk group.
+        let index = edit.search(node).ok().filter(|_| self.0.pool.has_ready())?;
+        self.0.runtime.probe("tree: a contended leaf was split");
+        Some(index.max(1))
+    }
+
+    /// Latches the spare pages that `splits` need, and adds their changes.
+    #[inline(never)]
+    fn give_pages_to(
+        &self,
+        splits: Vec<Splitting>,
+        supplies: &mut Supplies,
+        effects: &mut Effects,
+        changes: &mut Changes,
+    ) -> Result<Vec<WriteLatch<'_>>, Needs> {
+        let spare_pages = splits.iter().map(Splitting::new_page_count).sum();
+        // Nothing can be dropped or emptied without a change to these.
+        let is_vital = |it: &Splitting| TreeId::FIXED.contains(&it.split.node().tree());
+        supplies.spares.allowance = if supplies.only_deletes || splits.iter().all(is_vital) {
+            Allowance::Reserve
+        } else {
+            Allowance::Ordinary
+        };
+        let spares = self.latch_spares(&mut supplies.spares, spare_pages);
+        let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
+        let mut new_pages = spares.iter().map(|latch| latch.page());
+        for splitting in splits {
+            let new_pages = new_pages.by_ref().take(splitting.new_page_count());
+            effects.note_split(splitting, new_pages, changes);
+        }
+        Ok(spares)
     }
 }
 

@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use conclave_pages::{
-    Body, Claim, CommitHeader, Lsn, Mode, PageId, Pages, ReadLatch, Reservation, Tag, Version,
-    WriteLatch, record_size,
+    Body, Claim, CommitHeader, Lsn, Mode, PageId, Pages, ReadLatch, Record, Reservation, Tag,
+    Version, WriteLatch, record_size,
 };
-use smallvec::SmallVec;
 
 use crate::node::Kind;
 use crate::space::require_written;
@@ -17,50 +16,61 @@ enum Latch<'a> {
     Write(WriteLatch<'a>),
 }
 
-/// A page and a mode in one number, which sorts by the page and then has the stronger mode first.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Wanted(u64);
+/// Asks for a latch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wanted {
+    /// Sorts by the page, and then has the stronger mode first.
+    rank: u64,
+    /// The caller's own.
+    number: usize,
+}
 
 impl Wanted {
     #[inline]
-    pub fn new(page: PageId, mode: Mode) -> Self {
-        Self(page.0 << 1 | u64::from(mode == Mode::Shared))
-    }
-
-    #[inline]
-    pub fn page(self) -> PageId {
-        PageId(self.0 >> 1)
-    }
-
-    #[inline]
-    fn is_shared(self) -> bool {
-        self.0 & 1 == 1
+    pub fn new(number: usize, page: PageId, mode: Mode) -> Self {
+        Self { rank: page.0 << 1 | u64::from(mode == Mode::Shared), number }
     }
 }
 
 /// Latches on a set of pages, in page order.
 pub(crate) struct Latches<'a> {
     pages: &'a Pages,
-    held: SmallVec<[(PageId, Latch<'a>); 8]>,
+    held: Vec<(PageId, Latch<'a>)>,
 }
 
 impl<'a> Latches<'a> {
-    /// Latches each page once, in the strongest mode that is wanted for it.
+    /// Latches each page once, in the strongest mode that is wanted for it. For each want, `taken` is told its
+    /// number, the index of its latch, and the page's version.
     #[inline(always)]
-    pub fn take(pages: &'a Pages, wanted: &mut [Wanted]) -> Option<Self> {
-        wanted.sort_unstable();
-        let (mut held, mut last) = (SmallVec::new(), None);
-        for wanted in wanted.iter().filter(|it| last.replace(it.page()) != Some(it.page())) {
-            let latch = match wanted.is_shared() {
-                true => Latch::Read(pages.read(wanted.page())?),
-                false => Latch::Write(pages.write(wanted.page())?),
-            };
-            held.push((wanted.page(), latch));
+    pub fn take(
+        pages: &'a Pages,
+        wanted: &mut [Wanted],
+        mut taken: impl FnMut(usize, usize, Version),
+    ) -> Option<Self> {
+        wanted.sort_unstable_by_key(|it| it.rank);
+        let (mut held, mut last, mut version) =
+            (Vec::with_capacity(wanted.len()), PageId(u64::MAX), Version(0));
+        for &mut Wanted { rank, number } in wanted {
+            let page = PageId(rank >> 1);
+            match std::mem::replace(&mut last, page) {
+                before if before == page => {}
+                _ if rank & 1 == 1 => {
+                    let latch = pages.read(page)?;
+                    version = latch.version();
+                    held.push((page, Latch::Read(latch)));
+                }
+                _ => {
+                    let latch = pages.write(page)?;
+                    version = latch.version();
+                    held.push((page, Latch::Write(latch)));
+                }
+            }
+            taken(number, held.len() - 1, version);
         }
         Some(Self { pages, held })
     }
 
-    /// Adds the latches of spare pages, which were taken without waiting.
+    /// Adds the latches of spare pages, which were taken without waiting. That changes the indexes of all.
     pub fn extend(&mut self, latches: impl IntoIterator<Item = WriteLatch<'a>>) {
         for latch in latches {
             let page = latch.page();
@@ -106,15 +116,9 @@ impl<'a> Latches<'a> {
         matches!(&self.held[index].1, Latch::Write(latch) if latch.take_contention())
     }
 
-    /// Makes `changes`, logs them, as `commit` if they are one, and lets go. Just before
-    /// that it tells `logged` where the record ends.
-    pub fn commit(
-        &mut self,
-        reservation: Reservation,
-        changes: &Changes,
-        commit: Option<&Logging>,
-        logged: impl FnOnce(Lsn),
-    ) -> Lsn {
+    /// Begins a record, as `commit` if it is one.
+    #[inline]
+    pub fn begin(&self, reservation: Reservation, commit: Option<&Logging>) -> Record<'a> {
         let mut record = self.pages.record(reservation);
         if let Some(Logging { header, attachments, note, .. }) = commit {
             record.header(header);
@@ -123,12 +127,32 @@ impl<'a> Latches<'a> {
                 record.tagged(Tag::NOTE, note);
             }
         }
+        record
+    }
+
+    #[inline]
+    pub fn exclusive_at(&mut self, index: usize) -> &mut WriteLatch<'a> {
+        match &mut self.held[index] {
+            (_, Latch::Write(latch)) => latch,
+            (page, Latch::Read(_)) => panic!("page {page} was latched for reading, but written"),
+        }
+    }
+
+    /// Makes `changes`, which are no commit's, logs them, and lets go.
+    pub fn rewrite(&mut self, reservation: Reservation, changes: &Changes) -> Lsn {
+        self.commit(self.begin(reservation, None), changes, drop)
+    }
+
+    /// Makes `changes` as the last of `record`, logs that, and lets go. Just before, it tells `logged` where the record ends.
+    #[inline]
+    pub fn commit(
+        &mut self,
+        mut record: Record,
+        changes: &Changes,
+        logged: impl FnOnce(Lsn),
+    ) -> Lsn {
         for (page, span) in &changes.spans {
-            let index = self.index_of(*page);
-            let Latch::Write(latch) = &mut self.held[index].1 else {
-                panic!("page {page} was latched for reading, but written");
-            };
-            record.change(latch, &changes.bytes[span.clone()]);
+            record.change(self.exclusive_at(self.index_of(*page)), &changes.bytes[span.clone()]);
         }
         let position = record.commit(self.held.iter_mut().filter_map(|(_, latch)| match latch {
             Latch::Read(_) => None,
@@ -139,13 +163,8 @@ impl<'a> Latches<'a> {
         position
     }
 
-    /// It holds until the next [`Self::extend`].
-    #[inline(always)]
-    pub fn index_of(&self, page: PageId) -> usize {
-        let found = match self.held.spilled() {
-            true => self.held.binary_search_by_key(&page, |(page, _)| *page).ok(),
-            false => self.held.iter().position(|(held, _)| *held == page),
-        };
+    fn index_of(&self, page: PageId) -> usize {
+        let found = self.held.binary_search_by_key(&page, |(page, _)| *page).ok();
         found.unwrap_or_else(|| panic!("page {page} is not latched"))
     }
 }
@@ -154,14 +173,10 @@ impl<'a> Latches<'a> {
 #[derive(Default)]
 pub(crate) struct Changes {
     bytes: Vec<u8>,
-    spans: SmallVec<[(PageId, Range<usize>); 8]>,
+    spans: Vec<(PageId, Range<usize>)>,
 }
 
 impl Changes {
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), spans: SmallVec::new() }
-    }
-
     /// Adds whatever `write` appends as a change to `page`.
     #[inline]
     pub fn add<R>(&mut self, page: PageId, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
@@ -174,6 +189,7 @@ impl Changes {
     }
 
     /// Never zero, which as a need would mean that there is no room to wait for.
+    #[inline]
     pub fn log_size(&self, commit: Option<&Logging>) -> usize {
         let tagged = commit.map_or(0, |Logging { attachments, note, .. }| {
             let bytes: usize = attachments.iter().map(Vec::len).sum();
@@ -224,8 +240,9 @@ impl Forest {
         loop {
             claim.acquire(&wanted).await?;
             let bytes = {
-                let mut wanted = Vec::from_iter(wanted.iter().map(|it| Wanted::new(it.0, it.1)));
-                let Some(mut latches) = Latches::take(self.pages(), &mut wanted) else {
+                let mut wanted = Vec::from_iter(wanted.iter().map(|it| Wanted::new(0, it.0, it.1)));
+                let Some(mut latches) = Latches::take(self.pages(), &mut wanted, |_, _, _| ())
+                else {
                     continue;
                 };
                 let mut changes = Changes::default();
@@ -235,7 +252,7 @@ impl Forest {
                 }
                 let bytes = changes.log_size(None);
                 if let Some(reservation) = self.reserve(&mut held, bytes) {
-                    latches.commit(reservation, &changes, None, drop);
+                    latches.rewrite(reservation, &changes);
                     return Ok(result);
                 }
                 bytes

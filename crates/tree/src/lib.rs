@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `node`, `key`, `change`, `row` | the bytes of a page, and of its redo |
 //! | `find`, `inner_cache`, `dense`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
-//! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
+//! | `latches`, `latched`, `leaf`, `edit`, `split` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
@@ -48,6 +48,7 @@ mod check;
 mod demand;
 mod dense;
 mod destroy;
+mod edit;
 mod find;
 mod inner_cache;
 mod key;
@@ -80,19 +81,19 @@ use conclave_runtime::Runtime;
 pub use conclave_types::Direction;
 use conclave_types::Member;
 use conclave_types::codec::{append_number, try_take_number};
+pub use edit::Edit;
 pub use find::Want;
 use futures::TryFutureExt;
 pub use key::{Key, Side};
-pub use latched::{Latched, Logging, Needs, Supplies, Write};
+pub use latched::{Latched, Logging, Needs, Seen, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy, Slot, Source};
 pub use marks::{Generation, Marks, Step};
 pub use muster::Muster;
 pub use registry::TreeEntry;
-pub use row::{Describe, Edited, Operation, Row};
+pub use row::{Describe, Edited, Meaning, Operation, Row};
 use serde::{Deserialize, Serialize};
 pub use space::FORMAT;
 pub use spares::Allowance;
-pub use split::Edit;
 
 /// The longest key, in bytes.
 pub const KEY_SIZE_MAX: usize = 960;
@@ -140,13 +141,20 @@ impl TreeId {
     }
 
     /// Appends its usual encoding, more cheaply.
-    #[inline]
+    #[inline(always)]
     pub fn append_to(self, output: &mut Vec<u8>) {
         append_number(output, self.root.0);
         append_number(output, self.birth);
     }
 
+    /// The length of that.
     #[inline]
+    fn encoded_length(self) -> usize {
+        let length = |number: u64| (number | 1).ilog2() as usize / 7 + 1;
+        length(self.root.0) + length(self.birth)
+    }
+
+    #[inline(always)]
     pub fn take_from(input: &mut &[u8]) -> Option<Self> {
         Some(Self { root: PageId(try_take_number(input)?), birth: try_take_number(input)? })
     }

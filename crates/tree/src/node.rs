@@ -22,7 +22,8 @@
 
 use std::cmp::Ordering;
 
-use conclave_pages::PageId;
+use conclave_pages::{Body, PageId};
+use conclave_types::KeyBuffer;
 use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
@@ -151,7 +152,7 @@ pub(crate) struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(body: &'a [u8]) -> Self {
         Self::any(body).unwrap_or_else(|| panic!("a page of kind {} was taken for a node", body[0]))
     }
@@ -164,7 +165,7 @@ impl<'a> Node<'a> {
     }
 
     /// The node in `body`, if there is one and it belongs to `tree`.
-    #[inline]
+    #[inline(always)]
     pub fn of(body: &'a [u8], tree: TreeId) -> Option<Self> {
         Self::any(body).filter(|node| node.tree() == tree)
     }
@@ -237,13 +238,21 @@ impl<'a> Node<'a> {
         place.reaches(self.low()) && !self.high().is_some_and(|high| place.reaches(high))
     }
 
+    /// The same for a key that a search has `found` so. Only beyond the first or last entry does it take a fence to tell.
+    #[inline(always)]
+    pub fn covers_searched(self, key: &[u8], found: Result<usize, usize>) -> bool {
+        let Err(index) = found else { return true };
+        (index > 0 || compare(key, self.low()).is_ge())
+            && (index < self.count() || self.high().is_none_or(|high| compare(key, high).is_lt()))
+    }
+
     #[inline(always)]
     pub fn cell(self, index: usize) -> Cell<'a> {
         Cell::parse(&self.body[self.offset(index)..])
     }
 
     /// All that a search needs of a cell.
-    #[inline]
+    #[inline(always)]
     fn suffix(self, index: usize) -> &'a [u8] {
         match &self.body[self.offset(index)..] {
             [length @ ..0x80, ..0x80, rest @ ..] => &rest[..usize::from(*length)],
@@ -265,7 +274,20 @@ impl<'a> Node<'a> {
     }
 
     pub fn entries(self) -> impl ExactSizeIterator<Item = (Key<'a>, &'a [u8])> + Clone {
-        (0..self.count()).map(move |index| self.entry(index))
+        let (prefix, lows) = (self.prefix(), usize::from(self.level() > 0));
+        (0..self.count()).map(
+            #[inline(always)]
+            move |index| {
+                let Cell { suffix, value, .. } = self.cell(index);
+                (
+                    Key {
+                        prefix,
+                        suffix: if index < lows { &self.low()[prefix.len()..] } else { suffix },
+                    },
+                    value,
+                )
+            },
+        )
     }
 
     /// The index of `key`, or else where it would go. It may lie outside the node's range.
@@ -276,13 +298,22 @@ impl<'a> Node<'a> {
             return Err(if key < prefix { 0 } else { self.count() });
         };
         let wanted = u16::from_be_bytes(head(suffix));
-        let mut start = self.slots.partition_point(|slot| head_in(slot) < wanted);
-        let is_alike = |index| self.slots.get(index).is_some_and(|slot| head_in(slot) == wanted);
-        let mut end = match is_alike(start + 1) {
-            true if is_alike(self.count() - 1) => self.count(),
-            true => self.slots.partition_point(|slot| head_in(slot) <= wanted),
-            false => start + usize::from(is_alike(start)),
+        let below = &self.slots[..self.slots.partition_point(|slot| head_in(slot) <= wanted)];
+        let Some((_, others)) = below.split_last().filter(|(last, _)| head_in(last) == wanted)
+        else {
+            return Err(below.len());
         };
+        // The last that begins alike comes first. It is often the only one, and new keys tend to follow it.
+        let mut end = others.len();
+        match compare(self.suffix(end), suffix) {
+            Ordering::Less => return Err(below.len()),
+            Ordering::Equal => return Ok(end),
+            Ordering::Greater if others.last().is_none_or(|it| head_in(it) != wanted) => {
+                return Err(end);
+            }
+            Ordering::Greater => {}
+        }
+        let mut start = others.partition_point(|slot| head_in(slot) < wanted);
         while start < end {
             let middle = start.midpoint(end);
             match compare(self.suffix(middle), suffix) {
@@ -406,7 +437,15 @@ impl<'a> Cell<'a> {
         Some(Self { bytes, suffix, value })
     }
 
+    /// The length of its suffix, and that with the value, once a longer prefix has taken `dropped` bytes.
+    #[inline(always)]
+    pub fn parts(self, dropped: usize) -> (usize, [&'a [u8]; 1]) {
+        let length = self.suffix.len().saturating_sub(dropped);
+        (length, [&self.bytes[self.bytes.len() - self.value.len() - length..]])
+    }
+
     /// Where the suffix begins, its length, and that of the value.
+    #[cold]
     fn long_lengths(bytes: &[u8]) -> Option<(u16, u16, u16)> {
         let mut rest = bytes;
         let (suffix_length, value_length) = (take_length(&mut rest)?, take_length(&mut rest)?);
@@ -429,7 +468,7 @@ pub(crate) fn prefetch_slots(body: &[u8]) {
 }
 
 /// The room that an entry takes in a node, with its slot.
-#[inline]
+#[inline(always)]
 pub(crate) const fn entry_size(suffix_length: usize, value_length: usize) -> usize {
     let lengths = 2 + (suffix_length >= 0x80) as usize + (value_length >= 0x80) as usize;
     SLOT_SIZE + lengths + suffix_length + value_length
@@ -442,11 +481,14 @@ pub(crate) fn child_value(child: PageId) -> SmallVec<[u8; 8]> {
 }
 
 /// Makes `body` an empty node.
+#[cfg(test)]
 pub(crate) fn format(body: &mut [u8], shape: Shape) {
-    body.fill(0);
+    build(body, shape, std::iter::empty());
+}
+
+fn set_shape(body: &mut [u8], shape: Shape) {
     body[0] = Kind::Node as u8;
     body[LEVEL] = shape.level;
-    set(body, CELLS_START, body.len());
     set(body, PREFIX_LENGTH, shape.prefix_length());
     set(body, LOW_LENGTH, shape.low.len());
     set(body, HIGH_LENGTH, shape.high().len());
@@ -473,28 +515,49 @@ pub(crate) fn build<'e>(
     shape: Shape,
     entries: impl Iterator<Item = (Key<'e>, &'e [u8])>,
 ) {
-    fill(body, shape, shape.cells(entries)).expect("a node overflowed");
+    let parts = |(key, value): (Key<'e>, _)| (key.len(), [key.prefix, key.suffix, value]);
+    fill(body, shape, shape.cells(entries).map(parts)).expect("a node overflowed");
 }
 
-/// Makes `body` a node with these suffixes and values, just as inserting each at the end would.
-/// `None` if they do not fit.
+/// Keeps only so many entries, below a new high fence. `None` if they do not fit.
+#[inline(never)] // It copies a page onto the stack.
+pub(crate) fn cut_off(body: &mut Body, kept: usize, next: (&[u8], PageId)) -> Option<()> {
+    let old = *body;
+    let old = Node::any(&old)?;
+    let shape = Shape { next: Some(next), ..old.shape() };
+    let cells = (0..kept.min(old.count())).map(|index| old.cell(index));
+    match shape.prefix_length().checked_sub(old.prefix().len()) {
+        Some(dropped) => fill(body, shape, cells.map(|cell| cell.parts(dropped))),
+        None => (shape.size(old.entries().take(kept)) <= body.len())
+            .then(|| build(body, shape, old.entries().take(kept))),
+    }
+}
+
+/// Makes `body` a node with these cells, just as inserting each at the end would. Each is the length of
+/// its suffix, and the parts of that and of its value. `None` if they do not fit.
 #[inline]
-pub(crate) fn fill<'e>(
+pub(crate) fn fill<'e, const PARTS: usize>(
     body: &mut [u8],
     shape: Shape,
-    cells: impl Iterator<Item = (Key<'e>, &'e [u8])>,
+    cells: impl Iterator<Item = (usize, [&'e [u8]; PARTS])>,
 ) -> Option<()> {
     let slots_start = shape.size(std::iter::empty());
-    (slots_start <= body.len()).then(|| format(body, shape))?;
+    (slots_start <= body.len()).then(|| set_shape(body, shape))?;
     let (mut count, mut offset) = (0, body.len());
     let mut room = &mut body[slots_start..];
-    for (suffix, value) in cells {
-        let length = entry_size(suffix.len(), value.len()) - SLOT_SIZE;
+    for (suffix_length, parts) in cells {
+        let value_length = parts.iter().map(|part| part.len()).sum::<usize>() - suffix_length;
+        let length = entry_size(suffix_length, value_length) - SLOT_SIZE;
         let (slot, rest) = room.split_first_chunk_mut()?;
         let (rest, cell) = rest.split_at_mut(rest.len().checked_sub(length)?);
         (room, count, offset) = (rest, count + 1, offset - length);
-        *slot = write_cell(cell, offset, suffix, value);
+        let bytes = write_cell(cell, (suffix_length, value_length), parts);
+        *slot = slot_for(
+            offset,
+            parts[0].get(..suffix_length).unwrap_or_else(|| &bytes[..suffix_length]),
+        );
     }
+    room.fill(0);
     set(body, COUNT, count);
     set(body, CELLS_START, offset);
     set(body, CELLS_LIVE, body.len() - offset);
@@ -502,40 +565,90 @@ pub(crate) fn fill<'e>(
     Some(())
 }
 
-/// Fills `cell`, which lies at `offset`, and returns its slot.
+/// Fills `cell` with the lengths of a suffix and a value, and the parts of these. Returns the parts joined.
 #[inline(always)]
-fn write_cell(cell: &mut [u8], offset: usize, suffix: Key, value: &[u8]) -> [u8; SLOT_SIZE] {
-    let rest = write_length(value.len(), write_length(suffix.len(), cell));
-    let (its_suffix, its_value) = rest.split_at_mut(suffix.len());
-    let (front, back) = its_suffix.split_at_mut(suffix.prefix.len());
-    if !front.is_empty() {
-        front.copy_from_slice(suffix.prefix);
+fn write_cell<'c, const PARTS: usize>(
+    cell: &'c mut [u8],
+    lengths: (usize, usize),
+    parts: [&[u8]; PARTS],
+) -> &'c [u8] {
+    let bytes = write_length(lengths.1, write_length(lengths.0, cell));
+    let mut rest = &mut *bytes;
+    for part in parts {
+        let room;
+        (room, rest) = rest.split_at_mut(part.len());
+        if !part.is_empty() {
+            room.copy_from_slice(part);
+        }
     }
-    back.copy_from_slice(suffix.suffix);
-    its_value.copy_from_slice(value);
-    let ([low, high], [first, second]) = ((offset as u16).to_le_bytes(), head(its_suffix));
+    bytes
+}
+
+#[inline(always)]
+fn slot_for(offset: usize, suffix: &[u8]) -> [u8; SLOT_SIZE] {
+    let ([low, high], [first, second]) = ((offset as u16).to_le_bytes(), head(suffix));
     [low, high, first, second]
 }
 
-/// Adds a cell, which must fit, before the entry at `index`.
-#[inline]
-pub(crate) fn insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8]) {
+/// Adds a cell before the entry at `index`. `None` if that is beyond the entries, or it does not fit.
+#[inline(always)]
+pub(crate) fn try_insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8]) -> Option<()> {
     let (count, length) = (get(body, COUNT), entry_size(suffix.len(), value.len()) - SLOT_SIZE);
-    assert!(index <= count, "a slot is beyond the node's entries");
+    let (slots_end, live) =
+        (slots_start(body) + (count + 1) * SLOT_SIZE, get(body, CELLS_LIVE) + length);
+    (index <= count && slots_end + live <= body.len()).then_some(())?;
     let slot = slots_start(body) + index * SLOT_SIZE;
-    let slots_end = slots_start(body) + count * SLOT_SIZE;
-    if get(body, CELLS_START) < slots_end + SLOT_SIZE + length {
+    if get(body, CELLS_START) < slots_end + length {
         close_gaps(body);
-        assert!(get(body, CELLS_START) >= slots_end + SLOT_SIZE + length, "a node overflowed");
     }
     let offset = get(body, CELLS_START) - length;
-    let new = write_cell(&mut body[offset..][..length], offset, Key { prefix: &[], suffix }, value);
-    body.copy_within(slot..slots_end, slot + SLOT_SIZE);
-    body[slot..][..SLOT_SIZE].copy_from_slice(&new);
     set(body, COUNT, count + 1);
     set(body, CELLS_START, offset);
-    set(body, CELLS_LIVE, get(body, CELLS_LIVE) + length);
+    set(body, CELLS_LIVE, live);
     set(body, AFTER_INSERTION, index + 1);
+    body.copy_within(slot..slots_end - SLOT_SIZE, slot + SLOT_SIZE);
+    body[slot..][..SLOT_SIZE].copy_from_slice(&slot_for(offset, suffix));
+    write_cell(&mut body[offset..][..length], (suffix.len(), value.len()), [suffix, value]);
+    Some(())
+}
+
+pub(crate) fn insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8]) {
+    try_insert(body, index, suffix, value).expect("a node overflowed, or lacks the slot");
+}
+
+/// Gives the entry at `index` another value. `None` if there is no such entry, or it does not fit.
+#[inline(always)]
+pub(crate) fn replace(body: &mut [u8], index: usize, value: &[u8]) -> Option<()> {
+    let node = Node::any(body).filter(|node| index < node.count())?;
+    let old = node.cell(index);
+    if old.value.len() != value.len() {
+        return resize(body, index, value);
+    }
+    let end = node.offset(index) + old.bytes.len();
+    body[end - value.len()..end].copy_from_slice(value);
+    Some(())
+}
+
+/// Leaves the same bytes as a removal and an insertion, but for the mark of the latest insertion.
+#[inline(never)]
+fn resize(body: &mut [u8], index: usize, value: &[u8]) -> Option<()> {
+    let node = Node::new(body);
+    let (old, slots, start) = (node.cell(index), slots_start(body), get(body, CELLS_START));
+    let (suffix, old_length) = (KeyBuffer::from_slice(old.suffix), old.bytes.len());
+    let length = entry_size(suffix.len(), value.len()) - SLOT_SIZE;
+    (node.size() + length - old_length <= body.len()).then_some(())?;
+    if start < slots + node.count() * SLOT_SIZE + length {
+        let after_insertion = get(body, AFTER_INSERTION);
+        remove(body, index);
+        insert(body, index, &suffix, value);
+        set(body, AFTER_INSERTION, after_insertion);
+    } else {
+        write_cell(&mut body[start - length..start], (suffix.len(), value.len()), [&suffix, value]);
+        set(body, slots + index * SLOT_SIZE, start - length);
+        set(body, CELLS_START, start - length);
+        set(body, CELLS_LIVE, get(body, CELLS_LIVE) + length - old_length);
+    }
+    Some(())
 }
 
 pub(crate) fn remove(body: &mut [u8], index: usize) {
@@ -548,29 +661,6 @@ pub(crate) fn remove(body: &mut [u8], index: usize) {
     set(body, CELLS_LIVE, get(body, CELLS_LIVE) - length);
     let after_insertion = get(body, AFTER_INSERTION);
     set(body, AFTER_INSERTION, after_insertion - usize::from(index < after_insertion));
-}
-
-/// Replaces all of a value but its first `front` and last `back` bytes with `middle`.
-#[inline]
-pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, middle: &[u8]) {
-    let node = Node::new(body);
-    let old = node.cell(index);
-    if front + middle.len() + back == old.value.len() {
-        let end = node.offset(index) + old.bytes.len() - back;
-        body[end - middle.len()..end].copy_from_slice(middle);
-        return;
-    }
-    let mut new = SmallVec::<[u8; 128]>::from_slice(old.suffix);
-    for part in [&old.value[..front], middle, &old.value[old.value.len() - back..]] {
-        if !part.is_empty() {
-            new.extend_from_slice(part);
-        }
-    }
-    let (suffix, value) = new.split_at(old.suffix.len());
-    let after_insertion = get(body, AFTER_INSERTION);
-    remove(body, index);
-    insert(body, index, suffix, value);
-    set(body, AFTER_INSERTION, after_insertion);
 }
 
 #[inline(never)]
@@ -602,12 +692,12 @@ fn head_in(slot: &[u8; SLOT_SIZE]) -> u16 {
     u16::from_be_bytes([slot[2], slot[3]])
 }
 
-#[inline]
+#[inline(always)]
 fn slots_start(body: &[u8]) -> usize {
     HEADER_SIZE + get(body, LOW_LENGTH) + get(body, HIGH_LENGTH)
 }
 
-#[inline]
+#[inline(always)]
 fn get(body: &[u8], at: usize) -> usize {
     usize::from(u16::from_le_bytes(body[at..at + 2].try_into().expect("two bytes")))
 }
@@ -617,14 +707,14 @@ fn get_wide(body: &[u8], at: usize) -> u64 {
     u64::from_le_bytes(*body[at..].first_chunk().expect("a body is longer than its header"))
 }
 
-#[inline]
+#[inline(always)]
 fn set(body: &mut [u8], at: usize, number: usize) {
     let number = u16::try_from(number).expect("a body is shorter than 64 KiB");
     body[at..at + 2].copy_from_slice(&number.to_le_bytes());
 }
 
 /// Appends a number below 2^15, in one byte if it is below 128.
-#[inline]
+#[inline(always)]
 pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
     if length < 0x80 {
         output.push(length as u8);
@@ -634,7 +724,7 @@ pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
 }
 
 /// The same at the start of `room`. Returns what is left of that.
-#[inline]
+#[inline(always)]
 fn write_length(length: usize, room: &mut [u8]) -> &mut [u8] {
     if length < 0x80 {
         room[0] = length as u8;
@@ -644,6 +734,7 @@ fn write_length(length: usize, room: &mut [u8]) -> &mut [u8] {
     &mut room[2..]
 }
 
+#[cold]
 fn long_length(length: usize) -> [u8; 2] {
     assert!(length < 0x8000, "{length} is no length within a page");
     (length as u16 | 0x8000).to_be_bytes()

@@ -98,11 +98,11 @@ impl Forest {
                 let (_, latch) = self.latch_root(&mut root).filter(|(now, _)| *now == own)?;
                 let mut changes = Changes::default();
                 plant(tree, own.root, &mut changes);
-                let writes = [Edit { want: 0, key: &key, value: Some(&row), slot: None }];
+                let mut writes = [Edit::new(0, &key, Some(&row), None)];
                 let commit = latched.plain_commit();
                 Some(latched.apply_with(
                     (changes, Some(latch)),
-                    &writes,
+                    &mut writes,
                     Some(&commit),
                     &mut supplies,
                     drop,

@@ -81,25 +81,25 @@ pub struct Edited<'a> {
     pub new: Option<&'a [u8]>,
 }
 
-impl<'a> Edited<'a> {
-    #[inline]
-    pub fn as_row(self, operation: Operation) -> Row<'a> {
-        let Self { tree, key, new, .. } = self;
-        Row { operation, tree, key, value: new.unwrap_or_default(), old: None }
-    }
+/// What a write does to a row.
+#[derive(Clone, Copy, Debug)]
+pub struct Meaning {
+    pub operation: Operation,
+    /// Whether the leaf's entry before the write is logged too.
+    pub logs_old: bool,
 }
 
 /// Knows what the writes of a commit mean, which a leaf above runs cannot tell.
 pub trait Describe {
-    /// The row that the write changes, if it changes any. See [`Edited::as_row`].
-    fn describe<'a>(&'a self, edited: Edited<'a>) -> Option<Row<'a>>;
+    /// Nothing if the write changes no row.
+    fn describe(&self, edited: &Edited) -> Option<Meaning>;
 }
 
 /// For entries that are no rows, or not worth a reader's while.
 pub(crate) struct NoRows;
 
 impl Describe for NoRows {
-    fn describe<'a>(&'a self, _: Edited<'a>) -> Option<Row<'a>> {
+    fn describe(&self, _: &Edited) -> Option<Meaning> {
         None
     }
 }
@@ -108,13 +108,14 @@ impl Describe for NoRows {
 pub(crate) struct PlainRows;
 
 impl Describe for PlainRows {
-    fn describe<'a>(&'a self, edited: Edited<'a>) -> Option<Row<'a>> {
-        Some(edited.as_row(match (edited.old, edited.new) {
+    fn describe(&self, edited: &Edited) -> Option<Meaning> {
+        let operation = match (edited.old, edited.new) {
             (_, None) => Operation::Delete,
             _ if edited.trimmed > Generation::NONE => Operation::Put,
             (None, _) => Operation::Insert,
             (Some(_), _) => Operation::Update,
-        }))
+        };
+        Some(Meaning { operation, logs_old: false })
     }
 }
 
@@ -124,7 +125,7 @@ impl<'a> Row<'a> {
         self.encode(Effect::None, output);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode(&self, effect: Effect, output: &mut Vec<u8>) {
         let (effect, slot) = match effect {
             Effect::None => (0, None),
@@ -135,10 +136,14 @@ impl<'a> Row<'a> {
         let has_old_value = if self.old.is_some() { HAS_OLD_VALUE } else { 0 };
         output.push(ROW | has_old_value | (self.operation as u8) << 2 | effect);
         self.tree.append_to(output);
-        slot.into_iter().for_each(|slot| put_length(slot, output));
+        if let Some(slot) = slot {
+            put_length(slot, output);
+        }
         put_bytes(self.key, output);
         put_bytes(self.value, output);
-        self.old.into_iter().for_each(|old| put_bytes(old, output));
+        if let Some(old) = self.old {
+            put_bytes(old, output);
+        }
     }
 
     /// Takes what follows `tag`, which is one of [`TAGS`].

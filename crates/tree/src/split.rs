@@ -1,77 +1,16 @@
-//! Works out what a set of edits does to one node, without touching it.
+//! Works out the pieces into which a set of edits cuts one node, without touching it.
 
-use conclave_pages::{BODY_SIZE, PageId};
+use conclave_pages::{BODY_SIZE, Body, PageId};
 
+use crate::change;
+use crate::edit::{self, Edit};
 use crate::key::{Key, Place, common_prefix_length};
 use crate::node::{self, HEADER_SIZE, Node, Shape, entry_size};
-use crate::row::{Describe, Edited, Effect, Row};
-use crate::{Slot, change};
+use crate::row::{Describe, Effect};
 
 /// How full a run of ascending keys leaves its pages. The rest is for values that grow, and for
 /// keys that arrive a little out of order.
 const DENSE_SIZE: usize = BODY_SIZE * 15 / 16;
-
-/// Sets a key to a value, or removes it. A node's edits come in key order, one for each key.
-#[derive(Clone, Copy, Debug)]
-pub struct Edit<'a> {
-    /// The index of a want whose leaf covers the key and was latched exclusively.
-    pub want: usize,
-    pub key: &'a [u8],
-    pub value: Option<&'a [u8]>,
-    /// What a search for the key gave, if one was made in this very version of the leaf.
-    pub slot: Option<Slot>,
-}
-
-impl<'a> Edit<'a> {
-    #[inline]
-    fn search(&self, node: Node) -> Result<usize, usize> {
-        self.slot.map_or_else(|| node.search(self.key), Slot::index)
-    }
-
-    /// The row that it changes in `node`, whose entry for its key is `old`.
-    #[inline]
-    fn row(&self, node: Node, old: Option<&'a [u8]>, rows: &'a dyn Describe) -> Option<Row<'a>> {
-        old.or(self.value)?;
-        let (tree, trimmed) = (node.tree(), node.marks().trimmed);
-        rows.describe(Edited { tree, trimmed, key: self.key, old, new: self.value })
-    }
-}
-
-/// Appends the change that makes `edits` within the node, and returns the node's size after it.
-/// If they would overflow it at any step, appends nothing.
-pub(crate) fn edit_in_place(
-    node: Node,
-    edits: &[Edit],
-    rows: &dyn Describe,
-    output: &mut Vec<u8>,
-) -> Option<usize> {
-    let start = output.len();
-    let (mut size, mut inserted, mut removed) = (node.size(), 0, 0);
-    for edit in edits {
-        let (suffix, found) = (&edit.key[node.prefix().len()..], edit.search(node));
-        let (Ok(index) | Err(index)) = found;
-        let (slot, old) = (index + inserted - removed, found.ok().map(|at| node.cell(at).value));
-        match (edit.row(node, old, rows), old, edit.value) {
-            (_, None, None) => continue,
-            (Some(row), None, Some(_)) => row.encode(Effect::Insert(slot), output),
-            (Some(row), Some(_), None) => row.encode(Effect::Remove(slot), output),
-            (Some(row), Some(_), Some(_)) => row.encode(Effect::Replace(slot), output),
-            (None, None, Some(new)) => change::insert(slot, suffix, new, output),
-            (None, Some(_), None) => change::remove(slot, output),
-            (None, Some(old), Some(new)) => change::update(slot, old, new, output),
-        }
-        let size_of =
-            |value: Option<&[u8]>| value.map_or(0, |it| entry_size(suffix.len(), it.len()));
-        size = size + size_of(edit.value) - size_of(old);
-        inserted += usize::from(old.is_none());
-        removed += usize::from(edit.value.is_none());
-        if size > BODY_SIZE {
-            output.truncate(start);
-            return None;
-        }
-    }
-    Some(size)
-}
 
 /// A node's entries after its edits, cut into pieces that each fit a page.
 pub(crate) struct Split<'a> {
@@ -154,7 +93,7 @@ impl<'a> Split<'a> {
         let steps =
             Vec::from_iter(self.edits[edits_below(shape.low)..last].iter().filter_map(|edit| {
                 let old = edit.search(node).ok().map(|index| node.cell(index).value);
-                let row = edit.row(node, old, self.rows)?;
+                let row = edit.row(shape.tree, edit.meaning(node, old, self.rows)?, || old);
                 Some((
                     row,
                     entries.binary_search_by_key(&&edit.key[prefix.len()..], |it| it.0).ok(),
@@ -185,9 +124,11 @@ impl<'a> Split<'a> {
         change::truncate(kept, high, pages[1], output);
         let staying = self.edits.partition_point(|edit| edit.key < &high[..]);
         if staying > 0 {
-            let (mut truncated, shape) = ([0; BODY_SIZE], self.shape(0, pages));
-            node::fill(&mut truncated, shape, shape.cells(self.node.entries().take(kept)))?;
-            edit_in_place(Node::new(&truncated), &self.edits[..staying], self.rows, output)?;
+            let mut truncated = Body::try_from(self.node.body()).expect("it is a page");
+            let mut staying = self.edits[..staying].to_vec();
+            node::cut_off(&mut truncated, kept, (high, pages[1]))?;
+            edit::plan(Node::new(&truncated), &mut staying, self.rows)?;
+            edit::make(&mut truncated, &staying, output);
         }
         Some(())
     }
@@ -260,17 +201,14 @@ type Entries<'a> = Vec<(&'a [u8], &'a [u8])>;
 /// The entries after `edits`. If the insertions among them look like part of an ascending run,
 /// also the index at which that run now ends.
 fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Option<usize>) {
-    let old = |index| {
-        let (key, value) = node.entry(index);
-        (key.suffix, value)
-    };
+    let mut old = node.entries().map(|(key, value)| (key.suffix, value));
     let mut entries = Vec::with_capacity(node.count() + edits.len());
     let (mut copied, mut run_end, mut ascending) = (0, None, true);
     for edit in edits {
         let found = edit.search(node);
         let (Ok(index) | Err(index)) = found;
-        entries.extend((copied..index).map(old));
-        copied = index + usize::from(found.is_ok());
+        entries.extend(old.by_ref().take(index - copied));
+        copied = index + old.by_ref().take(found.is_ok().into()).count();
         if let Some(value) = edit.value {
             entries.push((&edit.key[node.prefix().len()..], value));
             if found.is_err() {
@@ -279,7 +217,7 @@ fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Optio
             }
         }
     }
-    entries.extend((copied..node.count()).map(old));
+    entries.extend(old);
     (entries, run_end.filter(|_| ascending))
 }
 
@@ -287,7 +225,6 @@ fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Optio
 mod tests {
     use std::collections::BTreeMap;
 
-    use conclave_pages::Body;
     use proptest::collection::{btree_map, vec};
     use proptest::prelude::*;
 
@@ -311,20 +248,31 @@ mod tests {
         btree_map(key(), proptest::option::weighted(0.7, value), 1..30)
     }
 
+    /// Returns the size after the edits, if they fit. Their change must give the very bytes that making them does.
+    fn edit_in_place(
+        old: &Body,
+        edits: &[Edit],
+        rows: &dyn Describe,
+        change: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let (mut made, mut replayed, mut edits) = (*old, *old, edits.to_vec());
+        let plan = edit::plan(Node::new(old), &mut edits, rows)?;
+        edit::make(&mut made, &edits, change);
+        change::apply(&mut replayed, change);
+        assert!(made == replayed && change.len() <= plan.log_bytes);
+        Some(plan.node_size)
+    }
+
     /// Applies a batch to a level of leaves, through the changes that the log would hold.
     fn apply_batch(leaves: Vec<Body>, batch: &Batch) -> Vec<Body> {
         let mut after = Vec::new();
         for old in leaves {
             let node = Node::new(&old);
-            let edits = batch.iter().map(|(key, value)| Edit {
-                want: 0,
-                key,
-                value: value.as_deref(),
-                slot: None,
-            });
+            let edits = batch.iter().map(|(key, value)| Edit::new(0, key, value.as_deref(), None));
             let edits: Vec<Edit> = edits.filter(|edit| node.covers(Place::at(edit.key))).collect();
             let mut changes = vec![Vec::new()];
-            let size = edit_in_place(node, &edits, &PlainRows, &mut changes[0]);
+            let size = edit_in_place(&old, &edits, &PlainRows, &mut changes[0]);
+            assert_eq!(edit_in_place(&old, &edits, &NoRows, &mut Vec::new()), size);
             if size.is_none() {
                 let split = Split::new(node, &edits, &PlainRows, None);
                 let pages = vec![PageId(9); split.piece_count()];
@@ -395,12 +343,7 @@ mod tests {
         let leaves = apply_batch(empty_level(), &Batch::from([(vec![1], Some(value.clone()))]));
         value[100] = 6;
         let mut change = Vec::new();
-        edit_in_place(
-            Node::new(&leaves[0]),
-            &[Edit { want: 0, key: &[1], value: Some(&value), slot: None }],
-            &NoRows,
-            &mut change,
-        );
+        edit_in_place(&leaves[0], &[Edit::new(0, &[1], Some(&value), None)], &NoRows, &mut change);
         assert_eq!(change.len(), 6);
     }
 }

@@ -95,9 +95,36 @@ pub struct Change<'a> {
 
 #[inline]
 pub(crate) fn append_change(record: &mut Vec<u8>, page: PageId, version: Version, bytes: &[u8]) {
+    append_change_by(record, page, version, |output| output.extend_from_slice(bytes));
+}
+
+/// The same for the bytes that `write` appends.
+#[inline(always)]
+pub(crate) fn append_change_by(
+    record: &mut Vec<u8>,
+    page: PageId,
+    version: Version,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
     append_number(record, FIRST_PAGE + page.0);
     append_number(record, version.0);
-    append_bytes(record, bytes);
+    let length_at = record.len();
+    record.push(0);
+    write(record);
+    match record.len() - length_at - 1 {
+        length @ ..0x80 => record[length_at] = length as u8,
+        length => set_long_length(record, length_at, length),
+    }
+}
+
+/// Replaces the one byte that was left for it.
+#[inline(never)]
+fn set_long_length(record: &mut Vec<u8>, at: usize, length: usize) {
+    let end = record.len();
+    record[at] = length as u8 | 0x80;
+    append_number(record, length as u64 >> 7);
+    let added = record.len() - end;
+    record[at + 1..].rotate_right(added);
 }
 
 pub(crate) fn append_image(record: &mut Vec<u8>, page: PageId, version: Version, image: &[u8]) {
@@ -139,7 +166,7 @@ pub fn changes(record: &[u8]) -> impl Iterator<Item = Change<'_>> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
     let start = *rest;
     let (page, is_image) = match try_take_number(rest)? {
@@ -166,6 +193,7 @@ pub(crate) fn take_bytes<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
     try_take_bytes(rest).expect("the bytes lie within their message")
 }
 
+#[inline(always)]
 fn try_take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = try_take_number(rest)?.try_into().ok()?;
     rest.split_off(..length)

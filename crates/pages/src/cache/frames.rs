@@ -85,8 +85,14 @@ impl Contents {
 
     #[inline]
     pub fn body_mut(&mut self) -> &mut Body {
-        self.body.get_or_insert_with(|| Box::new(BLANK))
+        self.body.get_or_insert_with(blank_body)
     }
+}
+
+#[cold]
+#[inline(never)]
+fn blank_body() -> Box<Body> {
+    Box::new(BLANK)
 }
 
 impl Frame {
@@ -206,27 +212,39 @@ impl Frame {
     }
 
     /// The shared latch, if the frame holds `page` and it may be read.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, page: PageId) -> Option<RwLockReadGuard<'_, Contents>> {
-        let try_read = || self.contents.try_read();
-        let wait = || self.wait(page, try_read, |limit| self.contents.try_read_for(limit));
-        try_read().or_else(wait).filter(|_| self.allows(page, Mode::Shared))
+        let guard = self.contents.try_read().or_else(|| self.wait_to_read(page))?;
+        self.allows(page, Mode::Shared).then_some(guard)
     }
 
     /// The exclusive latch, if the frame holds `page` and it may be changed.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
-        let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
-        let at_once = self.contents.try_write();
-        let change = if at_once.is_none() { WRITES_PER_WAIT } else { -1 };
-        let wait = || self.wait(page, try_write, |limit| self.contents.try_write_for(limit));
-        let guard = at_once.or_else(wait);
+        let at_once = self.contents.try_write().inspect(|_| self.add_contention(-1));
+        let guard = at_once.or_else(|| self.wait_to_write(page))?;
+        self.allows(page, Mode::Exclusive).then_some(guard)
+    }
+
+    #[inline]
+    fn add_contention(&self, change: i8) {
         self.contention.store(self.contention.load(Relaxed).saturating_add_signed(change), Relaxed);
-        guard.filter(|_| self.allows(page, Mode::Exclusive))
+    }
+
+    #[cold]
+    fn wait_to_read(&self, page: PageId) -> Option<RwLockReadGuard<'_, Contents>> {
+        self.wait(page, || self.contents.try_read(), |limit| self.contents.try_read_for(limit))
+    }
+
+    #[cold]
+    fn wait_to_write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
+        let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
+        let guard = self.wait(page, try_write, |limit| self.contents.try_write_for(limit));
+        self.add_contention(WRITES_PER_WAIT);
+        guard
     }
 
     /// Waits for a latch, for as long as the frame holds `page`.
-    #[cold]
     fn wait<Guard>(
         &self,
         page: PageId,

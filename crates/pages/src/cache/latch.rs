@@ -115,7 +115,7 @@ impl BufferCache {
         Some(Peek { page, frame })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
         let frame = self.find(page)?;
         let contents = frame.read(page)?;
@@ -123,7 +123,7 @@ impl BufferCache {
         Some(ReadLatch { page, contents })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         let frame = self.find(page)?;
         let mut contents = frame.write(page)?;

@@ -8,8 +8,10 @@ use crate::cache::latch::WriteLatch;
 use crate::cache::{entry, image};
 use crate::error::Error;
 use crate::event::Event;
+use crate::page::Body;
 
 /// Enough log space for a record of so many `entries`, which have `bytes` bytes in all.
+#[inline]
 pub const fn record_size(entries: usize, bytes: usize) -> usize {
     entries * entry::OVERHEAD_MAX + bytes
 }
@@ -24,6 +26,7 @@ pub struct Record<'a> {
 }
 
 impl BufferCache {
+    #[inline]
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         if self.holds.any() { None } else { self.redo.try_reserve(bytes) }
     }
@@ -36,6 +39,7 @@ impl BufferCache {
         self.context.unless_blocked(reserve).await
     }
 
+    #[inline]
     pub fn record(&self, reservation: Reservation) -> Record<'_> {
         let entries = Vec::with_capacity(reservation.bytes());
         Record { cache: self, reservation, entries, changed_pages: 0 }
@@ -45,9 +49,25 @@ impl BufferCache {
 impl Record<'_> {
     /// Applies `change` to the page at once, and raises its version.
     pub fn change(&mut self, latch: &mut WriteLatch<'_>, change: &[u8]) {
-        (self.cache.apply)(latch.contents.body_mut(), change);
+        let apply = self.cache.apply;
+        self.change_by(latch, |body, output| {
+            apply(body, change);
+            output.extend_from_slice(change);
+        });
+    }
+
+    /// The same for a change that `make` appends to its output. It must do to the page just what applying that would.
+    #[inline(always)]
+    pub fn change_by(
+        &mut self,
+        latch: &mut WriteLatch<'_>,
+        make: impl FnOnce(&mut Body, &mut Vec<u8>),
+    ) {
         latch.contents.version = latch.version().next();
-        entry::append_change(&mut self.entries, latch.page(), latch.version(), change);
+        let (page, version) = (latch.page(), latch.version());
+        entry::append_change_by(&mut self.entries, page, version, |output| {
+            make(latch.contents.body_mut(), output)
+        });
         if !latch.unlogged {
             latch.unlogged = true;
             self.changed_pages += 1;

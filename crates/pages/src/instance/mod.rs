@@ -260,7 +260,7 @@ impl Pages {
     }
 
     /// Latches `page` for reading, if it is cached here under a global lock.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
         self.0.cache.read(page)
     }
@@ -271,7 +271,7 @@ impl Pages {
     }
 
     /// Latches `page` for writing, if it is cached here under the exclusive global lock.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         self.0.cache.write(page)
     }
@@ -296,6 +296,7 @@ impl Pages {
 impl Pages {
     /// Room in the log, if there is some now. May be called under latches. See
     /// [`record_size`](crate::record_size).
+    #[inline]
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         self.0.cache.try_reserve(bytes)
     }
@@ -305,6 +306,7 @@ impl Pages {
         self.0.cache.reserve(bytes).await
     }
 
+    #[inline]
     pub fn record(&self, reservation: Reservation) -> Record<'_> {
         self.0.cache.record(reservation)
     }

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use conclave_redo::Lsn;
 use conclave_types::HashMap;
-use prefetch_index::prefetch_index;
 
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
-use crate::page::{Apply, BLANK, Body, PageCopy, PageId, Version};
+use crate::page::{Apply, BLANK, PageCopy, PageId, Version};
 
 /// Stands for all the entries of one page in the part of a log that has been followed.
 #[derive(Clone, Default)]
@@ -98,15 +97,6 @@ impl StandbyCopies {
             standby_copy.absorb(apply, change);
         });
         before == 0 && after > 0
-    }
-
-    /// Has the processor load what [`Self::body`] will read.
-    pub fn prefetch(&self, page: PageId) {
-        self.all.get(&page).inspect(|it| prefetch_index(std::slice::from_ref(&it.copy), 0));
-    }
-
-    pub fn body(&self, page: PageId) -> Option<&Body> {
-        self.all.get(&page)?.copy.as_ref().map(PageCopy::body)
     }
 
     /// Takes a durable copy from elsewhere. Returns whether its page still needs a seed.

@@ -4,23 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_redo::{Lsn, Records};
+use conclave_redo::Lsn;
 use futures::future::join_all;
 
 use super::{Replica, Standby, UNSEEDED_PART};
-use crate::cache::entry::{self, Change};
 use crate::error::Error;
 use crate::locks::Locks;
 use crate::page::PageId;
 use crate::peers::message::Call;
 use crate::peers::report::LogStatus;
 use crate::peers::roster::Partition;
-
-/// Tasks that absorb one chunk, each for its own partitions.
-const WORKERS_MAX: usize = 4;
-const CHANGES_PER_YIELD: usize = 256;
-/// About so many changes wait for memory together.
-const CHANGES_AT_ONCE: usize = 16;
 
 /// Pages that are borrowed at once. The primary's redo may have to wait behind them.
 const SEED_PAGES: usize = 128;
@@ -181,53 +174,6 @@ impl Standby {
             *followed_to = Some(rest.start);
         }
         Some(if chunks.next().is_some() { rest.bytes() } else { 0 })
-    }
-
-    pub(super) async fn absorb(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        records: &Arc<Records>,
-    ) -> Option<()> {
-        let workers = self.context.runtime.parallelism().div_ceil(2).min(WORKERS_MAX);
-        let start = |worker| {
-            let (standby, replica, records) = (self.clone(), replica.clone(), records.clone());
-            self.context.runtime.spawn_owned(async move {
-                let (mut group, mut count) = (Vec::new(), 0);
-                for (end, record) in records.iter() {
-                    let is_own = |it: &Change| Partition::of(it.page).index() % workers == worker;
-                    group.extend(entry::changes(record).filter(is_own).map(|it| (it, end)));
-                    if group.len() >= CHANGES_AT_ONCE {
-                        count += group.len();
-                        standby.absorb_group(&replica, &group);
-                        group.clear();
-                    }
-                    if count >= CHANGES_PER_YIELD {
-                        count = 0;
-                        standby.context.runtime.yield_now().await;
-                    }
-                }
-                standby.absorb_group(&replica, &group);
-            })
-        };
-        self.context.counters.followed_bytes.add(records.buffer().len());
-        join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
-    }
-
-    /// Each change comes with the end of its record. Hardly any copy is in the processor's cache, so each step
-    /// on the way to its bytes is taken for all before the next.
-    fn absorb_group(&self, replica: &Replica, group: &[(Change, Lsn)]) {
-        let copies = |change: &Change| replica.partition(Partition::of(change.page));
-        group.iter().for_each(|(change, _)| copies(change).prefetch(change.page));
-        for step in self.prefetch.get().copied().unwrap_or_default() {
-            for (change, _) in group.iter().filter(|(change, _)| !change.is_image) {
-                copies(change).body(change.page).inspect(|body| step(body, change.bytes));
-            }
-        }
-        for &(change, end) in group {
-            if copies(&change).absorb(self.apply, change, end) {
-                replica.unseeded.push(change.page);
-            }
-        }
     }
 
     /// Standby copies get the memory of the free frames, less some for the cache and the runs to

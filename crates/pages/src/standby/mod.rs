@@ -17,6 +17,7 @@
 //! A page may have left the primary, been changed and written elsewhere, and come back. A recovery need not
 //! find those changes. But their write was marked, so a standby copy is used only if it leads to the page's mark.
 
+mod absorb;
 mod follow;
 mod legacy;
 

@@ -3,7 +3,6 @@
 use conclave_pages::{CommitHeader, Lsn};
 use conclave_runtime::Bug;
 use conclave_tree::{Edit, Generation, Latched, Leaf, Logging, Supplies, TreeId};
-use smallvec::SmallVec;
 
 use super::rows::RowsOf;
 use super::{Committer, LARGE_COMMIT_BYTES, Obstacle, Proposal};
@@ -36,19 +35,25 @@ impl Committer<'_> {
         // If it then lacks supplies, these rows are still what they were at the cut.
         self.keep_before_images(proposal, latched, timestamp)?;
         let growth = self.measure_growth(proposal, latched, timestamp);
-        let (mut edits, is_hasty) =
-            (SmallVec::<[Edit; 8]>::new(), shared.runtime.planted(Bug::SlotOutlivesVersion));
+        let (mut edits, mut only_deletes) = (Vec::with_capacity(proposal.writes.len()), true);
+        let (first_want, is_hasty) =
+            (proposal.reads.len(), shared.runtime.planted(Bug::SlotOutlivesVersion));
         proposal.writes.for_each(|write| {
-            let want = proposal.reads.len() + edits.len();
+            let want = first_want + edits.len();
             let tombstone =
                 || self.needs_tombstone(proposal, &write, &latched.leaf(want)).then_some(TOMBSTONE);
             let spot = write.spot.filter(|spot| spot.source == latched.source(want) || is_hasty);
-            let (value, slot) = (write.value.or_else(tombstone), spot.map(|spot| spot.slot));
-            edits.push(Edit { want, key: write.key, value, slot });
+            edits.push(Edit::new(
+                want,
+                write.key,
+                write.value.or_else(tombstone),
+                spot.map(|spot| spot.slot),
+            ));
+            // A bulk transaction's deletes come with the end of its table lock, in a fixed tree.
+            only_deletes =
+                only_deletes && (write.value.is_none() || TreeId::FIXED.contains(&write.tree));
         });
-        // A bulk transaction's deletes come with the end of its table lock, in a fixed tree.
-        let mut of_tables = proposal.writes.iter().filter(|it| !TreeId::FIXED.contains(&it.tree));
-        if of_tables.all(|write| write.value.is_none()) {
+        if only_deletes {
             supplies.note_only_deletes();
         }
         let rows = proposal.writes.iter().map(|write| (write.tree, write.key));
@@ -59,7 +64,7 @@ impl Committer<'_> {
             attachments: &proposal.attachments,
             note: &request.note,
         };
-        let end = latched.apply_as(&commit, &edits, supplies, logged);
+        let end = latched.apply_as(&commit, &mut edits, supplies, logged);
         end.inspect(|_| shared.meters.growth.add(&growth)).map_err(Obstacle::Supplies)
     }
 

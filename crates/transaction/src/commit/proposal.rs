@@ -1,8 +1,8 @@
 //! A commit as a value.
 
-use conclave_pages::{Age, Mode, PageId};
+use conclave_pages::{Age, PageId};
 use conclave_runtime::Instant;
-use conclave_tree::{Forest, Latched, Source, Supplies, TreeId, Want};
+use conclave_tree::{Forest, Latched, Seen, Supplies, TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
@@ -119,24 +119,21 @@ impl Proposal {
     /// Latches those leaves. They are nearly always where they were read.
     #[inline]
     pub fn latch<'a>(&self, forest: &'a Forest) -> Option<Latched<'a>> {
-        let (mut seen, mut is_whole) = (SmallVec::<[_; 16]>::new(), self.located.is_empty());
-        let mut add = |source: Option<Source>, mode| match source {
-            Some(source) => seen.push((source, mode)),
-            None => is_whole = false,
-        };
-        self.reads.sources().for_each(|source| add(source, Mode::Shared));
-        if self.goal == Goal::Apply && self.located.is_empty() {
-            self.writes.for_each(|write| {
-                let guess = || forest.guess(write.want()).map(Source::unseen);
-                add(write.spot.map(|spot| spot.source).or_else(guess), Mode::Exclusive);
-            });
-        }
         let keeps_first = self.reads.begins_in_root_tree() && !self.writes.touches(TreeId::ROOT);
         let wants = || self.reads.wants().chain(self.writes.iter().map(|write| write.want()));
-        if is_whole && let latched @ Some(_) = forest.latch_seen(&seen, keeps_first, wants) {
-            return latched;
+        let seen = self.located.is_empty().then(|| self.seen(forest)).flatten();
+        seen.and_then(|seen| forest.latch_seen(seen, keeps_first, wants))
+            .or_else(|| forest.latch(&self.wants()))
+    }
+
+    #[inline]
+    fn seen(&self, forest: &Forest) -> Option<Vec<Seen>> {
+        let mut seen = Vec::with_capacity(self.reads.len() + self.writes.len());
+        self.reads.add_leaves_to(&mut seen)?;
+        if self.goal == Goal::Apply {
+            self.writes.add_leaves_to(&mut seen, |want| forest.guess(want))?;
         }
-        forest.latch(&self.wants())
+        Some(seen)
     }
 
     /// Each write, after the index of its leaf among [`Self::wants`].

@@ -1,6 +1,6 @@
 //! What a proposal's writes mean to a reader of the log.
 
-use conclave_tree::{Describe, Edited, Generation, Operation, Row, TreeId};
+use conclave_tree::{Describe, Edited, Generation, Meaning, Operation, TreeId};
 
 use super::Proposal;
 use crate::cold::unless_tombstone;
@@ -19,8 +19,8 @@ impl<'a> RowsOf<'a> {
 }
 
 impl Describe for RowsOf<'_> {
-    fn describe<'a>(&'a self, edited: Edited<'a>) -> Option<Row<'a>> {
-        let Edited { tree, key, .. } = edited;
+    fn describe(&self, edited: &Edited) -> Option<Meaning> {
+        let Edited { tree, key, .. } = *edited;
         if tree == TreeId::MANIFESTS || self.proposal.retrieves == Some(tree) {
             return None;
         }
@@ -39,7 +39,6 @@ impl Describe for RowsOf<'_> {
             (None, Some(_)) => Operation::Put,
         };
         // With those of the catalog, a reader can work out what it was at any position.
-        let old = before.flatten().filter(|_| tree == TreeId::ROOT);
-        Some(Row { old, ..edited.as_row(operation) })
+        Some(Meaning { operation, logs_old: tree == TreeId::ROOT })
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::{Bug, Instant};
-use conclave_tree::{Generation, Leaf, Side, Source, TreeId, Want};
+use conclave_tree::{ENTRY_SIZE_MAX, Generation, Leaf, Side, Source, TreeId, Want};
 use conclave_types::{HashMap, Member};
 use futures::FutureExt;
 
@@ -268,6 +268,24 @@ impl Transaction {
         Ok(self.stored(found, tree, key))
     }
 
+    /// The same if it takes no wait and meets no error. Otherwise [`Self::get_as_of`] must be asked.
+    #[inline]
+    pub fn try_get(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        as_of: Option<Savepoint>,
+    ) -> Option<Option<&[u8]>> {
+        let found = if self.attempt.proposal.writes.get(tree, key, as_of).is_some() {
+            Found::Written(as_of)
+        } else {
+            let has_room = self.memory.covers(self.memory_bytes() + 2 * ENTRY_SIZE_MAX);
+            (has_room && !self.is_on_snapshot()).then_some(())?;
+            matches!(self.look_up_here(tree, key, None)?, Lead::Read).then_some(Found::Read)?
+        };
+        Some(self.stored(found, tree, key)).filter(|stored| !stored.is_some_and(Header::is_one))
+    }
+
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
         self.attempt.unconfirmed = true;
         let (forest, reads) = (&self.database.0.forest, &mut self.attempt.proposal.reads);
@@ -456,6 +474,7 @@ impl Transaction {
     }
 
     /// The same, with an `age` exactly if the tree is aged.
+    #[inline]
     pub fn put_aged(
         &mut self,
         tree: TreeId,
@@ -466,6 +485,22 @@ impl Transaction {
         check_key(key)?;
         let is_aged = self.horizons.of(tree).is_some();
         assert!(age.is_some() == is_aged, "invariant 8: just the rows of aged trees have ages");
+        let is_plain = self.attempt.draft.is_none() && self.attempt.piece_counts.is_empty();
+        if is_plain && !Header::is_needed(key, value, age) {
+            return with_age(value, age, |stored| self.write(tree, key, Some(stored)));
+        }
+        self.put_with_pieces(tree, key, value, age)
+    }
+
+    /// The value may need pieces, or replace one that had some.
+    #[inline(never)]
+    fn put_with_pieces(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+        age: Option<RowAge>,
+    ) -> Result<()> {
         let Some(header) = Header::for_value(key, value, age)? else {
             self.drop_pieces(tree, key, 0)?;
             return with_age(value, age, |stored| self.write(tree, key, Some(stored)));
