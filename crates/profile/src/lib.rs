@@ -228,6 +228,20 @@ mod tests {
     }
 
     #[test]
+    fn an_answer_that_is_left_to_wait_for_the_log_is_on_no_processor() {
+        simulate(0..2, |world| async move {
+            let profiler = Profiler::new(&world.runtime());
+            let stopwatch = profiler.time_request(1);
+            stopwatch.time(std::future::ready(())).await;
+            stopwatch.leave_waiting(Wait::Redo);
+            world.runtime().sleep(100 * MILLISECOND).await;
+            drop(stopwatch);
+            let own = profiler.profile().own;
+            assert!(own[Wait::Redo] >= 100_000, "{own:?}");
+        });
+    }
+
+    #[test]
     fn few_are_timed_under_load_and_they_stand_for_all() {
         simulate(0..2, |world| async move {
             let runtime = world.runtime();

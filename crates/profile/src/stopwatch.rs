@@ -66,7 +66,9 @@ impl Stopwatch {
     #[inline]
     pub fn leave_waiting(&self, wait: Wait) {
         if let Some(sample) = &self.0 {
-            sample.dial.state.lock().reason = wait;
+            let mut state = sample.dial.state.lock();
+            state.enter(Phase::Waiting, sample.dial.runtime.now());
+            state.reason = wait;
         }
     }
 
