@@ -7,12 +7,16 @@ A run is a name, a colon, and flags of `conclave bench`. If its name ends in KIL
 killed, or paused for 3 s, 5 s after the bench starts. A line gives the transfers settled a second,
 then p50/p99/longest wait in ms, and the depth of runs afterwards.
 
+With EXPLAIN=1 a second line follows. It has the µs that a commit costs the busiest instance, the others, the disk
+servers and the bench (user+kernel), and from a run of over 4 s, the lost runs for 100 commits and where a request's ms go.
+
 CONCLAVE serves and BENCH sends (default target/release/conclave). UP_FLAGS is as for compare.sh.
 """
 
 import contextlib
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -54,11 +58,47 @@ def disturb_hub(how: str) -> None:
         os.kill(pid, signal.SIGCONT)
 
 
+def totals() -> tuple[int, list[complex]]:
+    """The commits, and the seconds of each instance, the disk servers and the bench. The kernel's are imaginary."""
+
+    def of(process: Any) -> complex:
+        with contextlib.suppress(OSError):
+            user, kernel = Path(f"/proc/{process.get('pid')}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
+            return complex(int(user), int(kernel)) / os.sysconf("SC_CLK_TCK")
+        return 0
+
+    cluster, sender = status(), resource.getrusage(resource.RUSAGE_CHILDREN)
+    layers = [it for instance in cluster["instances"] for it in (instance.get("activity") or {}).values()]
+    commits = sum(it.get("commits", 0) for it in layers if isinstance(it, dict))
+    servers = [*map(of, cluster["instances"]), sum(map(of, cluster["disks"]))]
+    return commits, [*servers, complex(sender.ru_utime, sender.ru_stime)]
+
+
+def costs(earlier: int, before: list[complex]) -> str:
+    commits, after = totals()
+    *instances, disks, sender = ((b - a) * 1e6 / max(commits - earlier, 1) for a, b in zip(before, after, strict=True))
+    *others, busiest = sorted(instances, key=abs)
+    return " ".join(f"{it.real:.0f}+{it.imag:.0f}" for it in (busiest, sum(others), disks, sender))
+
+
+def note_waits(notes: list[str]) -> None:
+    top = json.loads(ask("top --once --json --interval 1s"))
+    notes.append(f"lost={100 * top['total']['conflicts'] / max(top['total']['commits'], 1):.0f}")
+    for it in top["waits"]:
+        if it["ms_per_request"] >= 0.1:
+            notes.append("_".join(word[:4] for word in it["wait"].split("_")) + f"={it['ms_per_request']:.1f}")
+
+
 def measure(name: str, flags: str, results: Path) -> None:
     fault = threading.Timer(5, disturb_hub, [name[-4:]])
     if name.endswith(("KILL", "STOP")):
         fault.start()
+    notes: list[str] = []
+    look = threading.Timer(3, note_waits, [notes])
+    if before := totals() if os.environ.get("EXPLAIN") else None:
+        look.start()
     bench(f"{flags} --steps run --json {results}")
+    look.cancel()
     if fault.is_alive():
         fault.join()
     run = json.loads(results.read_text())["run"]
@@ -66,6 +106,8 @@ def measure(name: str, flags: str, results: Path) -> None:
     lost = [f"{it}={run['counts'][it]}" for it in ("unsent", "unanswered") if run["counts"][it]]
     depth = (status().get("runs") or {}).get("depth")
     print(name, round(run["settled_per_second"]), waits, *lost, f"depth={depth}", flush=True)
+    if before:
+        print(" ", costs(*before), *notes, flush=True)
 
 
 def main(workload: str, runs: list[str], scratch: Path) -> None:
