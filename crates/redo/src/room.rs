@@ -128,3 +128,48 @@ impl std::fmt::Debug for Reservation {
         formatter.debug_tuple("Reservation").field(&self.bytes).finish()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use conclave_runtime::Runtime;
+    use futures::future::join_all;
+
+    use super::*;
+
+    const BLOCKS: usize = 12;
+
+    async fn reserve_again_and_again(runtime: Runtime, room: Arc<Room>, out: Arc<AtomicUsize>) {
+        for _ in 0..4000 {
+            let most = if runtime.random_in(0..20) == 0 { BLOCKS } else { 2 };
+            let blocks = 1 + runtime.random_in(0..most as u64) as usize;
+            let reservation = match room.try_reserve(blocks, 0) {
+                Some(reservation) => reservation,
+                None => room.reserve((blocks, 0), || ()).await.unwrap(),
+            };
+            assert!(out.fetch_add(blocks, SeqCst) + blocks <= BLOCKS);
+            if runtime.random_in(0..4) == 0 {
+                runtime.hurry();
+                runtime.yield_now().await;
+            }
+            out.fetch_sub(blocks, SeqCst);
+            reservation.spend(&room, blocks / 2);
+            room.give(blocks / 2);
+        }
+    }
+
+    #[test]
+    fn threads_neither_lose_nor_double_a_block_and_none_waits_for_ever() {
+        let room = Room::new();
+        room.give(BLOCKS);
+        Runtime::run(8, async |runtime| {
+            let out = Arc::<AtomicUsize>::default();
+            let task = |_| reserve_again_and_again(runtime.clone(), room.clone(), out.clone());
+            let tasks = join_all((0..16).map(task).map(|it| runtime.spawn_owned(it)));
+            runtime.timeout(Duration::from_secs(300), tasks).await.unwrap();
+        })
+        .unwrap();
+        assert!(room.try_take(BLOCKS) && !room.try_take(1));
+    }
+}
