@@ -31,6 +31,10 @@ pub trait Host: Send + Sync {
     ) -> BoxFuture<'a, io::Result<Device>>;
     fn planted(&self, bug: Bug) -> bool;
 
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
     fn now_in_waker(&self) -> Option<Instant> {
         Some(self.now())
     }
@@ -43,7 +47,14 @@ pub trait Host: Send + Sync {
 
     fn hurry(&self) {}
 
+    fn add_thread(&self) {}
+
     fn stay_alert(&self, _threads: usize) {}
+
+    /// If not, none of the methods below is called.
+    fn is_tested(&self) -> bool {
+        true
+    }
 
     fn probe(&self, _name: &'static str) {}
 

@@ -52,6 +52,8 @@ pub const TRAIL_VARIABLE: &str = "CONCLAVE_TRAIL";
 pub struct Runtime {
     host: Arc<dyn Host>,
     tasks: Arc<TaskSet>,
+    is_urgent: bool,
+    is_tested: bool,
 }
 
 impl Runtime {
@@ -66,10 +68,11 @@ impl Runtime {
 
     /// A handle over `host`. Only the simulator needs this.
     pub fn over(host: Arc<dyn Host>) -> Self {
-        Self { host, tasks: Arc::default() }
+        Self { is_tested: host.is_tested(), host, tasks: Arc::default(), is_urgent: false }
     }
 
     /// The time on this process's monotonic clock. It keeps running while the process is paused.
+    #[inline]
     pub fn now(&self) -> Instant {
         self.host.now()
     }
@@ -114,6 +117,7 @@ impl Runtime {
 
     /// Lets other tasks that are ready run first.
     pub async fn yield_now(&self) {
+        real::note_yield();
         // Outside its own executor, tokio's yield wakes the task and returns `Pending` once.
         tokio::task::yield_now().await;
     }
@@ -145,7 +149,20 @@ impl Runtime {
 
     /// Starts a task that runs until it ends or this handle's scope is dropped.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.host.spawn(Box::pin(self.tasks.adopt(Box::pin(future))));
+        let task = Box::pin(self.tasks.adopt(Box::pin(future)));
+        if self.is_urgent { self.host.spawn_urgent(task) } else { self.host.spawn(task) }
+    }
+
+    /// A handle whose tasks run before others that are ready, unless they yield. It is for those that many
+    /// requests wait for, and whose polls are short.
+    #[must_use]
+    pub fn urgent(&self) -> Self {
+        Self { is_urgent: true, ..self.clone() }
+    }
+
+    /// Says that a task which has just been woken has enough to do to be worth waking a thread.
+    pub fn add_thread(&self) {
+        self.host.add_thread();
     }
 
     /// Starts a task whose result can be awaited, and which is cancelled if the [`Task`] is dropped.
@@ -160,14 +177,14 @@ impl Runtime {
 
     /// Opens a scope inside this handle's own.
     pub fn scope(&self) -> Scope {
-        Scope::new(Self { host: self.host.clone(), tasks: self.tasks.child() })
+        Scope::new(Self { tasks: self.tasks.child(), ..self.clone() })
     }
 
     /// A handle in the same scope whose tasks, timers and sockets have a thread to themselves, so
     /// that no other work can delay them. The thread ends when nothing uses it any more.
     #[must_use]
     pub fn dedicated(&self, name: &str) -> Self {
-        Self { host: self.host.clone().dedicated(name), tasks: self.tasks.clone() }
+        Self { host: self.host.clone().dedicated(name), ..self.clone() }
     }
 
     /// How many of this handle's tasks can run at the same time.
@@ -215,13 +232,17 @@ impl Runtime {
     }
 
     /// Notes that a rare path ran, so that the simulator can prove that its tests reach it.
+    #[inline]
     pub fn probe(&self, name: &'static str) {
-        self.host.probe(name);
+        if self.is_tested {
+            self.host.probe(name);
+        }
     }
 
     /// Whether to do something legal but unusual here. Always false on the real machine.
+    #[inline]
     pub fn buggify(&self, name: &'static str) -> bool {
-        self.host.buggify(name)
+        self.is_tested && self.host.buggify(name)
     }
 
     /// Whether a test has asked for `bug`. Constantly false without the `planted-bugs` feature.
@@ -240,7 +261,7 @@ impl Runtime {
     /// Shows an event to the simulator's checkers for its type. On the real machine `event` is
     /// never called.
     pub fn observe<E: Any>(&self, event: impl FnOnce() -> E) {
-        if self.host.is_observed() {
+        if self.is_tested && self.host.is_observed() {
             self.host.observe(&event());
         }
     }

@@ -2,13 +2,14 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::host::Acceptor;
 
@@ -24,6 +25,18 @@ pub struct Stream(pub(crate) Socket);
 pub(crate) enum Socket {
     Tcp(TcpStream),
     Halves(ReadHalf, WriteHalf),
+}
+
+/// Where BBR is the machine's default, it spreads each write over time, and every ten seconds allows only four packets
+/// in flight for 200 ms. Whoever waits for an answer pays for both (journal 473). It must go before the connection is made.
+pub(crate) fn unpaced_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if sockopt::tcp_congestion(&socket).is_ok_and(|name| name.starts_with("bbr")) {
+        // The machine may allow only some users the first, but allows everybody the second.
+        _ = sockopt::set_tcp_congestion(&socket, "cubic")
+            .or_else(|_| sockopt::set_tcp_congestion(&socket, "reno"));
+    }
+    Ok(socket)
 }
 
 /// When a connection is given up whose peer has vanished, as when its machine has lost power.
@@ -174,6 +187,7 @@ mod tests {
             for stream in [caller, listener.accept().await.unwrap().0] {
                 let Socket::Tcp(socket) = &stream.0 else { panic!("a real socket") };
                 assert_eq!(sockopt::tcp_user_timeout(socket), Ok(150_000));
+                assert_ne!(sockopt::tcp_congestion(socket).unwrap(), "bbr");
                 let (idle, count) = (Duration::from_secs(2), 3);
                 stream.set_keepalive(Keepalive { idle, count, ..Keepalive::default() }).unwrap();
                 assert_eq!(sockopt::tcp_keepidle(socket), Ok(idle));

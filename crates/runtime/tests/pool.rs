@@ -19,7 +19,8 @@ async fn fidget(runtime: &Runtime) {
         0 => runtime.sleep(Duration::from_micros(1)).await,
         1 => runtime.hurry(),
         2 => runtime.stay_alert(2),
-        3..10 => runtime.aside(runtime.yield_now()).await,
+        3 => runtime.add_thread(),
+        4..10 => runtime.aside(runtime.yield_now()).await,
         10..20 => runtime.spawn_owned(async {}).await.unwrap(),
         20..60 => runtime.yield_now().await,
         _ => {}
@@ -32,10 +33,10 @@ async fn ring(runtime: Runtime) -> u64 {
     let mut near = runtime.connect(listener.address()).await.unwrap();
     let mut far = listener.accept().await.unwrap().0;
     let (first, mut last) = mpsc::channel::<u64>(1);
-    for _ in 0..TASKS_IN_RING {
+    for place in 0..TASKS_IN_RING {
         let (onward, next) = mpsc::channel(1);
         let (own, mut tokens) = (runtime.clone(), std::mem::replace(&mut last, next));
-        runtime.spawn(async move {
+        if place % 2 == 0 { runtime.urgent() } else { runtime.clone() }.spawn(async move {
             while let Some(token) = tokens.recv().await {
                 fidget(&own).await;
                 onward.send(token + 1).await.unwrap();

@@ -6,6 +6,7 @@ mod alert;
 mod device;
 mod last_words;
 mod pool;
+mod run_queue;
 mod threads;
 mod trail;
 
@@ -21,14 +22,15 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
+pub(crate) use self::pool::note_yield;
 use self::trail::Trail;
 use crate::host::{Acceptor, Host, LastWords};
-use crate::network::Socket;
+use crate::network::{Socket, unpaced_socket};
 use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream, ThreadUsage};
 
 /// Room for thousands of clients that reconnect at once. The kernel may lower it.
@@ -102,6 +104,25 @@ struct RealHost {
 }
 
 impl RealHost {
+    fn start(&self, mut task: BoxFuture<'static, ()>, is_urgent: bool) {
+        let lease = self.thread_lease.clone();
+        let task = async move {
+            let task = poll_fn(|context| match lease {
+                None => threads::polling(|| task.poll_unpin(context)),
+                Some(_) => task.poll_unpin(context),
+            });
+            // Release builds abort on any panic. This makes the other builds agree.
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+                std::process::abort();
+            }
+            drop(lease);
+        };
+        match &self.pool {
+            Some(pool) => pool.spawn(task, is_urgent),
+            None => drop(self.handle.spawn(task)),
+        }
+    }
+
     /// Runs `future` so that the sockets it makes belong to this host's threads, whoever polls it.
     async fn entered<F: Future>(&self, future: F) -> F::Output {
         let mut future = pin!(future);
@@ -133,23 +154,12 @@ impl Host for RealHost {
         })
     }
 
-    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
-        let lease = self.thread_lease.clone();
-        let task = async move {
-            let task = poll_fn(|context| match lease {
-                None => threads::polling(|| task.poll_unpin(context)),
-                Some(_) => task.poll_unpin(context),
-            });
-            // Release builds abort on any panic. This makes the other builds agree.
-            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
-                std::process::abort();
-            }
-            drop(lease);
-        };
-        match &self.pool {
-            Some(pool) => pool.spawn(task),
-            None => drop(self.handle.spawn(task)),
-        }
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.start(task, false);
+    }
+
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        self.start(task, true);
     }
 
     fn dedicated(self: Arc<Self>, name: &str) -> Arc<dyn Host> {
@@ -193,6 +203,10 @@ impl Host for RealHost {
         self.pool.iter().for_each(|pool| pool.hurry());
     }
 
+    fn add_thread(&self) {
+        self.pool.iter().for_each(Pool::add_thread);
+    }
+
     fn stay_alert(&self, threads: usize) {
         self.pool.iter().for_each(|pool| pool.stay_alert(threads));
     }
@@ -210,13 +224,13 @@ impl Host for RealHost {
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        Box::pin(self.entered(async move { tuned(TcpStream::connect(address).await?) }))
+        Box::pin(self.entered(dial(address)))
     }
 
     fn listen(&self, address: &str) -> io::Result<Listener> {
         let _entered = self.handle.enter();
         let address = address_to_bind(address)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = unpaced_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
@@ -246,6 +260,10 @@ impl Host for RealHost {
         Box::pin(async move { opening.await? })
     }
 
+    fn is_tested(&self) -> bool {
+        self.trail.is_some() || self.trap.is_some()
+    }
+
     fn probe(&self, name: &'static str) {
         if let Some(trail) = &self.trail {
             trail.note(name);
@@ -268,9 +286,10 @@ impl Host for RealHost {
 /// One of this machine's own IP addresses is taken at its word. A host name is not, because on its
 /// own machine it often resolves to loopback; nor is an address that a router translates.
 fn address_to_bind(address: &str) -> io::Result<SocketAddr> {
-    let unknown = || io::Error::new(io::ErrorKind::NotFound, format!("{address} has no address"));
-    let resolved =
-        address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(unknown)?;
+    let resolved = address
+        .to_socket_addrs()?
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| unknown(address))?;
     let is_exact = address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:");
     if is_exact && UdpSocket::bind((resolved.ip(), 0)).is_ok() {
         return Ok(resolved);
@@ -281,6 +300,22 @@ fn address_to_bind(address: &str) -> io::Result<SocketAddr> {
         Ipv6Addr::UNSPECIFIED.into()
     };
     Ok(SocketAddr::new(any, resolved.port()))
+}
+
+fn unknown(address: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("{address} has no address"))
+}
+
+/// Tries each of the host's addresses in turn.
+async fn dial(address: &str) -> io::Result<Stream> {
+    let mut failure = unknown(address);
+    for resolved in lookup_host(address).await? {
+        match async { unpaced_socket(resolved)?.connect(resolved).await }.await {
+            Ok(socket) => return tuned(socket),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }
 
 fn tuned(socket: TcpStream) -> io::Result<Stream> {

@@ -13,7 +13,6 @@
 //!    runs no task, then calls one.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::{Arc, OnceLock, Weak};
@@ -21,17 +20,20 @@ use std::task::{Poll, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use async_task::Runnable;
+use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle};
 
 use super::STACK_BYTES;
 use super::alert::Alert;
+use super::run_queue::RunQueue;
 use super::threads::idle_time;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
-/// The same in a hurry, which lasts so long.
+/// Each so many that wait for one thread make it less patient. They take about that long to run.
+const CROWD: usize = 32;
+/// The patience in a hurry, which lasts so long.
 const HURRIED_PATIENCE: Duration = Duration::from_micros(20);
 const HURRY: Duration = Duration::from_millis(5);
 /// How often busy workers look at the sockets and timers.
@@ -46,6 +48,13 @@ const THREADS_MAX: usize = 512;
 thread_local! {
     /// The pool whose driver this thread is polling.
     static DRIVEN: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
+    /// The task that this thread is polling wants the others to run first.
+    static IS_YIELDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Sends the running task to the very end of the queue, even if it is urgent.
+pub(crate) fn note_yield() {
+    IS_YIELDING.set(true);
 }
 
 pub(super) struct Pool {
@@ -60,7 +69,7 @@ pub(super) struct Pool {
 }
 
 struct State {
-    queue: VecDeque<Runnable>,
+    queue: RunQueue<Runnable>,
     /// Since when each worker that came for a task has left others behind.
     backlog_since: Option<Instant>,
     /// When a worker last came for work.
@@ -109,7 +118,7 @@ impl Pool {
         let (handle, driver) = (driver.handle().clone(), Mutex::new(Some(driver)));
         let now = Instant::now();
         let state = Mutex::new(State {
-            queue: VecDeque::new(),
+            queue: RunQueue::new(),
             backlog_since: None,
             served_at: now,
             hurried_until: now,
@@ -139,9 +148,16 @@ impl Pool {
         &self.handle
     }
 
-    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(
+        self: &Arc<Self>,
+        future: impl Future<Output = ()> + Send + 'static,
+        is_urgent: bool,
+    ) {
         let pool = self.clone();
-        let (runnable, task) = async_task::spawn(future, move |runnable| pool.enqueue(runnable));
+        let schedule = move |runnable, info: ScheduleInfo| {
+            pool.enqueue(runnable, is_urgent && !(info.woken_while_running && IS_YIELDING.get()));
+        };
+        let (runnable, task) = async_task::spawn(future, WithInfo(schedule));
         task.detach();
         runnable.schedule();
     }
@@ -149,6 +165,13 @@ impl Pool {
     pub fn hurry(&self) {
         let state = &mut *self.state.lock();
         state.hurried_until = state.served_at + HURRY;
+    }
+
+    pub fn add_thread(self: &Arc<Self>) {
+        let state = self.state.lock();
+        if !state.queue.is_empty() {
+            self.call_worker(state);
+        }
     }
 
     pub fn stay_alert(self: &Arc<Self>, workers: usize) {
@@ -180,9 +203,9 @@ impl Pool {
         }
     }
 
-    fn enqueue(&self, task: Runnable) {
+    fn enqueue(&self, task: Runnable, is_urgent: bool) {
         let mut state = self.state.lock();
-        state.queue.push_back(task);
+        state.queue.push(task, is_urgent);
         // The driver's own thread is roused after its turn, which takes no system call.
         if !std::ptr::eq(DRIVEN.get(), self) {
             self.rouse_driver(state);
@@ -242,6 +265,7 @@ impl Pool {
     fn run_tasks(self: &Arc<Self>, worker: usize, first: Runnable) -> Duty {
         let mut next = Some(first);
         self.handle().block_on(poll_fn(|context| {
+            IS_YIELDING.set(false);
             next.take().expect("it is polled again only with a task").run();
             match self.next_duty(worker, false) {
                 Duty::Run(task) => next = Some(task),
@@ -334,7 +358,8 @@ impl State {
     }
 
     fn patience(&self, now: Instant) -> Duration {
-        if now < self.hurried_until { HURRIED_PATIENCE } else { PATIENCE }
+        let crowds = self.queue.len() / (CROWD * self.awake());
+        if now < self.hurried_until { HURRIED_PATIENCE } else { PATIENCE / (1 + crowds as u32) }
     }
 
     fn choose(&mut self, worker: usize, now: Instant) -> Duty {
@@ -353,7 +378,7 @@ impl State {
             Duty::WaitInDriver
         } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {
             Duty::PollDriver
-        } else if let Some(task) = self.queue.pop_front() {
+        } else if let Some(task) = self.queue.pop() {
             self.workers[worker] = Some(now);
             return Duty::Run(task);
         } else {
