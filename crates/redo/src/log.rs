@@ -50,7 +50,7 @@ pub(crate) struct Log {
     pub(crate) ring: Ring,
     pub(crate) settings: Settings,
     /// The blocks below `Space::limit` that are neither opened nor reserved.
-    room: Arc<Room>,
+    room: Room,
     space: Mutex<Space>,
     pub(crate) appended: CachePadded<Mutex<Appended>>,
     /// Wakes the writer.
@@ -144,7 +144,7 @@ impl Log {
             cut_mark: Arc::new(mark.into()),
         });
         log.change_space(|_| {});
-        log.runtime.spawn(writer::run(log.clone(), membership.clone(), opening, quorum));
+        log.runtime.urgent().spawn(writer::run(log.clone(), membership.clone(), opening, quorum));
         log.runtime.spawn(log.clone().refill_after_changes());
         Ok(log)
     }

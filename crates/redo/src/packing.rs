@@ -36,7 +36,7 @@ impl Packing {
         self.blocks += frame::blocks_of(stretch.bytes.len());
         let mut packer = self.idle.pop().unwrap_or_default();
         if stretch.bytes.len() >= TASK_BYTES_MIN || runtime.buggify("redo: pack in a task") {
-            self.jobs.push_back(Job::Running(runtime.spawn_owned(async move {
+            self.jobs.push_back(Job::Running(runtime.urgent().spawn_owned(async move {
                 let packed = packer.pack(stretch);
                 (packer, packed)
             })));

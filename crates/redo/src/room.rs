@@ -1,98 +1,135 @@
 //! The blocks that a log may still open or reserve.
 //!
-//! Every record reserves a block or two and gives nearly all of them back. A semaphore takes a lock for that, so
-//! they go to a plain counter for as long as nobody waits.
+//! Every record reserves a block or two and gives nearly all of them back. So each thread keeps what it gives back
+//! in a *pocket*, on a cache line of its own, for as long as nobody lacks room.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use crossbeam_utils::CachePadded;
 use tokio::sync::Semaphore;
 
+/// Further threads share them.
+const POCKETS: usize = 32;
+
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static OWN_POCKET: usize = THREADS.fetch_add(1, SeqCst) % POCKETS;
+}
+
 pub(crate) struct Room {
-    spare: AtomicUsize,
+    stock: Arc<Stock>,
+    pockets: [Arc<CachePadded<Pocket>>; POCKETS],
+}
+
+struct Stock {
+    spare: CachePadded<AtomicUsize>,
+    in_pockets: [CachePadded<AtomicUsize>; POCKETS],
     waiting: AtomicUsize,
     /// Serves those who wait, in turn. It is closed with the log.
     queue: Semaphore,
 }
 
+/// A reservation refers to the stock through this, so that no count of references is shared either.
+struct Pocket {
+    stock: Arc<Stock>,
+    number: usize,
+}
+
 /// Room for one record. Dropping it gives the room back.
 #[must_use]
 pub struct Reservation {
-    room: Arc<Room>,
+    pocket: Arc<CachePadded<Pocket>>,
     blocks: usize,
     bytes: usize,
 }
 
-impl Room {
-    pub(crate) fn new() -> Arc<Self> {
-        let (spare, waiting) = Default::default();
-        Arc::new(Self { spare, waiting, queue: Semaphore::new(0) })
-    }
-
-    pub(crate) fn is_awaited(&self) -> bool {
+impl Stock {
+    fn is_awaited(&self) -> bool {
         self.waiting.load(SeqCst) > 0
     }
 
-    pub(crate) fn is_closed(&self) -> bool {
-        self.queue.is_closed()
-    }
-
-    pub(crate) fn close(&self) {
-        self.queue.close();
-    }
-
     /// Either this sees a new waiter, or that sees these blocks.
-    pub(crate) fn give(&self, blocks: usize) {
+    fn give(&self, counter: &AtomicUsize, blocks: usize) {
         if blocks > 0 {
-            self.spare.fetch_add(blocks, SeqCst);
+            counter.fetch_add(blocks, SeqCst);
             if self.is_awaited() {
-                self.serve_queue();
+                self.queue.add_permits(counter.swap(0, SeqCst));
             }
         }
     }
 
     fn serve_queue(&self) {
-        self.queue.add_permits(self.spare.swap(0, SeqCst));
+        let counters = self.in_pockets.iter().chain([&self.spare]);
+        let stocked = counters.filter(|it| it.load(SeqCst) > 0);
+        self.queue.add_permits(stocked.map(|it| it.swap(0, SeqCst)).sum());
+    }
+}
+
+impl Room {
+    pub(crate) fn new() -> Self {
+        let (spare, in_pockets, waiting) = Default::default();
+        let stock = Arc::new(Stock { spare, in_pockets, waiting, queue: Semaphore::new(0) });
+        let pocket = |number| Arc::new(Pocket { stock: stock.clone(), number }.into());
+        Self { pockets: std::array::from_fn(pocket), stock }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.stock.is_awaited()
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.stock.queue.is_closed()
+    }
+
+    pub(crate) fn close(&self) {
+        self.stock.queue.close();
+    }
+
+    pub(crate) fn give(&self, blocks: usize) {
+        self.stock.give(&self.stock.spare, blocks);
     }
 
     /// It takes nothing that another is waiting for.
     pub(crate) fn try_take(&self, blocks: usize) -> bool {
-        let take = |spare: usize| spare.checked_sub(blocks);
-        if !self.is_awaited()
-            && !self.is_closed()
-            && self.spare.fetch_update(SeqCst, SeqCst, take).is_ok()
-        {
+        let Stock { spare, in_pockets, queue, .. } = &*self.stock;
+        let take_from = |counter: &AtomicUsize| {
+            counter.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(blocks)).is_ok()
+        };
+        let own = &in_pockets[OWN_POCKET.with(|it| *it)];
+        if !self.is_awaited() && !self.is_closed() && (take_from(own) || take_from(spare)) {
             return true;
         }
-        self.serve_queue();
-        self.queue.try_acquire_many(blocks as u32).map(|permits| permits.forget()).is_ok()
+        self.stock.serve_queue();
+        queue.try_acquire_many(blocks as u32).map(|permits| permits.forget()).is_ok()
     }
 
-    pub(crate) fn try_reserve(
-        self: &Arc<Self>,
-        blocks: usize,
-        bytes: usize,
-    ) -> Option<Reservation> {
-        self.try_take(blocks).then(|| Reservation { room: self.clone(), blocks, bytes })
+    pub(crate) fn try_reserve(&self, blocks: usize, bytes: usize) -> Option<Reservation> {
+        self.try_take(blocks).then(|| self.reservation(blocks, bytes))
     }
 
     /// Calls `announce` once it counts as waiting. `None` if the log has been closed.
     pub(crate) async fn reserve(
-        self: &Arc<Self>,
+        &self,
         (blocks, bytes): (usize, usize),
         announce: impl FnOnce(),
     ) -> Option<Reservation> {
-        self.waiting.fetch_add(1, SeqCst);
-        let _waiter = Waiter(self);
+        self.stock.waiting.fetch_add(1, SeqCst);
+        let _waiter = Waiter(&self.stock);
         announce();
-        self.serve_queue();
-        self.queue.acquire_many(blocks as u32).await.ok()?.forget();
-        Some(Reservation { room: self.clone(), blocks, bytes })
+        self.stock.serve_queue();
+        self.stock.queue.acquire_many(blocks as u32).await.ok()?.forget();
+        Some(self.reservation(blocks, bytes))
+    }
+
+    fn reservation(&self, blocks: usize, bytes: usize) -> Reservation {
+        Reservation { pocket: self.pockets[OWN_POCKET.with(|it| *it)].clone(), blocks, bytes }
     }
 }
 
-struct Waiter<'a>(&'a Room);
+struct Waiter<'a>(&'a Stock);
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
@@ -107,9 +144,9 @@ impl Reservation {
     }
 
     /// Gives back all but the blocks that its record has `opened` in the log of `room`.
-    pub(crate) fn spend(mut self, room: &Arc<Room>, opened: usize) {
+    pub(crate) fn spend(mut self, room: &Room, opened: usize) {
         assert!(
-            Arc::ptr_eq(&self.room, room),
+            Arc::ptr_eq(&self.pocket.stock, &room.stock),
             "redo invariant 6: a reservation is for another log"
         );
         let left = self.blocks.checked_sub(opened);
@@ -119,7 +156,8 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.room.give(self.blocks);
+        let Pocket { stock, number } = &**self.pocket;
+        stock.give(&stock.in_pockets[*number], self.blocks);
     }
 }
 
@@ -161,7 +199,7 @@ mod tests {
 
     #[test]
     fn threads_neither_lose_nor_double_a_block_and_none_waits_for_ever() {
-        let room = Room::new();
+        let room = Arc::new(Room::new());
         room.give(BLOCKS);
         Runtime::run(8, async |runtime| {
             let out = Arc::<AtomicUsize>::default();

@@ -148,7 +148,7 @@ impl Voter {
     fn new(agent: &Agent, endpoint: Endpoint, is_detour: bool) -> Self {
         let connect = if is_detour { ControlClient::detour } else { ControlClient::new };
         let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
-        let client = connect(&agent.workers, credentials, endpoint.clone(), settings);
+        let client = connect(&agent.workers.urgent(), credentials, endpoint.clone(), settings);
         let now = agent.workers.now();
         Self { endpoint, client, questions: 0, asked: (0, now), rests_until: now, admitted: None }
     }

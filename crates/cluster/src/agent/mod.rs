@@ -148,7 +148,7 @@ impl Agent {
         runtime.spawn(agent.clone().enforce_records());
         runtime.spawn(watchdog::EndOnDrop(agent.clone()).watch());
         workers.spawn(agent.clone().publish_views(mesh));
-        workers.spawn(agent.clone().run_confirmations());
+        workers.urgent().spawn(agent.clone().run_confirmations());
         Ok(agent)
     }
 

@@ -59,6 +59,7 @@ impl DataClient {
             let others =
                 Priority::ALL.into_iter().filter(|&it| it != priority && it != Priority::Redo);
             let others = others.map(|it| lanes[it as usize].clone()).collect();
+            let runtime = if priority == Priority::Redo { &runtime.urgent() } else { runtime };
             runtime.spawn_owned(serve(dialer, hello, lane, others))
         });
         Self(Arc::new(Inner { disk, boot, lanes, tasks: Mutex::new(tasks.into()) }))
