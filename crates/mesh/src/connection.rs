@@ -119,13 +119,18 @@ async fn greet(
 
 /// The one long-lived task of a link. It ends when the peer is gone.
 pub(crate) async fn maintain(mesh: Mesh, link: Arc<Link>) {
-    let work = mesh.0.runtime.spawn_owned(work(mesh.clone(), link.clone()));
+    let work = runtime_of(&mesh, &link).spawn_owned(work(mesh.clone(), link.clone()));
     tokio::select! {
         biased;
         () = mesh.0.roster.wait_for(|roster| roster.is_gone(link.peer).then_some(())) => {}
         never = delivery::deliver_when_relieved(mesh.clone(), link.clone()) => match never {},
     }
     drop(work);
+}
+
+fn runtime_of(mesh: &Mesh, link: &Link) -> Runtime {
+    let runtime = &mesh.0.runtime;
+    if link.channel == Channel::Forward { runtime.urgent() } else { runtime.clone() }
 }
 
 async fn work(mesh: Mesh, link: Arc<Link>) -> Infallible {
@@ -238,7 +243,7 @@ impl Driver {
     /// Uses a connection until it fails or stalls, or the peer makes a better one, which is returned.
     async fn use_connection(&mut self, Offer { rank, connection }: Offer) -> Option<Offer> {
         self.generation = self.generation.max(rank.generation);
-        let (runtime, link) = (self.mesh.0.runtime.clone(), self.link.clone());
+        let (runtime, link) = (runtime_of(&self.mesh, &self.link), self.link.clone());
         let reader = runtime.spawn_owned(read(self.mesh.clone(), link.clone(), connection.reader));
         let better = async {
             loop {

@@ -13,7 +13,10 @@ use crate::Mesh;
 use crate::batch::{Batch, Kind};
 use crate::link::Link;
 
-type MessageHandler = Arc<dyn Fn(Member, &[u8]) + Send + Sync>;
+/// At least one, in order.
+pub type Messages<'a, 'b> = &'a mut dyn Iterator<Item = &'b [u8]>;
+
+type MessageHandler = Arc<dyn Fn(Member, Messages) + Send + Sync>;
 type CallHandler = Arc<dyn Fn(Member, Bytes) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
 
 /// One channel's handlers.
@@ -92,7 +95,17 @@ fn deliver(mesh: &Mesh, link: &Arc<Link>, inbox: &mut Inbox, batch: &Batch) {
     let handlers = mesh.0.handlers.load();
     let dispatcher = Dispatcher { mesh, link, handlers: handlers.get(&link.channel) };
     dispatcher.drain(inbox);
-    for (kind, payload) in batch.entries() {
+    let mut entries = batch.entries().peekable();
+    let may_pass = |(kind, _): &(Kind, _)| *kind == Kind::Message && !link.is_full();
+    if let Some(Handlers { messages: Some(handler), .. }) = dispatcher.handlers
+        && inbox.kept.is_empty()
+        && inbox.parts.is_empty()
+        && let Some(first) = entries.next_if(may_pass)
+    {
+        let further = std::iter::from_fn(|| entries.next_if(may_pass));
+        handler(link.peer, &mut [first].into_iter().chain(further).map(|(_, payload)| payload));
+    }
+    for (kind, payload) in entries {
         if kind != Kind::Part && inbox.parts.is_empty() {
             dispatcher.offer(inbox, kind, &batch.body, payload);
             continue;
@@ -164,7 +177,7 @@ impl Dispatcher<'_> {
         match (kind, self.handlers) {
             (Kind::Reply(call), _) => self.link.finish_call(call, whole.slice_ref(payload)),
             (Kind::Message, Some(Handlers { messages: Some(handler), .. })) => {
-                handler(self.link.peer, payload)
+                handler(self.link.peer, &mut [payload].into_iter())
             }
             (Kind::Request(call), Some(Handlers { calls: Some(handler), .. })) => {
                 let (link, answer) =

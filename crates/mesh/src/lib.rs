@@ -45,6 +45,7 @@ use serde::{Deserialize, Serialize};
 
 use batch::Kind;
 use delivery::Handlers;
+pub use delivery::Messages;
 use link::{Congestion, Link};
 pub use probe::{answer_probes, probe};
 pub use roster::Peer;
@@ -241,6 +242,15 @@ impl Mesh {
     /// It runs on the task that reads the link, so it must be quick. Messages from different
     /// members may be handled at the same time. It may send.
     pub fn serve(&self, channel: Channel, handler: impl Fn(Member, &[u8]) + Send + Sync + 'static) {
+        self.serve_together(channel, move |from, all| all.for_each(|it| handler(from, it)));
+    }
+
+    /// The same for a handler that gains by getting those together which have arrived together. It must take them all.
+    pub fn serve_together(
+        &self,
+        channel: Channel,
+        handler: impl Fn(Member, Messages) + Send + Sync + 'static,
+    ) {
         self.install(channel, &Handlers { messages: Some(Arc::new(handler)), calls: None });
     }
 

@@ -13,9 +13,9 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
-use super::Forwarded;
 use super::queue::{FairQueue, LONGEST_WAIT, Refusal, Terms};
 use super::width::Width;
+use super::{Forwarded, GROUP_CALLS};
 
 /// A queue that is no longer than this may be passed.
 pub(super) const SHORT_QUEUE: usize = 64;
@@ -69,17 +69,21 @@ impl Inbox {
     }
 
     /// Returns the length of the queue.
-    pub fn push(&self, request: Forwarded, terms: Terms) -> usize {
-        let (bytes, now) = (request.request.len(), request.arrived_at);
-        self.enter(Entry::Request(request), terms, bytes, now)
+    pub fn push(&self, requests: impl IntoIterator<Item = (Forwarded, Terms)>) -> usize {
+        self.enter(requests.into_iter().map(|(request, terms)| {
+            let (bytes, now) = (request.request.len(), request.arrived_at);
+            (Entry::Request(request), terms, bytes, now)
+        }))
     }
 
-    fn enter(&self, entry: Entry, mut terms: Terms, bytes: usize, now: Instant) -> usize {
-        if self.runtime.planted(Bug::QueueIgnoresRoles) {
-            terms.role = 0;
-        }
+    fn enter(&self, entries: impl IntoIterator<Item = (Entry, Terms, usize, Instant)>) -> usize {
         let mut state = self.state.0.lock();
-        state.queue.push(entry, terms, bytes, now);
+        for (entry, mut terms, bytes, now) in entries {
+            if self.runtime.planted(Bug::QueueIgnoresRoles) {
+                terms.role = 0;
+            }
+            state.queue.push(entry, terms, bytes, now);
+        }
         self.review(state)
     }
 
@@ -94,10 +98,14 @@ impl Inbox {
             (state.seated, state.is_one_called) = (state.seated + 1, true);
             let worker = state.idle.pop();
             state.spare = state.spare.min(state.idle.len());
+            let needs_thread = state.seated > 1 && state.queue.waiting_calls() >= GROUP_CALLS;
             drop(state);
             match worker {
                 Some(worker) => _ = worker.send(()),
                 None => self.vacancy.notify_one(),
+            }
+            if needs_thread {
+                self.runtime.add_thread();
             }
         }
         length
@@ -115,7 +123,7 @@ impl Inbox {
     /// Waits for a turn among the requests.
     pub async fn give_way(&self, terms: Terms) -> Result<(), Refusal> {
         let (place, reached) = oneshot::channel();
-        self.enter(Entry::Place(place), terms, 0, self.runtime.now());
+        self.enter([(Entry::Place(place), terms, 0, self.runtime.now())]);
         // The workers end with the incarnation, and then nobody moves the queue.
         match self.runtime.timeout(LONGEST_WAIT + LONGEST_WAIT / 8, reached).await {
             Ok(Ok(refusal)) => Err(refusal),

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::{Membership, View};
-use conclave_mesh::Channel;
+use conclave_mesh::{Channel, Messages};
 use conclave_pages::{Age, Lsn, Pages, Reading};
 use conclave_profile::{Profiler, Stopwatch};
 use conclave_runtime::{Bug, Instant, Runtime};
@@ -75,6 +75,18 @@ pub struct Forwarded {
 }
 
 impl Forwarded {
+    #[inline]
+    fn new(
+        (origin, number): (Member, u64),
+        (kind, Terms { role, .. }): (Kind, Terms),
+        request: &[u8],
+        (arrived_at, stopwatch): (Instant, Stopwatch),
+    ) -> Self {
+        let (id, request) =
+            (RequestId { origin, number, call: 0 }, Bytes::copy_from_slice(request));
+        Self { origin, id, kind, role, request, arrived_at, age: None, refusal: None, stopwatch }
+    }
+
     /// For a request that has had no effect, or is still open.
     pub fn reply(&self, answer: &[u8]) -> Chain {
         let mut chain = Chain::new(self.id, false, Stopwatch::default());
@@ -196,7 +208,9 @@ impl Forwarder {
         };
         if is_own {
             stopwatch.leave_queued();
-            self.receive((hub, number), (kind, terms), request, (sent_at, stopwatch.clone()));
+            let timing = (sent_at, stopwatch.clone());
+            let request = Forwarded::new((hub, number), (kind, terms), request, timing);
+            self.queue([(request, terms)], sent_at);
             return answered;
         }
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
@@ -212,15 +226,21 @@ impl Forwarder {
         self.state.lock().calls_sent
     }
 
-    fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, outcome: Outcome) {
-        let entry = {
+    fn receive_replies(
+        &self,
+        hub: Member,
+        durable: Lsn,
+        replies: Vec<(u64, Outcome)>,
+        now: Instant,
+    ) {
+        let entries = {
             let mut state = self.state.lock();
             state.note_reached(hub, durable);
-            state.unanswered.remove(&number)
+            Vec::from_iter(replies.iter().map(|(number, _)| state.unanswered.remove(number)))
         };
-        if let Some(entry) = entry {
+        for (entry, (_, outcome)) in entries.into_iter().zip(replies) {
+            let Some(entry) = entry else { continue };
             assert_eq!(entry.hub, hub, "invariant 1: only the hub that was asked may answer");
-            let now = self.runtime.now();
             if now - entry.sent_at > LATE_REPLY {
                 self.pressure.note(Pressure::Delay, now);
             }
@@ -236,22 +256,36 @@ impl Forwarder {
 
     fn serve(self: &Arc<Self>) {
         let weak = Arc::downgrade(self);
-        self.membership.mesh().serve(Channel::Forward, move |from, message| {
-            let Some(forwarder) = weak.upgrade() else { return };
+        self.membership.mesh().serve_together(Channel::Forward, move |from, messages| {
+            weak.upgrade().inspect(|forwarder| forwarder.receive(from, messages));
+        });
+    }
+
+    fn receive(&self, from: Member, messages: Messages) {
+        let (now, mut requests) = (self.runtime.now(), Vec::new());
+        let (mut replies, mut reached) = (Vec::new(), Lsn::default());
+        for message in messages {
             match codec::decode_prefix(message).expect("a member sends only these") {
                 (Header::Reply { number, durable, clock, is_blocked }, answers) => {
-                    forwarder.observe(clock);
-                    let outcome = outcome_of(Answers(SmallVec::from_slice(answers)), is_blocked);
-                    forwarder.receive_reply(from, number, durable, outcome);
+                    self.observe(clock);
+                    reached = reached.max(durable);
+                    let answers = Answers(SmallVec::from_slice(answers));
+                    replies.push((number, outcome_of(answers, is_blocked)));
                 }
                 (Header::Request { number, kind, terms, weight, clock }, request) => {
-                    forwarder.observe(clock);
-                    let timing =
-                        (forwarder.runtime.now(), forwarder.profiler.time_forwarded(weight));
-                    forwarder.receive((from, number), (kind, terms), request, timing);
+                    self.observe(clock);
+                    let timing = (now, self.profiler.time_forwarded(weight));
+                    let request = Forwarded::new((from, number), (kind, terms), request, timing);
+                    requests.push((request, terms));
                 }
             }
-        });
+        }
+        if !requests.is_empty() {
+            self.queue(requests, now);
+        }
+        if !replies.is_empty() {
+            self.receive_replies(from, reached, replies, now);
+        }
     }
 
     fn observe(&self, clock: Reading) {
@@ -260,30 +294,11 @@ impl Forwarder {
         }
     }
 
-    fn receive(
-        &self,
-        (origin, number): (Member, u64),
-        (kind, terms): (Kind, Terms),
-        request: &[u8],
-        (arrived_at, stopwatch): (Instant, Stopwatch),
-    ) {
-        let id = RequestId { origin, number, call: 0 };
-        let request = Bytes::copy_from_slice(request);
-        let forwarded = Forwarded {
-            origin,
-            id,
-            kind,
-            role: terms.role,
-            request,
-            arrived_at,
-            age: None,
-            refusal: None,
-            stopwatch,
-        };
-        let length = self.inbox.push(forwarded, terms);
+    fn queue(&self, requests: impl IntoIterator<Item = (Forwarded, Terms)>, now: Instant) {
+        let length = self.inbox.push(requests);
         if length > SHORT_QUEUE {
             let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };
-            self.pressure.note(pressure, self.runtime.now());
+            self.pressure.note(pressure, now);
         }
     }
 

@@ -54,6 +54,8 @@ pub(super) struct FairQueue<T> {
     /// These go first.
     refused: VecDeque<(T, Refusal)>,
     length: usize,
+    /// Of those that are not refused.
+    waiting_calls: usize,
     bytes: usize,
     next_search: Instant,
 }
@@ -74,13 +76,17 @@ struct Entry<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (lines, order, refused, next_search) = Default::default();
-        Self { lines, order, calls: 0, refused, length: 0, bytes: 0, next_search }
+        Self { lines, order, calls: 0, refused, length: 0, waiting_calls: 0, bytes: 0, next_search }
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn len(&self) -> usize {
         self.length
+    }
+
+    pub fn waiting_calls(&self) -> usize {
+        self.waiting_calls
     }
 
     pub fn has_other_role_than(&self, role: u32) -> bool {
@@ -110,6 +116,7 @@ impl<T> FairQueue<T> {
         line.entries.push_back(Entry { item, calls: terms.calls.max(1), bytes, deadline });
         line.bytes += bytes;
         self.bytes += bytes;
+        self.waiting_calls += terms.calls.max(1) as usize;
     }
 
     /// The next item, with its calls or with why it is refused.
@@ -126,6 +133,7 @@ impl<T> FairQueue<T> {
         line.calls += u64::from(calls);
         line.bytes -= bytes;
         self.bytes -= bytes;
+        self.waiting_calls -= calls as usize;
         if line.entries.is_empty() {
             line.entries.shrink_to(IDLE_ROOM);
             PeekMut::pop(first);
@@ -147,7 +155,8 @@ impl<T> FairQueue<T> {
             let end = line.entries.iter().rposition(is_due).map_or(0, |last| last + 1);
             let (due, kept): (Vec<_>, Vec<_>) = line.entries.drain(..end).partition(is_due);
             kept.into_iter().rev().for_each(|entry| line.entries.push_front(entry));
-            for Entry { item, bytes, deadline, .. } in due {
+            for Entry { item, calls, bytes, deadline } in due {
+                self.waiting_calls -= calls as usize;
                 (line.bytes, self.bytes) = (line.bytes - bytes, self.bytes - bytes);
                 self.refused.extend(deadline.map(|(_, refusal)| (item, refusal)));
             }

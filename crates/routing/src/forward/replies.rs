@@ -62,7 +62,7 @@ impl Replies {
             of_commits: Debts::default(),
             of_reads: Debts::default(),
         });
-        database.runtime().spawn(replies.clone().reply_to_commits());
+        database.runtime().urgent().spawn(replies.clone().reply_to_commits());
         database.runtime().spawn(replies.clone().reply_to_reads());
         replies
     }
@@ -113,7 +113,10 @@ impl Replies {
             let mut batch = Vec::new();
             self.of_reads.take(&mut batch).await;
             let (asking, asked) = oneshot::channel();
-            self.database.runtime().spawn(self.clone().reply_to_batch_of_reads(batch, asking));
+            self.database
+                .runtime()
+                .urgent()
+                .spawn(self.clone().reply_to_batch_of_reads(batch, asking));
             let _ = self.database.runtime().timeout(LONGEST_BATCHING, asked).await;
         }
     }
