@@ -16,11 +16,11 @@ use crate::tally::{Tally, Window};
 use crate::workload::{OVERDRAFT, Serial, Transfer, Workload, mix};
 
 /// The full mix, as shares of all requests.
-const TRANSFERS: u32 = 100;
+pub(crate) const TRANSFERS: u32 = 100;
 const READS: u32 = 100;
 const OVERDRAFTS: u32 = 5;
 const DUPLICATES: u32 = 2;
-const ALL_REQUESTS: u32 = TRANSFERS + READS + OVERDRAFTS + DUPLICATES;
+pub(crate) const ALL_REQUESTS: u32 = TRANSFERS + READS + OVERDRAFTS + DUPLICATES;
 
 /// Arrivals beyond this many wait in the schedule, which takes no memory.
 const LONGEST_QUEUE: usize = 1 << 16;

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 
 use crate::Bench;
 use crate::client::{Connection, Failure};
-use crate::desk::{Brief, Desk};
+use crate::desk::{ALL_REQUESTS, Brief, Desk, TRANSFERS};
 use crate::hosts::{Hosts, watch};
 use crate::journal::Journal;
 use crate::report::{Run, grouped, milliseconds};
@@ -126,7 +126,9 @@ impl Bench {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let is_single = (self.options.pipeline, self.options.batch) == (1, 1);
         let each = if is_single { SINGLE_CALLS_PER_THREAD } else { 5 * SINGLE_CALLS_PER_THREAD };
-        let wanted = rate.unwrap_or(u32::MAX).div_ceil(each) as usize;
+        let requests = if self.options.full_mix { ALL_REQUESTS } else { TRANSFERS };
+        let peak = u64::from(rate.unwrap_or(u32::MAX)) * u64::from(self.options.bursts * requests);
+        let wanted = peak.div_ceil((each * TRANSFERS).into()) as usize;
         let usual = wanted.clamp(cores.div_ceil(8), cores.div_ceil(4)).min(255);
         self.options.threads.map_or(usual, usize::from)
     }
