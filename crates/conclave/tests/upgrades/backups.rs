@@ -46,3 +46,15 @@ fn an_encrypted_incremental_backup_of_0_2_restores_whole() {
     assert_restores("0.2.0", "backup", &[]);
     assert_restores("0.2.0", "backup-1", &["--number=1"]);
 }
+
+#[test]
+fn an_encrypted_incremental_backup_of_0_3_restores_whole() {
+    assert_restores("0.3.0", "backup", &[]);
+    assert_restores("0.3.0", "backup-1", &["--number=1"]);
+}
+
+#[test]
+fn the_archive_of_0_3_leads_to_its_end_and_to_a_moment_on_the_way() {
+    assert_restores("0.3.0", "clean", &["--to-time=latest"]);
+    assert_restores("0.3.0", "midway", &["--to-time", &Fixture::midway("0.3.0")]);
+}
