@@ -144,7 +144,7 @@ pub enum Error {
     NoRoom { needed: u64, free: u64 },
     #[error("the archive is broken, as {0}; it begins again with a new backup")]
     Broken(conclave_stream::Break),
-    #[error("the cluster refuses the archive, as {0}")]
+    #[error("the cluster refuses, as {0}")]
     Refused(String),
     #[error(
         "segment {segment} of stream {stream:016x} is missing from the archive, which is whole only up to {reach}"

@@ -135,6 +135,12 @@ impl Manifest {
         Some(self.cut.as_ref()?.anchor.unwrap_or((start, start)))
     }
 
+    /// Where the logs ended at its instant, and a segment of the stream from before that and one from after.
+    pub fn place_in_stream(&self) -> Option<(&Cursors, Link, Link)> {
+        let (before, after) = self.anchor()?;
+        Some((&self.cut.as_ref()?.cursors, before, after))
+    }
+
     /// The size of its data, including what it shares with other backups.
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.run_blocks() * BLOCK

@@ -350,6 +350,9 @@ impl Service {
     }
 
     async fn describe(&self, view: &View, live: &[LogSpan]) -> Result<Survey, Refusal> {
+        if view.role() == conclave_cluster::Role::Standby {
+            return Err(Refusal::ForGood("it is a standby; back up the primary".into()));
+        }
         let (rings, is_complete) = rings_of(view, self.pages.logs().lives().await?, live);
         Ok(Survey {
             formats: Formats::KNOWN,

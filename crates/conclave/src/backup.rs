@@ -264,7 +264,7 @@ impl Place {
         Ok(Some(key))
     }
 
-    fn run(
+    pub fn run(
         &self,
         (verb, done): (&str, &str),
         work: impl AsyncFnOnce(&Runtime, &Watched<Progress>) -> Result<(Manifest, Option<Time>)>,

@@ -15,6 +15,7 @@ mod scrub;
 mod secrets;
 mod serve;
 mod service;
+mod standby;
 mod status;
 mod table;
 mod top;
@@ -122,6 +123,9 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
+    /// Keep a second cluster up to date, read from it, and let it take the first one's place.
+    #[command(subcommand)]
+    Standby(standby::Command),
     /// After `down`, bring the disks of release 0.2, or of 0.1 (20d960c), to this release.
     ///
     /// Disk servers of this machine are started if need be. If it is interrupted, run it again. Until
@@ -199,6 +203,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Backups(listing) => backup::list(&listing),
         Command::VerifyBackup(choice) => backup::verify(&choice),
         Command::Restore(choice) => backup::restore(directory, &choice),
+        Command::Standby(command) => standby::run(directory, &command),
         Command::Upgrade { step: None } => upgrade::run(directory),
         Command::Scrub(arguments) => {
             block_on(async |it| scrub::run(it, directory, arguments).await)

@@ -22,15 +22,28 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 /// What a restore leaves free, for the copies of the first pages and small files that an instance adds.
 const SPARE_EXTENTS: u64 = 4;
 
-/// A running cluster, as the source of a backup.
+/// A running cluster, as the source of a backup, or as one of a primary and its standby.
 pub struct Cluster {
-    runtime: Runtime,
-    deployment: Deployment,
+    pub(crate) runtime: Runtime,
+    pub(crate) deployment: Deployment,
     instance: Option<NodeId>,
     idle: Mutex<Vec<Session>>,
+    pub(crate) idle_at_control: Mutex<Vec<Session>>,
 }
 
 impl Cluster {
+    /// It need not be running yet.
+    pub fn new(runtime: &Runtime, deployment: &Deployment) -> Self {
+        let (runtime, deployment) = (runtime.clone(), deployment.clone());
+        Self {
+            runtime,
+            deployment,
+            instance: None,
+            idle: Mutex::default(),
+            idle_at_control: Mutex::default(),
+        }
+    }
+
     /// Reaches `instance`, or else one that serves. Later it moves on from one that fails.
     pub async fn reach(
         runtime: &Runtime,
@@ -38,8 +51,7 @@ impl Cluster {
         instance: Option<NodeId>,
     ) -> Result<Self> {
         Session::attach(runtime, deployment, instance).await?;
-        let (runtime, deployment) = (runtime.clone(), deployment.clone());
-        Ok(Self { runtime, deployment, instance, idle: Mutex::default() })
+        Ok(Self { instance, ..Self::new(runtime, deployment) })
     }
 
     async fn session(&self) -> Result<Session, crate::admin::Error> {
@@ -112,7 +124,17 @@ pub async fn restore<'a>(
     contents: impl Into<Contents<'a>>,
     progress: &Watched<Progress>,
 ) -> Result<()> {
-    let contents = contents.into();
+    restore_as(runtime, deployment, settings, (contents.into(), None), progress).await
+}
+
+/// With a `bookmark`, the result is a standby.
+pub(crate) async fn restore_as(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    settings: &Settings,
+    (contents, bookmark): (Contents<'_>, Option<&conclave_standby::Bookmark>),
+    progress: &Watched<Progress>,
+) -> Result<()> {
     require_catalog(contents, &settings.backup).await?;
     let aim = Aim::Restore { backup: contents.id() };
     let formatting =
@@ -147,6 +169,10 @@ pub async fn restore<'a>(
         crate::roll_forward::run(&formatting, &mut restoration, settings.clone()).await?;
         provide_ring(first.id, first.redo.0).await?;
     }
-    membership.finish_format_after(restoration.finish().await?, None).await?;
+    if let Some(bookmark) = bookmark {
+        bookmark.leave_in(group).await?;
+    }
+    let followed = bookmark.map(|it| it.followed);
+    membership.finish_format_after(restoration.finish().await?, followed).await?;
     Ok(())
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `life`, `stack`, `departure` | joining, opening the layers, serving, and draining |
 //! | `config`, `directory`, `deployment`, `settings` | `cluster.toml` and the secrets |
-//! | `formatting`, `backup`, `roll_forward` | making a database, copying it, and putting a copy back |
+//! | `formatting`, `backup`, `roll_forward`, `standby` | making a database, copying it, and putting a copy back or beside it |
 //! | `admin`, `status`, `monitor` | how commands and Prometheus reach a running instance |
 //! | `check`, `scrub` | finding and mending damage |
 //!
@@ -39,6 +39,7 @@ mod roll_forward;
 pub mod scrub;
 mod settings;
 mod stack;
+pub mod standby;
 pub mod status;
 #[cfg(feature = "testing")]
 pub mod testing;

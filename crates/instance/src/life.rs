@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use conclave_cluster::Membership;
 use conclave_pages::EmptyCache;
-use conclave_runtime::{Bug, Runtime, Watched};
+use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
 use crate::departure::{Departure, Stop};
@@ -198,9 +198,7 @@ impl Instance {
         let (membership, mut had_contact) = (&stack.membership, true);
         let period = self.settings.cluster.beat_period;
         while self.runtime.timeout(period, membership.evicted()).await.is_err() {
-            if membership.view().has_passed_over(membership.me())
-                && !self.runtime.planted(Bug::PassedOverMembersStay)
-            {
+            if membership.view().has_passed_over(membership.me()) {
                 tracing::info!("joining anew, as a member of a standby");
                 return membership.leave().await;
             }

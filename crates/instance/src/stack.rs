@@ -38,6 +38,7 @@ pub struct Stack {
     pub compactor: Compactor,
     pub stream: Stream,
     pub backups: conclave_backup::Service,
+    pub standby: conclave_standby::Service,
     pub scrubber: Scrubber,
     pub(crate) catalog: Watched<CatalogState>,
 }
@@ -60,6 +61,7 @@ impl Stack {
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
+        let batch_bytes = settings.stream.batch_bytes;
         let stream = Stream::start(&database, settings.stream);
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
@@ -67,6 +69,8 @@ impl Stack {
         engine.set_slots(Box::new(conclave_feed::Feed::start(&database, &stream)));
         let backups =
             conclave_backup::Service::start(&database, &stream, Arc::new(Drafts(engine.clone())));
+        let standby =
+            conclave_standby::Service::start(&database, &stream, names_of(&engine), batch_bytes);
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
@@ -84,6 +88,7 @@ impl Stack {
             compactor,
             stream,
             backups,
+            standby,
             scrubber,
             catalog,
         })
@@ -96,6 +101,11 @@ fn gate_of(engine: &Engine) -> Gate {
         let engine = engine.clone();
         Box::pin(async move { engine.admits_writer(transaction, tree).await })
     })
+}
+
+fn names_of(engine: &Engine) -> conclave_standby::TreeNames {
+    let engine = engine.clone();
+    Box::new(move || engine.names_of_trees())
 }
 
 struct Drafts(Engine);

@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use conclave_cluster::{
-    DiskWait, EpochSummary, Event, MissingDisks, Need, NodeState, Observation, Slowness,
+    DiskWait, EpochSummary, Event, MissingDisks, Need, NodeState, Observation, Role, Slowness,
 };
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
@@ -32,6 +32,12 @@ pub struct Status {
     pub epoch: Option<Epoch>,
     /// Selects the formats and the protocol. Absent unless a disk showed the epoch.
     pub level: Option<Level>,
+    /// Absent likewise.
+    #[serde(default)]
+    pub role: Option<Role>,
+    /// A standby has all the primary's commits up to this time. Absent unless its control node answered.
+    #[serde(default)]
+    pub standby_through: Option<conclave_stream::Time>,
     pub control: Option<NodeId>,
     /// Absent when `epoch` is.
     pub formatted: Option<bool>,
@@ -253,8 +259,18 @@ impl Status {
         let disk_waits = disk_waits
             .chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work))
             .chain(wait_for_seats(&seen));
+        let (role, mut standby_through) = (seen.view.as_ref().map(|view| view.role()), None);
+        if role == Some(Role::Standby) && storage.is_some() {
+            let (cluster, own) =
+                (crate::backup::Cluster::new(runtime, deployment), Default::default());
+            let standing =
+                runtime.timeout(settings.suspicion, conclave_standby::look(&cluster, &own)).await;
+            standby_through = standing.ok().and_then(|it| Some(it.ok()?.progress?.through));
+        }
         Ok(Self {
             epoch,
+            role,
+            standby_through,
             level: seen.view.as_ref().map(|view| view.level),
             control: seen
                 .view

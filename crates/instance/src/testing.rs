@@ -50,6 +50,8 @@ pub struct SimulatedCluster {
     pub world: World,
     /// Has the addresses and the password that clients need.
     pub deployment: Deployment,
+    /// Begins the names of its processes.
+    prefix: &'static str,
     settings: Settings,
     fences: conclave_cluster::testing::Fences,
     instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
@@ -57,6 +59,8 @@ pub struct SimulatedCluster {
 }
 
 impl SimulatedCluster {
+    pub const SECOND: &str = "second-";
+
     /// Starts and formats the disks, starts the instances, and waits until they all serve.
     pub async fn start(world: &World, instances: u16, disks: u16, settings: Settings) -> Self {
         let layout = Layout { instances, disks, ..Layout::default() };
@@ -80,17 +84,29 @@ impl SimulatedCluster {
     }
 
     /// Starts only the disks, with whatever their drives hold.
-    pub fn with_config(world: &World, mut config: Config, settings: Settings) -> Self {
+    pub fn with_config(world: &World, config: Config, settings: Settings) -> Self {
+        Self::named(world, "", config, settings)
+    }
+
+    /// As [`Self::blank`], beside another cluster. Its processes' names begin with [`Self::SECOND`], and so must
+    /// that of the one which formats it.
+    pub fn second(world: &World, layout: Layout, settings: Settings) -> Self {
+        let config =
+            Layout { tls: Some(false), ..layout }.plan(ClusterId(2)).expect("a valid shape");
+        world.set_apart(Self::SECOND, || Self::named(world, Self::SECOND, config, settings))
+    }
+
+    fn named(world: &World, prefix: &'static str, mut config: Config, settings: Settings) -> Self {
         let fences = conclave_cluster::testing::install_checkers(world);
         conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
         for disk in &mut config.disks {
-            disk.address.host = format!("disk{}", disk.id);
+            disk.address.host = format!("{prefix}disk{}", disk.id);
         }
         for it in &mut config.instances {
             (it.monitor, it.redo.0) = (None, settings.pages.redo.capacity_bytes);
             for address in [&mut it.sql, &mut it.mesh, &mut it.heartbeat, &mut it.admin] {
-                address.host = format!("node{}", it.id);
+                address.host = format!("{prefix}node{}", it.id);
             }
         }
         let credentials = Credentials::new(config.id, [7; 32]);
@@ -105,6 +121,7 @@ impl SimulatedCluster {
         let cluster = Self {
             world: world.clone(),
             deployment,
+            prefix,
             settings,
             fences,
             instances: Arc::default(),
@@ -159,7 +176,11 @@ impl SimulatedCluster {
     /// Starts an instance that only it knows of: the others keep the configuration that they have.
     pub fn add_instance(&mut self, id: u16) {
         let instances = &mut self.deployment.config.instances;
-        instances.push(instances[0].sibling(NodeId(id), &format!("node{id}")).expect("a valid id"));
+        instances.push(
+            instances[0]
+                .sibling(NodeId(id), &format!("{}node{id}", self.prefix))
+                .expect("a valid id"),
+        );
         self.start_instance(NodeId(id));
     }
 
@@ -210,16 +231,16 @@ impl SimulatedCluster {
     }
 
     pub fn node(&self, id: u16) -> Process {
-        self.world.process(&format!("node{id}"))
+        self.world.process(&format!("{}node{id}", self.prefix))
     }
 
     pub fn disk(&self, id: u16) -> Process {
-        self.world.process(&format!("disk{id}"))
+        self.world.process(&format!("{}disk{id}", self.prefix))
     }
 
     /// The device under a disk server.
     pub fn drive(&self, id: u16) -> Drive {
-        self.world.drive(format!("disk{id}"))
+        self.world.drive(format!("{}disk{id}", self.prefix))
     }
 
     pub fn nodes(&self) -> Vec<Process> {

@@ -377,8 +377,8 @@ bugs! {
     PromotionLeavesBatch,
     /// A demoted cluster follows a successor that was promoted without its last commits.
     FollowsAfterLoss,
-    /// The members of a demoted cluster stay, with all that they have in memory.
-    PassedOverMembersStay,
+    /// A standby's members keep names that the primary has since given out too.
+    StandbyRepeatsMembers,
     /// A standby reclaims trees that the primary is still filling.
     StandbyReclaimsTrees,
     /// A standby numbers its scratch trees as the primary does its own.

@@ -1,4 +1,4 @@
-//! Writing the stream's rows into a copy of the database, which nobody else uses meanwhile.
+//! Writing the stream's rows into a copy of the database, which nobody else writes.
 //!
 //! Rows are gathered in a large batch. Each tree's are sorted, and only the last change of each key is kept, so a
 //! busy account is written once and each leaf is visited once. Ranges of keys are then written side by side, without
@@ -10,11 +10,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runtime::{Bug, Task};
+use conclave_runtime::{Bug, Runtime, Task};
 use conclave_transaction::{Database, Error, Result};
 use conclave_tree::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
 use conclave_types::{Direction, codec};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 
 use crate::Settings;
@@ -80,58 +80,81 @@ impl Changes {
     }
 }
 
-pub struct Applier {
-    writer: Arc<Writer>,
-    batch: BTreeMap<TreeId, Changes>,
+/// Rows that are to be written together.
+#[derive(Default)]
+pub struct Batch {
+    trees: BTreeMap<TreeId, Changes>,
     bytes: usize,
+}
+
+impl Batch {
+    #[inline]
+    pub fn push(&mut self, &Row { operation, tree, key, value, .. }: &Row) -> Result<()> {
+        if key.len() > KEY_SIZE_MAX || key.len() + value.len() > ENTRY_SIZE_MAX {
+            return Err(Error::Corrupt(format!("a row of tree {tree} fits no leaf")));
+        }
+        let value = (operation != Operation::Delete).then_some(value);
+        self.bytes += size_of::<Entry>() + key.len() + value.map_or(0, <[u8]>::len);
+        self.trees.entry(tree).or_default().push(key, value);
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Those that it has rows of, but for the fixed ones.
+    pub fn trees(&self) -> Vec<TreeId> {
+        self.trees.keys().copied().filter(|tree| !TreeId::FIXED.contains(tree)).collect()
+    }
+
+    /// Takes out the rows of `trees`, and those that make and destroy any tree.
+    #[must_use]
+    pub fn split_off(&mut self, trees: &[TreeId]) -> Self {
+        let is_taken = |tree: &TreeId, _: &mut _| *tree == TreeId::REGISTRY || trees.contains(tree);
+        let trees = BTreeMap::from_iter(self.trees.extract_if(.., is_taken));
+        let bytes = trees.values().map(|it| it.bytes.len() + size_of_val(&it.entries[..])).sum();
+        self.bytes -= bytes;
+        Self { trees, bytes }
+    }
+}
+
+/// Writes each batch while the next is gathered.
+pub struct Applier {
+    runtime: Runtime,
+    batch: Batch,
     batch_bytes: usize,
-    /// Ends with the trees that exist once its batch is durable.
-    writing: Task<Result<BTreeSet<TreeId>>>,
+    /// Ends once its batch is durable.
+    writing: Task<Result<Writer>>,
 }
 
 impl Applier {
     pub fn new(database: &Database, settings: &Settings) -> Self {
-        let (runtime, forest) = (database.runtime(), database.forest().clone());
-        let leaves = forest.pages().statistics().cache_capacity as usize / CACHE_PER_LEAF;
-        let tasks = (leaves / ROWS_PER_COMMIT).clamp(2, 2 * runtime.parallelism());
-        let rows_per_commit = (leaves / tasks).clamp(1, ROWS_PER_COMMIT);
-        let writer = Writer {
-            database: database.clone(),
-            tasks,
-            turns: Semaphore::new(tasks),
-            rows_per_commit,
-        };
-        Self {
-            writer: writer.into(),
-            batch: BTreeMap::new(),
-            bytes: 0,
-            batch_bytes: settings.batch_bytes,
-            writing: runtime.spawn_owned(whole_trees(forest)),
-        }
+        let (runtime, database) = (database.runtime().clone(), database.clone());
+        let writing = runtime.spawn_owned(async move { Writer::open(&database).await });
+        Self { runtime, batch: Batch::default(), batch_bytes: settings.batch_bytes, writing }
     }
 
     /// Adds rows to the batch.
     pub fn push(&mut self, rows: &[Row]) -> Result<()> {
-        for &Row { operation, tree, key, value, .. } in rows {
-            if key.len() > KEY_SIZE_MAX || key.len() + value.len() > ENTRY_SIZE_MAX {
-                return Err(Error::Corrupt(format!("a row of tree {tree} fits no leaf")));
-            }
-            self.bytes += size_of::<Entry>() + key.len() + value.len();
-            let value = (operation != Operation::Delete).then_some(value);
-            self.batch.entry(tree).or_default().push(key, value);
-        }
-        Ok(())
+        rows.iter().try_for_each(|row| self.batch.push(row))
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= self.batch_bytes
+        self.batch.bytes >= self.batch_bytes
     }
 
     /// Begins to write the batch. On return, all earlier ones are durable. After an error it is of no use.
     pub async fn submit(&mut self) -> Result<()> {
-        let (trees, writer) = (outcome_of(&mut self.writing).await?, self.writer.clone());
-        let write = writer.write_batch(std::mem::take(&mut self.batch), trees);
-        (self.writing, self.bytes) = (self.writer.database.runtime().spawn_owned(write), 0);
+        let (mut writer, mut batch) =
+            (outcome_of(&mut self.writing).await?, std::mem::take(&mut self.batch));
+        self.writing = self.runtime.spawn_owned(async move {
+            writer.follow_registry(&mut batch).await?;
+            writer.write(batch).await?;
+            let pages = writer.crew.database.forest().pages().clone();
+            pages.durable(pages.log_end()).await?;
+            Ok(writer)
+        });
         Ok(())
     }
 
@@ -143,9 +166,9 @@ impl Applier {
 }
 
 /// An earlier attempt may have been cut short while it destroyed a tree, which can then take no rows.
-async fn whole_trees(forest: Forest) -> Result<BTreeSet<TreeId>> {
+async fn whole_trees(forest: &Forest) -> Result<BTreeSet<TreeId>> {
     let mut whole = BTreeSet::new();
-    for TreeEntry { id, .. } in forest.trees().await? {
+    for TreeEntry { id, .. } in forest.trees().await?.into_iter().filter(|it| !it.id.is_local()) {
         match forest.borrow_leaves(id, &[], None, Direction::Forward, 1).await {
             Err(conclave_tree::Error::Destroyed(_)) => {
                 forest.pages().runtime().probe("applier: a tree was found half destroyed");
@@ -161,7 +184,74 @@ async fn outcome_of<T, E>(task: impl Future<Output = Result<Result<T>, E>>) -> R
     task.await.map_err(|_| Error::Unavailable)?
 }
 
-struct Writer {
+/// Waits for all of them even after an error. A write that was left under way could land on a later one.
+async fn all_of(outcomes: impl Stream<Item = Result<()>>) -> Result<()> {
+    outcomes.collect::<Vec<_>>().await.into_iter().collect()
+}
+
+/// Only one may be in use. After an error it must be opened anew.
+pub struct Writer {
+    crew: Arc<Crew>,
+    /// Those that exist.
+    trees: BTreeSet<TreeId>,
+}
+
+impl Writer {
+    pub async fn open(database: &Database) -> Result<Self> {
+        let (runtime, forest) = (database.runtime(), database.forest());
+        let leaves = forest.pages().statistics().cache_capacity as usize / CACHE_PER_LEAF;
+        let tasks = (leaves / ROWS_PER_COMMIT).clamp(2, 2 * runtime.parallelism());
+        let rows_per_commit = (leaves / tasks).clamp(1, ROWS_PER_COMMIT);
+        let crew = Crew {
+            database: database.clone(),
+            tasks,
+            turns: Semaphore::new(tasks),
+            rows_per_commit,
+        };
+        Ok(Self { crew: crew.into(), trees: whole_trees(forest).await? })
+    }
+
+    /// Makes and destroys the batch's trees, and returns whether there were any. A number is never used again, so
+    /// only the last word on each counts.
+    pub async fn follow_registry(&mut self, batch: &mut Batch) -> Result<bool> {
+        let Some(mut changes) = batch.trees.remove(&TreeId::REGISTRY) else { return Ok(false) };
+        let (runtime, forest) = (self.crew.database.runtime(), self.crew.database.forest());
+        let malformed = |_| Error::Corrupt("a row of the registry of trees is malformed".into());
+        changes.sort(false);
+        for entry in &changes.entries {
+            let (key, value) = changes.row(entry);
+            let id = codec::decode(key).map_err(malformed)?;
+            match value {
+                Some(value) if self.trees.insert(id) => {
+                    runtime.probe("applier: a tree was adopted");
+                    let (creator, _) = codec::decode_prefix(value).map_err(malformed)?;
+                    forest.adopt_tree(TreeEntry { id, creator }).await?;
+                }
+                None if self.trees.remove(&id) => {
+                    runtime.probe("applier: a tree was destroyed");
+                    forest.destroy(id).await?;
+                }
+                _ => forest.reserve_number(id).await?,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Must follow [`Self::follow_registry`]. It does not wait for the log.
+    pub async fn write(&self, Batch { mut trees, .. }: Batch) -> Result<()> {
+        let (crew, runtime) = (&self.crew, self.crew.database.runtime());
+        if runtime.buggify("applier: a batch is written late") {
+            runtime.sleep(Duration::from_millis(100)).await;
+        }
+        // The others are destroyed by this batch, or by a later one that an earlier attempt has applied.
+        trees.retain(|tree, _| *tree == TreeId::ROOT || self.trees.contains(tree));
+        let write = |part| outcome_of(runtime.spawn_owned(crew.clone().write_tree(part)));
+        all_of(stream::iter(trees).map(write).buffer_unordered(crew.tasks)).await
+    }
+}
+
+/// What the tasks that write share.
+struct Crew {
     database: Database,
     tasks: usize,
     /// One for each task that writes.
@@ -169,54 +259,7 @@ struct Writer {
     rows_per_commit: usize,
 }
 
-impl Writer {
-    async fn write_batch(
-        self: Arc<Self>,
-        mut batch: BTreeMap<TreeId, Changes>,
-        mut trees: BTreeSet<TreeId>,
-    ) -> Result<BTreeSet<TreeId>> {
-        let (runtime, pages) = (self.database.runtime(), self.database.forest().pages());
-        if runtime.buggify("applier: a batch is written late") {
-            runtime.sleep(Duration::from_millis(100)).await;
-        }
-        self.follow_registry(batch.remove(&TreeId::REGISTRY).unwrap_or_default(), &mut trees)
-            .await?;
-        // The others are destroyed by this batch, or by a later one that an earlier attempt has applied.
-        batch.retain(|tree, _| *tree == TreeId::ROOT || trees.contains(tree));
-        let write = |part| outcome_of(runtime.spawn_owned(self.clone().write_tree(part)));
-        stream::iter(batch).map(write).buffer_unordered(self.tasks).try_collect::<()>().await?;
-        pages.durable(pages.log_end()).await?;
-        Ok(trees)
-    }
-
-    /// Makes and destroys trees. A number is never used again, so only the last word on each counts.
-    async fn follow_registry(
-        &self,
-        mut changes: Changes,
-        trees: &mut BTreeSet<TreeId>,
-    ) -> Result<()> {
-        let (runtime, forest) = (self.database.runtime(), self.database.forest());
-        let malformed = |_| Error::Corrupt("a row of the registry of trees is malformed".into());
-        changes.sort(false);
-        for entry in &changes.entries {
-            let (key, value) = changes.row(entry);
-            let id = codec::decode(key).map_err(malformed)?;
-            match value {
-                Some(value) if trees.insert(id) => {
-                    runtime.probe("applier: a tree was adopted");
-                    let (creator, _) = codec::decode_prefix(value).map_err(malformed)?;
-                    forest.adopt_tree(TreeEntry { id, creator }).await?;
-                }
-                None if trees.remove(&id) => {
-                    runtime.probe("applier: a tree was destroyed");
-                    forest.destroy(id).await?;
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
+impl Crew {
     async fn write_tree(self: Arc<Self>, (tree, mut changes): (TreeId, Changes)) -> Result<()> {
         let runtime = self.database.runtime();
         runtime.aside(async { changes.sort(runtime.planted(Bug::ApplierKeepsFirstChange)) }).await;
@@ -227,7 +270,7 @@ impl Writer {
             outcome_of(runtime.spawn_owned(self.clone().write_range(tree, changes.clone(), range)))
         };
         let writes = stream::iter((0..count).step_by(step)).map(write);
-        writes.buffer_unordered(self.tasks).try_collect().await
+        all_of(writes.buffer_unordered(self.tasks)).await
     }
 
     async fn write_range(
@@ -236,7 +279,10 @@ impl Writer {
         changes: Arc<Changes>,
         range: Range<usize>,
     ) -> Result<()> {
-        let _turn = self.turns.acquire().await;
+        let (_turn, runtime) = (self.turns.acquire().await, self.database.runtime());
+        if runtime.buggify("applier: a range is written late") {
+            runtime.sleep(Duration::from_millis(30)).await;
+        }
         let (mut left, mut rows) = (&changes.entries[range], self.rows_per_commit);
         while !left.is_empty() {
             let (some, rest) = left.split_at(rows.min(left.len()));
@@ -247,7 +293,7 @@ impl Writer {
                 Err(Error::Unavailable) if self.database.membership().in_contact() => {}
                 Err(error) => return Err(error),
             }
-            self.database.runtime().yield_now().await;
+            runtime.yield_now().await;
         }
         Ok(())
     }
@@ -255,10 +301,16 @@ impl Writer {
     /// It does not wait for the log.
     async fn commit(&self, tree: TreeId, changes: &Changes, entries: &[Entry]) -> Result<()> {
         let mut transaction = self.database.begin_for_system();
-        for entry in entries {
-            let (key, value) = changes.row(entry);
-            transaction.replay(tree, key, value)?;
+        loop {
+            for entry in entries {
+                let (key, value) = changes.row(entry);
+                transaction.replay(tree, key, value)?;
+            }
+            match transaction.commit_noting(&[]).await {
+                // For a snapshot it reads the rows that it replaces.
+                Err(Error::Conflict) => transaction.restart().await?,
+                outcome => return outcome.map(drop),
+            }
         }
-        transaction.commit_noting(&[]).await.map(drop)
     }
 }

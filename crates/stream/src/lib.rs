@@ -45,7 +45,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use apply::Applier;
+pub use apply::{Applier, Batch, Writer};
 pub use attachment::Slice;
 pub use collector::{Order, Reach, Start, Survey};
 pub use cursors::{Cursors, Rings, rings_of};
@@ -74,6 +74,8 @@ pub enum Break {
     Forked,
     #[error("the instances' clocks went back")]
     ClockWentBack,
+    #[error("the cluster gave its place to another")]
+    Demoted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -90,7 +90,10 @@ impl Stream {
     pub async fn answer(&self, request: Request) -> Result<Bytes> {
         let membership = self.database.membership();
         let (reader, outcome) = match request {
-            Request::Order(order) => return Ok(pass_on(membership, order).await?.into()),
+            Request::Order(Order::Subscribe { .. }) if !self.database.is_primary() => {
+                return Err(Error::Refused("it is not the primary".into()));
+            }
+            Request::Order(order) => return Ok(self.order(order).await?.into()),
             Request::Read { reader, after, place } => {
                 let location =
                     ask(membership, Order::Locate { reader: reader.clone(), after }).await?;
@@ -108,6 +111,11 @@ impl Stream {
             ask::<()>(membership, Order::Break { reader, why }).await?;
         }
         outcome
+    }
+
+    /// Gives an order to the collector, even if the cluster is not the primary.
+    pub async fn order(&self, order: Order) -> Result<Vec<u8>> {
+        pass_on(self.database.membership(), order).await
     }
 
     async fn deliver(

@@ -204,6 +204,22 @@ impl World {
         self.0.has_observers.store(true, Ordering::Relaxed);
     }
 
+    /// For a second system in this world, whose processes' names begin with `prefix`. The checkers so far no longer
+    /// see those, and the ones that `install` adds see only those.
+    pub fn set_apart<R>(&self, prefix: &'static str, install: impl FnOnce() -> R) -> R {
+        let earlier = self.0.observers.lock().len();
+        let installed = install();
+        for (index, (_, observer)) in self.0.observers.lock().iter_mut().enumerate() {
+            let inner = observer.clone();
+            *observer = Arc::new(Mutex::new(move |origin: &Origin, event: &dyn Any| {
+                if origin.process.name().starts_with(prefix) == (index >= earlier) {
+                    inner.lock()(origin, event);
+                }
+            }));
+        }
+        installed
+    }
+
     /// Drops every checker, for a test that takes the whole world back in time.
     pub fn drop_observers(&self) {
         self.0.observers.lock().clear();

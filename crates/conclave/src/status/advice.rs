@@ -87,6 +87,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
     lines.extend(status.stream.iter().flat_map(|it| crate::archive::advice(it, now)));
+    lines.extend(crate::standby::advice(status, now));
     lines.extend(about_upgrade(status));
     lines.extend(about_certificates(status, now));
     lines.extend(about_engines(status));

@@ -207,6 +207,12 @@ impl Holding<'_, '_> {
                 })
                 .await?;
                 break;
+            } else if !database.is_primary()
+                && runtime.now() > wait.started + engine.settings().request_limit
+            {
+                // The primary may be gone.
+                self.executor.work.locks.note_awaited_hold(None);
+                return Err(Error::Unavailable.into());
             }
             let pause = poll_pause(runtime.now() - wait.started);
             self.executor.locking().go_on_waiting(&mut wait, pause).await?;

@@ -10,7 +10,7 @@ use conclave_types::{Level, NodeId, codec};
 use futures::future::select_ok;
 use serde::de::DeserializeOwned;
 
-use super::{Answer, Error, Files, Opening, Report, Request};
+use super::{Answer, Error, Files, MESSAGE_BYTES_MAX, Opening, Report, Request};
 use crate::Deployment;
 use crate::check::CheckReport;
 use crate::config::InstanceConfig;
@@ -25,8 +25,6 @@ const FILE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// For a request that may be made twice, and is better made elsewhere than left with a dead machine.
 const REPEATABLE_PATIENCE: Duration = Duration::from_secs(15);
-
-const ANSWER_BYTES_MAX: usize = 1 << 30;
 
 pub(crate) async fn ask_for_report(
     runtime: &Runtime,
@@ -65,7 +63,7 @@ async fn open<T: DeserializeOwned>(
     let (credentials, address) = (&deployment.credentials, instance.admin.to_string());
     let mut connection =
         conclave_transport::connect(runtime, credentials, &address, Purpose::Admin).await?;
-    connection.reader.set_limit(ANSWER_BYTES_MAX);
+    connection.reader.set_limit(MESSAGE_BYTES_MAX);
     connection.writer.send(&opening).await?;
     let answer = connection.reader.receive().await?;
     Ok((connection, answer))
@@ -122,6 +120,15 @@ impl Session {
         patience: Duration,
     ) -> Result<Result<Bytes, conclave_backup::Refusal>, Error> {
         self.call(Request::Backup(request), patience).await
+    }
+
+    /// Only a cluster of [`Level::V0_4`] takes these.
+    pub async fn order_standby(
+        &mut self,
+        order: conclave_standby::Order,
+        patience: Duration,
+    ) -> Result<conclave_standby::Reply, Error> {
+        self.call(Request::Standby(order), patience).await
     }
 
     /// Returns the state of the scrub afterwards, or `None` if this instance does not run it.

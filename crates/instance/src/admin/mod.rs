@@ -26,6 +26,9 @@ use crate::status::Activity;
 /// The most bytes that one request reads or writes.
 pub const TRANSFER_MAX: usize = 1 << 20;
 
+/// Of those who have proved who they are. A segment of the change stream is as large as any commit.
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+
 /// Why a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
@@ -115,6 +118,7 @@ enum Request {
     Rebalancing,
     Scrub(Order),
     RaiseLevel { level: Level, instances: BTreeSet<NodeId> },
+    Standby(conclave_standby::Order),
 }
 
 /// Holds the encoding of the request's own kind of answer.

@@ -10,7 +10,7 @@ use conclave_types::codec;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::{Answer, Error, Opening, Report, Request, TRANSFER_MAX};
+use super::{Answer, Error, MESSAGE_BYTES_MAX, Opening, Report, Request, TRANSFER_MAX};
 use crate::catalog::CatalogState;
 use crate::life::Phase;
 use crate::monitor::Vitals;
@@ -150,6 +150,7 @@ struct Attachment {
 
 impl Attachment {
     async fn serve(mut self, mut connection: Connection) -> Result<(), conclave_transport::Error> {
+        connection.reader.set_limit(MESSAGE_BYTES_MAX);
         loop {
             let answer = self.answer(connection.reader.receive().await?).await;
             let answer = match self.stack.membership.confirm().await {
@@ -176,6 +177,7 @@ impl Attachment {
                 done(self.stack.pages.discard_ring(node).await?)
             }
             Request::Backup(request) => done(self.stack.backups.answer(request).await),
+            Request::Standby(order) => done(self.stack.standby.obey(order).await),
             Request::Reshape(request) => done(group.reshape(request).await?),
             Request::Rebalancing => done(group.status().await?.rebalancing),
             Request::Scrub(order) => done(self.stack.scrubber.order(order)),

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use conclave_cluster::{DiskState, EpochSummary, View};
+use conclave_cluster::{DiskState, EpochSummary, Role, View};
 use conclave_types::BLOCK_SIZE;
 use conclave_wire::Failure;
 
@@ -46,6 +46,7 @@ impl Subject for Vitals {
         let view = stack.membership.view();
         if view.control == stack.membership.me() && stack.membership.in_contact() {
             cluster(&mut page, &view);
+            standbys(&mut page, &stack, self.runtime.wall_clock().into());
             last_eviction(&mut page, &stack.membership.history());
             stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut page, state));
             stack
@@ -157,6 +158,18 @@ fn cluster(page: &mut Exposition, view: &View) {
     page.one("conclave_cluster_members", "Instances that are members.", view.members.len());
     page.one("conclave_cluster_spare_votes", "How many more vote disks may be lost.", present - needed);
     page.each("conclave_cluster_disk_state", "One for the state that each disk is in.", states);
+}
+
+#[rustfmt::skip]
+fn standbys(page: &mut Exposition, stack: &Stack, now: conclave_stream::Time) {
+    let (role, status) = (stack.membership.view().role(), stack.stream.status().unwrap_or_default());
+    let roles = [Role::Primary, Role::Demoted, Role::Standby].map(|it| (label("role", lowercase(it)), u8::from(it == role)));
+    let (broken, sound): (Vec<_>, Vec<_>) = status.of_kind(conclave_stream::Kind::Standby).partition(|it| it.1.is_broken);
+    let hindmost = sound.iter().map(|it| it.1.through).chain(stack.standby.progress().map(|it| it.through)).min();
+    page.each("conclave_cluster_role", "One for the role that the cluster has.", roles);
+    page.one("conclave_cluster_standbys", "Standby clusters that the change stream is kept for.", sound.len());
+    page.one("conclave_cluster_standbys_broken", "Those for which it no longer is.", broken.len());
+    page.one("conclave_cluster_standby_lag_seconds", "How far this standby, or this primary's hindmost, is behind.", now.since(hindmost.unwrap_or(now)).as_secs_f64());
 }
 
 #[rustfmt::skip]

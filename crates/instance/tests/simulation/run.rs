@@ -22,6 +22,7 @@ use crate::ledger::Ledger;
 use crate::pegs::Board;
 use crate::shape::Shape;
 use crate::shelves::Shelf;
+use crate::standbys::Standby;
 use crate::{disks, files, runs, schema};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -48,6 +49,7 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     let ledger = world.within(PATIENCE, Ledger::open(&run)).await;
     let keeper = if run.shape.archives { Some(Keeper::start(&ledger).await) } else { None };
     let feed = if run.shape.has_feed { Some(crate::feed::Reader::start(&run).await) } else { None };
+    let standby = if run.shape.has_standby { Some(Standby::start(&ledger).await) } else { None };
     let shelves = world.within(PATIENCE, Shelf::put_up(&run)).await;
     let board = world.within(PATIENCE, Board::set_up(&run)).await;
     let lamps = world.within(PATIENCE, Lamps::install(&run)).await;
@@ -79,6 +81,9 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     world.within(PATIENCE, lamps.verify()).await;
     if run.expects(Trouble::Corruption) {
         world.within(PATIENCE, run.check(true)).await;
+    }
+    if let Some(standby) = standby {
+        standby.verify(&ledger).await;
     }
     world.within(PATIENCE, run.check(false)).await;
 }

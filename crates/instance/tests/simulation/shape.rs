@@ -35,6 +35,7 @@ pub struct Shape {
     pub backs_up: bool,
     pub archives: bool,
     pub has_feed: bool,
+    pub has_standby: bool,
 }
 
 impl Shape {
@@ -71,6 +72,7 @@ impl Shape {
             backs_up: world.seed() % 5 == 4,
             archives: false,
             has_feed: false,
+            has_standby: false,
         }
     }
 

@@ -1,0 +1,85 @@
+//! Reaching either of two clusters for a command of `conclave_standby`, and making a standby.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use conclave_backup::{Manifest, Progress, Store};
+use conclave_cluster::Refusal;
+use conclave_runtime::{Runtime, Watched};
+use conclave_standby::{Error, Order, Peer, Reply, take_base};
+use conclave_types::Level;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::admin::{self, Session};
+use crate::backup::{Cluster, restore_as};
+use crate::{Deployment, Settings};
+
+/// The control node may change just as an order is sent on to it.
+const REDIRECTIONS_MAX: usize = 3;
+
+impl Peer for Cluster {
+    fn name(&self) -> String {
+        self.deployment.config.id.to_string()
+    }
+
+    fn order(&self, order: Order, patience: Duration) -> BoxFuture<'_, Result<Bytes, Error>> {
+        let attach = |instance| Session::attach(&self.runtime, &self.deployment, instance);
+        let give = async move {
+            let idle = self.idle_at_control.lock().pop();
+            let mut session = if let Some(idle) = idle { idle } else { attach(None).await? };
+            for _ in 0..REDIRECTIONS_MAX {
+                match session.order_standby(order.clone(), patience).await? {
+                    Reply::Elsewhere(control) => session = attach(Some(control)).await?,
+                    Reply::Done(answer) => {
+                        self.idle_at_control.lock().push(session);
+                        return Ok(answer);
+                    }
+                }
+            }
+            Err(admin::Error::Failed("its control node is changing".into()))
+        };
+        let for_now = |(admin::Error::Failed(why) | admin::Error::Unknown(why))| {
+            self.idle_at_control.lock().clear();
+            Err(Error::ForNow(format!("in cluster {}, {why}", self.name())))
+        };
+        give.map(move |answer| answer.unwrap_or_else(for_now)).boxed()
+    }
+}
+
+/// Makes running, blank disks into a standby of `primary`, by way of a backup in `store`, which it returns. Run
+/// again, it goes on from where it was.
+pub async fn create(
+    runtime: &Runtime,
+    (deployment, settings): (&Deployment, &Settings),
+    (primary, store): (Arc<Cluster>, Arc<dyn Store>),
+    progress: &Watched<Progress>,
+) -> anyhow::Result<Manifest> {
+    let name = deployment.config.id.to_string();
+    ensure!(
+        name != primary.name(),
+        "both directories are of one cluster; make another with `conclave init`"
+    );
+    let observe = async |it: &Deployment| {
+        conclave_cluster::observe(runtime, &it.cluster_config(&settings.cluster)).await
+    };
+    ensure!(
+        !observe(deployment).await?.formatted,
+        "its disks hold a database, and a standby never overwrites one; make a new cluster with `conclave init`"
+    );
+    let level = observe(&primary.deployment).await?.view.map(|view| view.level);
+    ensure!(level.is_none_or(|level| level >= Level::V0_4), Refusal::NotFinalized);
+    let base = take_base(runtime, (primary, &name), store.clone(), &settings.backup, progress);
+    let (manifest, bookmark) = base.await?;
+    restore_as(
+        runtime,
+        deployment,
+        settings,
+        ((&store, &manifest).into(), Some(&bookmark)),
+        progress,
+    )
+    .await?;
+    Ok(manifest)
+}

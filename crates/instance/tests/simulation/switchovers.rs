@@ -1,0 +1,570 @@
+//! Each rule of a standby cluster by itself, with the bug that breaks it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_backup::{Refusal, Source};
+use conclave_instance::Settings;
+use conclave_instance::config::Layout;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::{Bug, Task, Watched};
+use conclave_simulator::{Probe, Process, World, catch_bug, catch_bug_by, simulate};
+use conclave_standby::{Error, Order, Pair, Peer, promote};
+use conclave_stream::{Break, Delivery, Kind, Request, Segment};
+use conclave_types::{Level, codec};
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+
+use crate::archive_rules::run;
+use crate::drains::{self, ask, code, connect};
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+use crate::standbys::{create, demand_equality, keep_relaying, pair_of, switch_over};
+
+const LATE_RANGES: &str = "applier: a range is written late";
+
+/// The notes have no key of their own, and so are stored under their writers' names.
+const SCHEMA: &str = "CREATE SEQUENCE tickets; CREATE TABLE notes (ticket bigint);
+    CREATE TABLE totals (id int PRIMARY KEY, n bigint); INSERT INTO totals VALUES (1, 0)";
+const WRITE: &str =
+    "UPDATE counts SET n = n + 1 WHERE id = 1; UPDATE totals SET n = n + 1 WHERE id = 1;
+    INSERT INTO notes VALUES (nextval('tickets')) RETURNING ticket";
+const READ: &str =
+    "SELECT counts.n - totals.n FROM counts, totals WHERE counts.id = 1 AND totals.id = 1";
+
+/// The first begins as the primary.
+#[derive(Clone)]
+struct Sites {
+    world: World,
+    first: SimulatedCluster,
+    second: SimulatedCluster,
+}
+
+impl Sites {
+    async fn start(world: &World) -> Self {
+        // With a late range for every commit, no standby could keep up.
+        Self::start_with(world, |it| it.stream.batch_bytes = it.stream.batch_bytes.max(8 << 10))
+            .await
+    }
+
+    async fn start_with(world: &World, change: impl Fn(&mut Settings)) -> Self {
+        let first = drains::start_with(world, 2, &change).await;
+        world.heal();
+        run(&first, 1, SCHEMA).await;
+        let mut settings = Settings::varied(world, 2048);
+        change(&mut settings);
+        let layout = Layout { instances: 3, disks: 3, ..Layout::default() };
+        let second = SimulatedCluster::second(world, layout, settings.clone());
+        create(&first, &second, settings).await;
+        Self { world: world.clone(), first, second }
+    }
+
+    fn pair(&self) -> Pair {
+        pair_of(&self.world.runtime(), &self.first, &self.second)
+    }
+
+    fn relay(&self) -> Task<()> {
+        keep_relaying(&self.first, &self.second, false)
+    }
+
+    /// Does `work` until some process comes to `probe`, and returns that process, paused.
+    async fn until(&self, probe: &'static str, work: impl Future) -> Process {
+        let caught = Watched::new(None);
+        let noted = caught.clone();
+        self.world.observe(move |origin, Probe(name)| {
+            if *name == probe && noted.read(Option::is_none) {
+                origin.process.pause();
+                noted.set(Some(origin.process.clone()));
+            }
+        });
+        tokio::select! {
+            biased;
+            process = self.world.within(PATIENCE, caught.wait_for(Option::clone)) => process,
+            _ = work => panic!("nobody came to {probe:?}"),
+        }
+    }
+
+    async fn promote(&self, peer: &dyn Peer) {
+        let (runtime, settings) = (self.world.runtime(), Default::default());
+        self.world.within(2 * PATIENCE, promote(&runtime, peer, &settings)).await.unwrap();
+    }
+}
+
+async fn query(cluster: &SimulatedCluster, instance: u16, sql: &str) -> Vec<i64> {
+    let reply = ask(&mut connect(cluster, instance).await.unwrap(), sql).await;
+    assert_eq!(reply.error, None, "a query failed: {sql}");
+    reply.results.concat().concat()
+}
+
+/// Clients that write and read through every instance of both clusters.
+struct Clients {
+    is_stopped: Watched<bool>,
+    /// When each was acknowledged.
+    tickets: Arc<Mutex<Vec<(Duration, i64)>>>,
+    tasks: Vec<Task<()>>,
+}
+
+impl Clients {
+    fn start(Sites { world, first, second }: &Sites) -> Self {
+        let mut clients =
+            Self { is_stopped: Watched::new(false), tickets: Arc::default(), tasks: Vec::new() };
+        for (cluster, instance) in [(first, 1), (first, 2), (second, 1), (second, 2), (second, 3)] {
+            let working = work(
+                cluster.clone(),
+                instance,
+                clients.tickets.clone(),
+                clients.is_stopped.clone(),
+            );
+            clients.tasks.push(world.runtime().spawn_owned(working));
+        }
+        clients
+    }
+
+    async fn stop(self) -> Vec<(Duration, i64)> {
+        self.is_stopped.set(true);
+        join_all(self.tasks).await;
+        self.tickets.lock().clone()
+    }
+
+    /// Demands that `primary` has all that was acknowledged. Returns the longest time without a commit.
+    async fn finish(self, primary: &SimulatedCluster) -> Duration {
+        let tickets = self.stop().await;
+        let stored = query(primary, 1, "SELECT ticket FROM notes ORDER BY 1").await;
+        assert!(stored.is_sorted_by(|a, b| a < b), "a ticket was given twice");
+        assert!(
+            tickets.iter().all(|(_, it)| stored.binary_search(it).is_ok()),
+            "a commit was lost"
+        );
+        assert_eq!(
+            query(primary, 1, "SELECT n FROM totals").await,
+            [stored.len() as i64],
+            "a row was lost"
+        );
+        tickets.windows(2).map(|pair| pair[1].0 - pair[0].0).max().expect("there were commits")
+    }
+}
+
+async fn work(
+    cluster: SimulatedCluster,
+    instance: u16,
+    tickets: Arc<Mutex<Vec<(Duration, i64)>>>,
+    stop: Watched<bool>,
+) {
+    let (world, runtime) = (&cluster.world, cluster.world.runtime());
+    let report = format!("{READ}; COMMIT");
+    while !stop.get() {
+        world.sleep(100 * MILLISECOND).await;
+        let Ok(Ok(mut connection)) = runtime.timeout(SECOND, connect(&cluster, instance)).await
+        else {
+            continue;
+        };
+        let mut send = async |sql: &str| {
+            let reply = runtime
+                .timeout(12 * SECOND, connection.query(&[sql.to_owned().into()]))
+                .await
+                .ok()?
+                .ok()?;
+            match code(&reply) {
+                None => Some(reply.results.concat().concat()),
+                Some("25006") if sql == WRITE => Some(Vec::new()),
+                Some("57P03" | "08007" | "40001") => None,
+                Some(_) => panic!("{sql} failed: {:?}", reply.error),
+            }
+        };
+        let mut round = async || {
+            let written = send(WRITE).await?;
+            tickets.lock().extend(written.first().map(|&it| (world.elapsed(), it)));
+            let is_report = world.chance(0.3) && send("BEGIN READ ONLY").await?.is_empty();
+            assert_eq!(
+                send(if is_report { &report } else { READ }).await?,
+                [0],
+                "a reader saw half a commit"
+            );
+            Some(())
+        };
+        while !stop.get() && round().await.is_some() {
+            world.sleep(world.random_duration(Duration::ZERO..80 * MILLISECOND)).await;
+        }
+    }
+}
+
+async fn there_and_back(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    world.force_buggify(LATE_RANGES, 0.5);
+    let (clients, _relay) = (Clients::start(sites), (world.seed() % 4 != 3).then(|| sites.relay()));
+    for (old, new) in [(first, second), (second, first), (first, second)] {
+        world.sleep(2 * SECOND).await;
+        switch_over(old, new).await;
+        demand_equality(new, old).await;
+    }
+    let stopped = clients.finish(second).await;
+    assert!(stopped < 2 * SECOND, "writes were stopped for {stopped:?}");
+}
+
+#[test]
+fn switchovers_lose_nothing_and_stop_writes_only_briefly() {
+    simulate(0..4, there_and_back)
+        .assert_reached(&["standby: a row was compared while it changed"]);
+    catch_bug_by(Bug::SwitchoverSkipsTheEnd, &["was lost", "differs"], 0..4, there_and_back);
+}
+
+#[test]
+fn no_reader_sees_a_batch_that_is_half_applied() {
+    for bug in [Bug::SnapshotOpensWithinBatch, Bug::ReadsPassWithinBatch] {
+        catch_bug_by(bug, &["half a commit"], 0..4, there_and_back);
+    }
+}
+
+const STEPS: [&str; 7] = [
+    "switchover: step demoted",
+    "switchover: step sealed",
+    "switchover: step subscribed",
+    "switchover: step noted",
+    "switchover: step promoted",
+    "switchover: step ended the stream",
+    "switchover: step followed",
+];
+
+#[test]
+fn a_switchover_goes_on_after_any_fault_at_any_step() {
+    simulate(0..3 * STEPS.len() as u64, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let (clients, _relay) = (Clients::start(sites), sites.relay());
+        world.sleep(SECOND).await;
+        let victim = sites
+            .until(STEPS[world.seed() as usize % STEPS.len()], sites.pair().switch_over())
+            .await;
+        match world.seed() as usize / STEPS.len() % 3 {
+            0 => victim.kill(),
+            1 => [first.nodes(), first.disks(), second.nodes(), second.disks()]
+                .concat()
+                .iter()
+                .for_each(Process::cut_power),
+            _ => {}
+        }
+        let healing = async {
+            world.sleep(world.random_duration(SECOND..10 * SECOND)).await;
+            world.heal();
+        };
+        tokio::join!(biased; switch_over(first, second), healing);
+        world.sleep(SECOND).await;
+        switch_over(second, first).await;
+        clients.finish(first).await;
+        demand_equality(first, second).await;
+    });
+}
+
+async fn commit_after_the_demotion(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    let mut late = connect(first, 2).await.unwrap();
+    assert_eq!(ask(&mut late, "BEGIN; INSERT INTO totals VALUES (2, 2)").await.error, None);
+    sites.until("switchover: step promoted", sites.pair().switch_over()).await.resume();
+    assert_eq!(
+        code(&ask(&mut late, "COMMIT").await),
+        Some("57P03"),
+        "a demoted cluster has committed"
+    );
+    assert_eq!(code(&ask(&mut late, "INSERT INTO totals VALUES (2, 2)").await), Some("25006"));
+    switch_over(first, second).await;
+    demand_equality(second, first).await;
+}
+
+#[test]
+fn a_transaction_that_was_open_cannot_commit_after_the_demotion() {
+    simulate(0..2, commit_after_the_demotion);
+    catch_bug_by(Bug::DemotedClusterCommits, &["has committed"], 0..1, commit_after_the_demotion);
+}
+
+async fn lose_the_primary_within_a_batch(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    let (clients, relay) = (Clients::start(sites), sites.relay());
+    world.sleep(2 * SECOND).await;
+    let mut holder = connect(first, 2).await.unwrap();
+    let hold = "CREATE TEMP TABLE scratch (n int); CREATE TABLE held (n int); SELECT count(pg_advisory_lock(7));";
+    assert_eq!(ask(&mut holder, hold).await.error, None);
+    assert_eq!(ask(&mut holder, "BEGIN; LOCK held").await.error, None);
+    world.sleep(SECOND).await;
+    world.force_buggify(LATE_RANGES, 0.5);
+    let follower = sites.until("standby: a batch was begun", relay).await;
+    follower.resume();
+    world.sleep(20 * MILLISECOND).await;
+    [first.nodes(), first.disks(), vec![follower.clone()]]
+        .concat()
+        .iter()
+        .for_each(Process::cut_power);
+    let lost_at = world.elapsed();
+    follower.revive();
+    sites.promote(&*sites.pair().standby).await;
+    world.within(PATIENCE, second.whole()).await;
+    assert_eq!(query(second, 2, READ).await, [0], "half a commit was promoted");
+    world.sleep(2 * SECOND).await;
+    clients
+        .tickets
+        .lock()
+        .retain(|&(time, _)| time < lost_at - SECOND || time > lost_at + SECOND / 10);
+    clients.finish(second).await;
+    let void = "INSERT INTO held VALUES (1); SELECT pg_try_advisory_lock(7)::int;
+        SELECT count(*) FROM pg_class WHERE relname = 'scratch'";
+    assert_eq!(query(second, 3, void).await, [1, 0]);
+}
+
+#[test]
+fn a_promotion_finishes_the_batch_and_voids_what_the_old_members_held() {
+    simulate(0..6, lose_the_primary_within_a_batch)
+        .assert_reached(&["standby: a batch was finished from the inbox"]);
+    catch_bug_by(
+        Bug::PromotionLeavesBatch,
+        &["half a commit", "a row was lost"],
+        0..6,
+        lose_the_primary_within_a_batch,
+    );
+}
+
+async fn promote_within_a_switchover(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    let (clients, pair) = (Clients::start(sites), sites.pair());
+    world.sleep(SECOND).await;
+    sites.until("switchover: step sealed", pair.switch_over()).await.resume();
+    let is_called_off = world.seed() % 2 == 1;
+    sites.promote(if is_called_off { &*pair.primary } else { &*pair.standby }).await;
+    assert!(
+        matches!(pair.switch_over().await, Err(Error::Refused(_))),
+        "the two histories were joined"
+    );
+    assert!(matches!(pair.reversed().switch_over().await, Err(Error::Refused(_))));
+    world.sleep(SECOND).await;
+    world.within(PATIENCE, first.whole()).await;
+    let other = if is_called_off { second } else { first };
+    assert_eq!(code(&ask(&mut connect(other, 1).await.unwrap(), WRITE).await), Some("25006"));
+    if is_called_off {
+        clients.finish(first).await;
+    }
+}
+
+#[test]
+fn either_cluster_can_be_promoted_within_a_switchover_and_the_other_then_stays_out() {
+    simulate(0..4, promote_within_a_switchover);
+    catch_bug_by(Bug::FollowsAfterLoss, &["were joined"], 0..1, promote_within_a_switchover);
+}
+
+async fn write_through_a_new_instance(world: World) {
+    let Sites { mut first, second, .. } = Sites::start(&world).await;
+    first.add_instance(3);
+    world.within(PATIENCE, first.whole()).await;
+    run(&first, 3, "INSERT INTO notes VALUES (1)").await;
+    switch_over(&first, &second).await;
+    run(&second, 3, "INSERT INTO notes VALUES (2)").await;
+    assert_eq!(query(&second, 1, "SELECT ticket FROM notes ORDER BY 1").await, [1, 2]);
+}
+
+#[test]
+fn no_member_of_a_standby_has_a_name_that_the_primary_gave_out() {
+    simulate(0..2, write_through_a_new_instance);
+    catch_bug(Bug::StandbyRepeatsMembers, 0..1, write_through_a_new_instance);
+}
+
+async fn make_trees_on_both_sides(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    let (_relay, stack) = (sites.relay(), second.stack(1).unwrap());
+    let making = stack
+        .runtime
+        .spawn_owned(async move { join_all((0..60).map(|_| stack.database.create_tree())).await });
+    let scratch = making.await.unwrap();
+    let mut slow = connect(first, 1).await.unwrap();
+    assert_eq!(ask(&mut slow, "BEGIN; CREATE TABLE slow (n int PRIMARY KEY)").await.error, None);
+    world.sleep(22 * SECOND).await;
+    assert_eq!(ask(&mut slow, "INSERT INTO slow VALUES (5); COMMIT").await.error, None);
+    for number in 0..30 {
+        run(first, 1, &format!("CREATE TABLE t{number} AS SELECT {number} AS n")).await;
+        // At once, since each member comes to list the trees by itself.
+        let (mut reader, sql) =
+            (connect(second, 1 + number % 3).await.unwrap(), format!("TABLE t{number}"));
+        let (mut answer, mut tries) = (ask(&mut reader, &sql).await, 0..300);
+        while code(&answer) == Some("42P01") && tries.next().is_some() {
+            world.sleep(SECOND / 100).await;
+            answer = ask(&mut reader, &sql).await;
+        }
+        assert_eq!(answer.error, None, "{sql}");
+    }
+    let theirs = BTreeSet::from_iter(first.stack(1).unwrap().engine.names_of_trees().into_keys());
+    assert!(
+        scratch.into_iter().all(|it| !theirs.contains(&it.unwrap().id())),
+        "two trees have one number"
+    );
+    world.sleep(SECOND).await;
+    for instance in 1..=3 {
+        assert_eq!(query(second, instance, "TABLE slow; TABLE t29").await, [5, 29]);
+    }
+    demand_equality(first, second).await;
+}
+
+#[test]
+fn the_trees_of_the_primary_and_those_of_the_standby_keep_out_of_each_other_s_way() {
+    simulate(0..2, make_trees_on_both_sides);
+    for bug in
+        [Bug::StandbySharesTreeNumbers, Bug::StandbyReclaimsTrees, Bug::AdoptedTreesAreUntold]
+    {
+        catch_bug(bug, 0..2, make_trees_on_both_sides);
+    }
+}
+
+#[test]
+fn large_work_schema_changes_roles_and_horizons_carry_over_through_kills() {
+    simulate(0..6, async |world: World| {
+        let with_runs = |it: &mut Settings| it.compaction = conclave_compaction::Settings::small();
+        let sites @ Sites { first, second, .. } = &Sites::start_with(&world, with_runs).await;
+        world.force_buggify("bulk load: small runs", 1.0);
+        for sql in [
+            "CREATE TABLE days (n int PRIMARY KEY, day int NOT NULL, filler text) WITH (retention_column = day)",
+            "INSERT INTO days SELECT n, n / 100, repeat('x', 300) FROM generate_series(1, 2000) n",
+            "CREATE INDEX by_day ON days (day)",
+            "UPDATE days SET filler = repeat('y', 301)",
+            "ALTER TABLE days SET (retain_from = '10')",
+            "ALTER TABLE counts ALTER n TYPE int",
+            "CREATE ROLE clerk; GRANT SELECT ON days TO clerk; SELECT setval('tickets', 70)",
+        ] {
+            run(first, 1 + world.random_in(0..2) as u16, sql).await;
+        }
+        let moments = ["standby: a slice was staged", "standby: rows were written", "standby: a batch had several steps"];
+        sites.until(moments[world.seed() as usize / 2 % 3], sites.relay()).await.restart();
+        demand_equality(first, second).await;
+        world.within(PATIENCE, second.whole()).await;
+        let look = "SELECT last_value FROM tickets; SET ROLE clerk; SELECT count(*), sum(length(filler)) FROM days WHERE day < 12";
+        assert_eq!(query(second, 3, look).await, [70, 200, 200 * 301]);
+        for write in ["SELECT nextval('tickets')", "DROP TABLE days", "SELECT n FROM days FOR UPDATE", WRITE] {
+            assert_eq!(code(&ask(&mut connect(second, 2).await.unwrap(), write).await), Some("25006"), "{write}");
+        }
+        switch_over(first, second).await;
+        assert_eq!(query(second, 2, "SELECT nextval('tickets'); DELETE FROM days WHERE n > 1100").await, [71]);
+        demand_equality(second, first).await;
+    })
+    .assert_reached(&["standby: new trees were filled beside the readers", "standby: a batch was finished from the inbox"]);
+}
+
+#[test]
+fn a_comparison_under_load_finds_a_changed_a_missing_and_an_added_row() {
+    simulate(0..3, async |world: World| {
+        let sites @ Sites { second, .. } = &Sites::start(&world).await;
+        let (_clients, stack) = (Clients::start(sites), second.stack(1).unwrap());
+        world.sleep(SECOND).await;
+        let names = stack.engine.names_of_trees();
+        let tree = *names.iter().find(|(_, name)| *name == "counts").unwrap().0;
+        let tampering = stack.runtime.spawn_owned(async move {
+            let mut transaction = stack.database.begin_for_system();
+            let (forward, write) =
+                (conclave_types::Direction::Forward, conclave_transaction::Intent::Write);
+            let mut cursor = conclave_transaction::Cursor::prefix(tree, &[], forward, write);
+            let rows = stack.database.scan_still(&mut cursor, None).await?;
+            transaction.replay(tree, rows.row(1).0, None)?;
+            transaction.replay(tree, rows.row(2).0, Some(b"\0changed"))?;
+            transaction.replay(tree, &[rows.row(3).0, b"\0"].concat(), Some(rows.row(3).1))?;
+            transaction.commit().await
+        });
+        tampering.await.unwrap().unwrap();
+        let comparison = sites.pair().compare(|_| ()).await.unwrap();
+        assert_eq!(Vec::from_iter(comparison.examples.iter().map(|it| &it.object)), ["counts"; 3]);
+    });
+}
+
+/// Leaves out the first of several segments, or else damages it.
+struct Tampering(Arc<dyn Peer>, bool);
+
+impl Source for Tampering {
+    fn ask(
+        &self,
+        request: conclave_backup::Request,
+        patience: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, Refusal>> {
+        let is_read = matches!(request, conclave_backup::Request::Stream(Request::Read { .. }));
+        Box::pin(async move {
+            let answer = self.0.ask(request, patience).await?;
+            if !is_read {
+                return Ok(answer);
+            }
+            let mut delivery: Delivery = codec::decode(&answer).unwrap();
+            let mut rest = delivery.segments.clone();
+            if Segment::take(&mut rest).is_ok() && !rest.is_empty() {
+                let mut damaged = delivery.segments.to_vec();
+                damaged[20] ^= 1;
+                delivery.segments = if self.1 { rest } else { damaged.into() };
+            }
+            Ok(codec::encode(&delivery).into())
+        })
+    }
+}
+
+impl Peer for Tampering {
+    fn name(&self) -> String {
+        self.0.name()
+    }
+
+    fn order(&self, order: Order, patience: Duration) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.0.order(order, patience)
+    }
+}
+
+async fn tamper_with_segments(world: World) {
+    let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+    let (clients, leaves_out) = (Clients::start(sites), world.seed().is_multiple_of(2));
+    world.sleep(2 * SECOND).await;
+    let pair =
+        Pair { primary: Arc::new(Tampering(sites.pair().primary, leaves_out)), ..sites.pair() };
+    let error = pair.switch_over().await.expect_err("a gap has passed").to_string();
+    assert!(
+        error.contains(if leaves_out { "does not follow segment" } else { "fails its checksum" }),
+        "{error}"
+    );
+    switch_over(first, second).await;
+    clients.finish(second).await;
+}
+
+#[test]
+fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
+    simulate(0..2, tamper_with_segments);
+    catch_bug_by(Bug::StandbyIgnoresLinks, &["a gap has passed"], 0..1, tamper_with_segments);
+}
+
+#[test]
+fn a_standby_that_falls_too_far_behind_is_broken_and_stops_no_commit() {
+    simulate(0..2, async |world: World| {
+        let small = |it: &mut Settings| {
+            (it.stream.spool_bytes, it.storage.extent_size) = (256 << 10, 64 << 10)
+        };
+        let sites @ Sites { first, .. } = &Sites::start_with(&world, small).await;
+        let clients = Clients::start(sites);
+        let last_break = || {
+            let status = (1..=2).find_map(|id| first.stack(id)?.stream.status())?;
+            Some(status.of_kind(Kind::Standby).next()?.1.last_break?.1)
+        };
+        world.until(PATIENCE, || last_break() == Some(Break::TooFarBehind)).await;
+        let error = sites.pair().switch_over().await.unwrap_err().to_string();
+        assert!(
+            error.contains("cannot go on with segment")
+                && error.ends_with("it fell too far behind"),
+            "{error}"
+        );
+        world.sleep(SECOND).await;
+        assert!(clients.finish(first).await < SECOND);
+    });
+}
+
+#[test]
+fn a_cluster_whose_upgrade_is_not_final_gets_no_standby() {
+    simulate(0..1, async |world: World| {
+        let first =
+            drains::start_with(&world, 1, |it| it.cluster.first_level = Level::PREVIOUS).await;
+        let (runtime, settings) = (world.runtime(), Settings::varied(&world, 128));
+        let second = SimulatedCluster::second(&world, Layout::default(), settings.clone());
+        let source = Arc::new(conclave_instance::backup::Cluster::new(&runtime, &first.deployment));
+        let (store, progress) =
+            (Arc::new(conclave_backup::MemoryStore::default()), Watched::default());
+        let creating = conclave_instance::standby::create(
+            &runtime,
+            (&second.deployment, &settings),
+            (source, store),
+            &progress,
+        );
+        assert!(creating.await.unwrap_err().to_string().contains("upgrade finalize"));
+    });
+}

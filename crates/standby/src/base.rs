@@ -1,0 +1,44 @@
+//! The backup that a new standby begins with.
+
+use std::sync::Arc;
+
+use conclave_backup::{Manifest, Progress, Series, Store};
+use conclave_cluster::Role;
+use conclave_runtime::{Runtime, Watched};
+use conclave_stream::{Kind, Link, Order, Request};
+
+use crate::pair::ask_stream;
+use crate::{Bookmark, Peer, Result, Settings, look, refused};
+
+/// Has `primary` keep its stream for the standby with this `name`. Returns a backup in `store` from which that leads on,
+/// and the bookmark to restore with it. The backup of an earlier call is used again, so that its restore can go on.
+pub async fn take_base(
+    runtime: &Runtime,
+    (primary, name): (Arc<dyn Peer>, &str),
+    store: Arc<dyn Store>,
+    settings: &conclave_backup::Settings,
+    progress: &Watched<Progress>,
+) -> Result<(Manifest, Bookmark)> {
+    let own = Settings::default();
+    let standing = look(&*primary, &own).await?;
+    if standing.role != Role::Primary {
+        return Err(refused("the other cluster is no primary"));
+    }
+    let order = Order::Subscribe { reader: Kind::Standby.reader(name), start: Default::default() };
+    let kept: Link = ask_stream(&*primary, Request::Order(order), own.request_patience).await?;
+    let with_bookmark = |manifest: &Manifest| {
+        let (cursors, start, proof) = manifest.place_in_stream()?;
+        let mut bookmark = Bookmark::after(standing.timeline.id, start, manifest.instant.into());
+        bookmark.base = Some((cursors.clone(), proof));
+        let is_kept = start.stream == kept.stream && start.number >= kept.number;
+        is_kept.then(|| (manifest.clone(), bookmark))
+    };
+    let series = Series::read(&*store).await.map_err(refused)?;
+    if let Some(earlier) = series.backups().find_map(with_bookmark) {
+        return Ok(earlier);
+    }
+    let taken = conclave_backup::take(runtime, primary, store, settings, progress).await;
+    with_bookmark(&taken.map_err(refused)?).ok_or_else(|| {
+        refused("the change stream was held up or broken during the backup; run the command again")
+    })
+}

@@ -1,0 +1,117 @@
+//! How far a standby has come. It is a row of the root tree: [`FORMAT`], and then a [`Bookmark`] in the common encoding.
+
+use conclave_storage::DiskGroup;
+use conclave_stream::{Cursors, Link, Time};
+use conclave_transaction::{Database, Error, Intent, RESERVED, TreeId};
+use conclave_types::codec;
+use serde::{Deserialize, Serialize};
+
+use super::RootChanges;
+use super::inbox::Inbox;
+use crate::{Result, for_now, refused};
+
+pub(crate) const BOOKMARK_KEY: &[u8] = &[RESERVED, b'b'];
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The primary's timeline. The row outlives a promotion, and is void for whoever follows another.
+    pub followed: u64,
+    /// All up to this segment has been applied, and so many `commits` of the next.
+    pub(crate) applied: Link,
+    pub(crate) commits: usize,
+    /// Rows of the segments up to this number may have been written.
+    pub(crate) begun: u64,
+    pub(crate) through: Time,
+    /// What the backup had already, and a segment from after it. Absent once that has been applied.
+    pub(crate) base: Option<(Cursors, Link)>,
+    /// Present once all commits of a demoted primary are here: where this cluster's own stream is kept from.
+    pub(crate) handover: Option<Link>,
+}
+
+impl Bookmark {
+    pub(crate) fn after(followed: u64, applied: Link, through: Time) -> Self {
+        let begun = applied.number;
+        Self { followed, applied, commits: 0, begun, through, base: None, handover: None }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.applied.number >= self.begun
+    }
+
+    /// For a restore, which does not open the trees.
+    pub async fn leave_in(&self, group: &DiskGroup) -> Result<()> {
+        Inbox::open(group).await?.write(0, &self.encode()).await.map(drop)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
+        match codec::decode(bytes) {
+            Ok((FORMAT, bookmark)) => Ok(bookmark),
+            _ => Err(refused("the standby's bookmark is damaged, or of a later release")),
+        }
+    }
+
+    /// That for the timeline before the cluster's own.
+    pub(crate) async fn read(database: &Database) -> Result<Option<Self>> {
+        let row = read_root_row(database, BOOKMARK_KEY).await?;
+        let found = row.map(|it| Self::decode(&it)).transpose()?;
+        let followed = database.membership().view().timeline.parent;
+        Ok(found.filter(|it| Some(it.followed) == followed))
+    }
+
+    /// Commits it together with `changes`. On return all earlier commits of this member are durable too.
+    pub(crate) async fn commit(&self, database: &Database, changes: &RootChanges) -> Result<()> {
+        let mut transaction = database.begin_for_system();
+        let attempt = async {
+            for (key, value) in changes {
+                transaction.replay(TreeId::ROOT, key, value.as_deref())?;
+            }
+            transaction.replay(TreeId::ROOT, BOOKMARK_KEY, Some(&self.encode()))?;
+            transaction.commit().await
+        };
+        attempt.await.map_err(for_now)
+    }
+}
+
+pub(crate) async fn read_root_row(database: &Database, key: &[u8]) -> Result<Option<Vec<u8>>> {
+    let mut transaction = database.begin_for_system();
+    transaction.expect_writes();
+    loop {
+        let attempt = async {
+            let row = transaction.get(TreeId::ROOT, key, Intent::Read).await?.map(Vec::from);
+            transaction.confirm().await.map(|()| row)
+        };
+        match attempt.await {
+            Err(Error::Conflict) => transaction.restart().await.map_err(for_now)?,
+            row => return row.map_err(for_now),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_of_a_bookmark() {
+        let bookmark = Bookmark {
+            commits: 2,
+            begun: 3,
+            base: Some((Cursors::default(), Link::start_of(8))),
+            handover: Some(Link::start_of(9)),
+            ..Bookmark::after(5, Link::start_of(7), Time(4))
+        };
+        let bytes = b"\x01\x05\x07\0\0\x02\x03\x04\x01\0\x08\0\0\x01\x09\0\0";
+        assert_eq!(bookmark.encode(), bytes);
+        assert_eq!(Bookmark::decode(bytes), Ok(bookmark));
+    }
+
+    #[test]
+    fn fuzz_bookmarks() {
+        conclave_simulator::fuzz_codec!(Bookmark);
+    }
+}

@@ -1,0 +1,122 @@
+//! Making a standby the primary: by a switchover, or by a promotion that the old primary has no part in.
+//!
+//! Each step of a switchover is an epoch of one cluster, so the command can tell from the two where to go on.
+
+use std::time::Duration;
+
+use conclave_cluster::Role;
+use conclave_runtime::{Bug, Runtime};
+use conclave_stream::{Kind, Link};
+
+use crate::pair::{ask, insist};
+use crate::service::{Command, Errand};
+use crate::{Pair, Peer, Progress, Result, Settings, Standing, look, refused};
+
+/// Writes are stopped only once catching up has taken no longer than this.
+const LAG_MAX: Duration = Duration::from_secs(1);
+
+impl Pair {
+    /// Makes the standby the primary, and the primary its standby. It may be dropped at any point, and called
+    /// again. Returns for how long this call has kept writes stopped.
+    pub async fn switch_over(&self) -> Result<Duration> {
+        let (old, new) = self.insist(|| self.standings()).await?;
+        let is_heir = new.timeline.parent == Some(old.timeline.id);
+        let is_named = old.successor == Some(new.timeline.id);
+        let stopped = match (old.role, new.role) {
+            (Role::Primary, Role::Standby) if is_heir => {
+                self.close_in(old.timeline.id).await?;
+                self.hand_over(&old, &new).await?
+            }
+            (Role::Demoted, Role::Standby) if is_heir && is_named => {
+                self.hand_over(&old, &new).await?
+            }
+            (Role::Demoted, Role::Primary) if is_named => Duration::ZERO,
+            (Role::Standby, Role::Primary) if is_named => {
+                return self.handover().await.map(|_| Duration::ZERO);
+            }
+            (Role::Demoted, Role::Standby) if is_heir => {
+                return Err(refused("the primary is being switched over to another standby"));
+            }
+            _ => return Err(refused("it is no standby of that cluster")),
+        };
+        let (start, reader) = (self.handover().await?, Kind::Standby.reader(&self.standby.name()));
+        let follow =
+            Command::Follow { successor: new.timeline.id, start, lives: new.lives, reader };
+        self.insist(|| ask::<()>(&*self.primary, follow.clone(), self.settings.request_patience))
+            .await?;
+        Ok(stopped)
+    }
+
+    async fn close_in(&self, followed: u64) -> Result<()> {
+        let (runtime, mut best, mut deadline) = (&self.runtime, Duration::MAX, None);
+        loop {
+            let began = runtime.now();
+            self.catch_up(followed).await?;
+            let lag = runtime.now() - began;
+            if lag <= LAG_MAX {
+                return Ok(());
+            } else if lag < best {
+                (best, deadline) = (lag, Some(runtime.now() + self.settings.patience));
+            } else if Some(runtime.now()) > deadline {
+                return Err(refused(format_args!(
+                    "the standby stays over {best:.1?} behind, so nothing was changed"
+                )));
+            }
+        }
+    }
+
+    async fn hand_over(&self, old: &Standing, new: &Standing) -> Result<Duration> {
+        let (began, timeline) = (self.runtime.now(), old.timeline.id);
+        let demote = Command::Demote { timeline, successor: new.timeline.id };
+        let last: Option<Link> = self
+            .insist(|| ask(&*self.primary, demote.clone(), self.settings.request_patience))
+            .await?;
+        let last = match last.filter(|_| self.runtime.planted(Bug::SwitchoverSkipsTheEnd)) {
+            Some(last) => last,
+            None => self.relay_through(timeline, last).await?,
+        };
+        let handover = Some((last, Kind::Standby.reader(&self.primary.name())));
+        self.insist(|| make_primary(&*self.standby, handover.clone(), &self.settings)).await?;
+        Ok(self.runtime.now() - began)
+    }
+
+    /// Where the new primary's stream is kept from.
+    async fn handover(&self) -> Result<Link> {
+        let start: Option<Link> = self
+            .insist(|| ask(&*self.standby, Command::Handover, self.settings.request_patience))
+            .await?;
+        start.or(self.runtime.planted(Bug::FollowsAfterLoss).then(Link::default)).ok_or_else(|| {
+            refused("it was promoted without the old primary, which may have commits that it lacks, and so cannot follow it")
+        })
+    }
+}
+
+/// Returns how far it had come, unless it was the primary already.
+async fn make_primary(
+    peer: &dyn Peer,
+    handover: Option<(Link, String)>,
+    settings: &Settings,
+) -> Result<Option<Progress>> {
+    let Some(followed) = look(peer, settings).await?.successor else { return Ok(None) };
+    ask(peer, Command::Follower(followed, Errand::Promote(handover)), settings.request_patience)
+        .await
+        .map(Some)
+}
+
+/// Makes a cluster the primary with what it has, whatever has become of the other. Returns how far it had come,
+/// unless it was the primary already.
+pub async fn promote(
+    runtime: &Runtime,
+    peer: &dyn Peer,
+    settings: &Settings,
+) -> Result<Option<Progress>> {
+    let standing = insist(runtime, settings, || look(peer, settings)).await?;
+    if let Some(successor) = standing.successor.filter(|_| standing.role == Role::Demoted) {
+        // That gives it new members, and a timeline that its successor does not follow.
+        let (start, lives, reader) = Default::default();
+        let follow = Command::Follow { successor, start, lives, reader };
+        insist(runtime, settings, || ask::<()>(peer, follow.clone(), settings.request_patience))
+            .await?;
+    }
+    insist(runtime, settings, || make_primary(peer, None, settings)).await
+}
