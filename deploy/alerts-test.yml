@@ -358,3 +358,36 @@ tests:
         exp_alerts:
           - exp_labels: {job: conclave, severity: ticket}
             exp_annotations: {summary: "An archive has no backup to build on."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_standby_lag_seconds{job="conclave",instance="db1"}', values: 1x19 61+60x20}
+    alert_rule_test:
+      - {alertname: ConclaveStandbyClusterBehind, eval_time: 19m}
+      - alertname: ConclaveStandbyClusterBehind
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "A standby cluster is over a minute behind."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_standbys_broken{job="conclave",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: ConclaveStandbyClusterBroken, eval_time: 19m}
+      - alertname: ConclaveStandbyClusterBroken
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "A standby cluster can no longer follow."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'conclave_cluster_role{role="demoted",job="conclave",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: ConclaveDemoted, eval_time: 19m}
+      - alertname: ConclaveDemoted
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: conclave, severity: page}
+            exp_annotations: {summary: "A switchover has not been finished."}

@@ -182,3 +182,20 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "An archive has no backup to build on."}
+
+      - alert: ConclaveStandbyClusterBehind
+        expr: max by (job) (conclave_cluster_standby_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A standby cluster is over a minute behind."}
+
+      - alert: ConclaveStandbyClusterBroken
+        expr: max by (job) (conclave_cluster_standbys_broken) > 0
+        labels: {severity: page}
+        annotations: {summary: "A standby cluster can no longer follow."}
+
+      - alert: ConclaveDemoted
+        expr: max by (job) (conclave_cluster_role{role="demoted"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "A switchover has not been finished."}

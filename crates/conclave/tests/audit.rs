@@ -68,6 +68,13 @@ fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized(
     assert!(verdict.findings.is_empty());
 }
 
+#[test]
+fn a_standby_cluster_has_a_part_of_the_history_that_stands_by_itself() {
+    let verdict = run(&Round::new(&[Fault::FollowThroughFailures]));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
 /// Whether a bug does harm in one round is a matter of timing, so it is given a few.
 fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
     assert_caught_in(&Round::new(faults), bug, claim);

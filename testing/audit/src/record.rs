@@ -238,6 +238,8 @@ pub struct Filing {
 pub struct Backup {
     pub began: Moment,
     pub ended: Moment,
+    /// Otherwise it is a standby, which may have the later of two commits that do not conflict, and lack the earlier.
+    pub is_instant: bool,
     pub restored: Remains,
 }
 
@@ -356,7 +358,7 @@ impl Record {
         for table in self.remains.iter().flat_map(|remains| &remains.rivals) {
             writeln!(file, "the rivals left {table:?}")?;
         }
-        for Backup { began, ended, restored } in &self.backups {
+        for Backup { began, ended, restored, .. } in &self.backups {
             writeln!(file, "from {began:?} to {ended:?} a backup took {restored:?}")?;
         }
         file.flush()

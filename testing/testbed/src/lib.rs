@@ -28,6 +28,7 @@ mod disks;
 mod instances;
 mod monitor;
 mod network;
+mod standby;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -53,6 +54,7 @@ pub use self::disks::Reshaping;
 pub use self::instances::Drain;
 pub use self::network::Lane;
 use self::network::{Delay, Network, Route};
+pub use self::standby::Running;
 
 /// How long anything may take that should take a few seconds. It is generous because the machine
 /// may be small and busy; how fast things happen is for benchmarks to say.

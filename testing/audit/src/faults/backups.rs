@@ -8,7 +8,7 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, SystemTime};
 
 use conclave_instance::Directory;
-use conclave_testbed::{Options, Process, Testbed};
+use conclave_testbed::{Options, Process, Running, Testbed};
 
 use super::{LINGER, instances, sleep_up_to};
 use crate::clients::Crowd;
@@ -41,6 +41,8 @@ pub struct Taken {
 pub(super) enum Choice {
     Number(u64),
     Time(SystemTime),
+    /// Nothing: this cluster is promoted instead.
+    Standby(Box<Testbed>),
 }
 
 fn next_path(stage: &Stage) -> PathBuf {
@@ -176,42 +178,27 @@ pub fn back_up_incrementally(stage: &mut Stage) {
     cluster.succeed([OsStr::new("backups"), path.as_os_str(), "--remove=2".as_ref()]);
 }
 
-/// A running `conclave archive`. It is killed when dropped.
-struct Archiver(Child);
-
-impl Drop for Archiver {
-    fn drop(&mut self) {
-        drop((self.0.kill(), self.0.wait()));
+/// Waits until a reader of the change stream has all that was committed before.
+fn catch_up(stage: &Stage) {
+    let now = SystemTime::now().into();
+    let status = stage.cluster.await_status("the reader has caught up", |status| {
+        status
+            .stream
+            .iter()
+            .flat_map(|it| it.readers.values())
+            .any(|it| it.has_base && it.through > now)
+    });
+    if let Some((_, why)) =
+        status.stream.iter().flat_map(|it| it.readers.values()).find_map(|it| it.last_break)
+    {
+        stage.crowd.object(Claim::Backup, format!("the reader was broken, as {why}"));
     }
 }
 
-impl Archiver {
-    fn start(cluster: &Testbed, path: &Path) -> Self {
-        let mut command = cluster.command([OsStr::new("archive"), path.as_os_str()]);
-        Self(
-            command
-                .stdout(Stdio::null())
-                .stderr(Stdio::null())
-                .spawn()
-                .expect("the program can be run"),
-        )
-    }
-
-    fn catch_up(&self, stage: &Stage) {
-        let now = SystemTime::now().into();
-        let status = stage.cluster.await_status("the archive has caught up", |status| {
-            status
-                .stream
-                .iter()
-                .flat_map(|it| it.readers.values())
-                .any(|it| it.has_base && it.through > now)
-        });
-        if let Some((_, why)) =
-            status.stream.iter().flat_map(|it| it.readers.values()).find_map(|it| it.last_break)
-        {
-            stage.crowd.object(Claim::Backup, format!("the archive was broken, as {why}"));
-        }
-    }
+fn recover(stage: &mut Stage) {
+    stage.await_whole();
+    std::thread::sleep(LINGER);
+    stage.repeat();
 }
 
 /// A moment just before the hub's death is restored, and one after all the failures.
@@ -221,38 +208,67 @@ pub fn archive_through_failures(stage: &mut Stage) {
         let (began, choice) = (stage.crowd.now(), Choice::Time(SystemTime::now()));
         stage.backups.push(Taken { path: path.clone(), choice, span: began..stage.crowd.now() });
     };
-    let recover = |stage: &mut Stage| {
-        stage.await_whole();
-        std::thread::sleep(LINGER);
-        stage.repeat();
-    };
-    let first = Archiver::start(cluster, &path);
-    first.catch_up(stage);
+    let start = || Running::start(cluster.command([OsStr::new("archive"), path.as_os_str()]));
+    let first = start();
+    catch_up(stage);
     note_moment(stage);
     instances::kill_with_redo_unwritten(stage, stage.hub());
     recover(stage);
     drop(first);
     instances::kill(stage, &[stage.control()]);
-    let second = Archiver::start(cluster, &path);
+    let second = start();
     recover(stage);
     instances::kill_everything(stage, 1);
     stage.await_whole();
     std::thread::sleep(LINGER);
     note_moment(stage);
-    second.catch_up(stage);
+    catch_up(stage);
     drop(second);
     cluster.succeed([OsStr::new("archive"), path.as_os_str(), "--forget".as_ref()]);
+}
+
+/// The standby is then left behind, and is promoted after the last fault.
+pub fn follow_through_failures(stage: &mut Stage) {
+    let cluster = stage.cluster;
+    let standby = cluster.create_standby(Options { instances: 2, disks: 4, ..Options::default() });
+    let first = standby.start_standby_command("follow", cluster);
+    catch_up(stage);
+    standby.restart(Process::Instance(1));
+    instances::kill_with_redo_unwritten(stage, stage.hub());
+    recover(stage);
+    drop(first);
+    instances::kill(stage, &[stage.control()]);
+    let second = standby.start_standby_command("follow", cluster);
+    recover(stage);
+    standby.restart_everything();
+    instances::kill_everything(stage, 1);
+    stage.await_whole();
+    if let Err(said) = standby.standby_command("compare", cluster) {
+        stage.crowd.object(Claim::Backup, said);
+    }
+    let began = stage.crowd.now();
+    catch_up(stage);
+    standby.kill_all(&[standby.instances(), standby.disks()].concat());
+    drop(second);
+    cluster.succeed(["standby", "forget", &standby.config().id.to_string()]);
+    let (path, span) = (standby.directory().to_owned(), began..stage.crowd.now());
+    stage.backups.push(Taken { path, choice: Choice::Standby(standby.into()), span });
 }
 
 impl Taken {
     /// Restores into a cluster of another shape, at the second attempt, and reads all of it.
     pub fn restore(&self, program: &Path, maker: &Crowd) -> Backup {
-        let cluster =
-            Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
         let choice = match self.choice {
+            Choice::Standby(ref standby) => {
+                standby.restart_everything();
+                standby.succeed(["standby", "promote", "--accept-loss"]);
+                return Backup { is_instant: false, ..self.read(standby, maker) };
+            }
             Choice::Number(number) => format!("--number={number}"),
             Choice::Time(time) => format!("--to-time={}", humantime::format_rfc3339_micros(time)),
         };
+        let cluster =
+            Testbed::new(program, Options { instances: 2, disks: 4, ..Options::default() });
         let arguments = |command| [OsStr::new(command), self.path.as_os_str(), choice.as_ref()];
         cluster.succeed(arguments("verify-backup"));
         cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
@@ -263,11 +279,15 @@ impl Taken {
             cluster.succeed(arguments("restore"));
         }
         cluster.restart_everything();
+        self.read(&cluster, maker)
+    }
+
+    fn read(&self, cluster: &Testbed, maker: &Crowd) -> Backup {
         cluster.succeed(["check"]);
         let (target, _) = crate::reach(&Directory::new(cluster.directory())).expect("a directory");
         let record = maker.read_copy(target).expect("a target");
         assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
         let Range { start: began, end: ended } = self.span;
-        Backup { began, ended, restored: record.remains.expect("it was read") }
+        Backup { began, ended, is_instant: true, restored: record.remains.expect("it was read") }
     }
 }

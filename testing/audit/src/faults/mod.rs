@@ -259,6 +259,8 @@ pub enum Fault {
     BackUpAndFallSilent,
     /// An archive is kept while its command, the hub, the control node and everything die, and two moments are restored
     ArchiveThroughFailures,
+    /// A standby cluster follows while its relay, instances and everything die on both sides. It is compared, and promoted
+    FollowThroughFailures,
     /// Clients hold rows, silently or busily, and others wait for them
     HoldRows,
     /// Callers fall silent in a handshake, a login, a result and a load. This takes five minutes
@@ -483,6 +485,7 @@ impl Fault {
             Self::ReplaceBesideRot => damage::replace_beside_rot(stage, plain_disk),
             Self::BackUpOverSlowLink => backups::back_up_over_slow_link(stage, hub),
             Self::ArchiveThroughFailures => backups::archive_through_failures(stage),
+            Self::FollowThroughFailures => backups::follow_through_failures(stage),
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
             Self::BackUpIncrementally => backups::back_up_incrementally(stage),

@@ -91,7 +91,7 @@ fn place_transfers<'a>(
 
 fn check_instant(
     record: &Record,
-    &Backup { began, ended, .. }: &Backup,
+    &Backup { began, ended, is_instant, .. }: &Backup,
     placed: &[(&Exchange, Side)],
     findings: &mut Findings,
 ) {
@@ -105,7 +105,7 @@ fn check_instant(
         findings.note(Claim::Backup, format!("begun at {began:?}, it lacks {first}"));
     } else if last.sent > ended {
         findings.note(Claim::Backup, format!("ended at {ended:?}, it has {last}"));
-    } else if record.deadline(first) < last.sent {
+    } else if is_instant && record.deadline(first) < last.sent {
         findings.note(Claim::Backup, format!("it lacks {first}\nbut has {last}"));
     }
 }
@@ -138,6 +138,7 @@ mod tests {
             backups: vec![Backup {
                 began: seconds(10),
                 ended: seconds(20),
+                is_instant: true,
                 restored: holding(x, y),
             }],
             remains: Some(holding(&[1, 2, 4], &[3])),

@@ -1,0 +1,137 @@
+#!/usr/bin/env python3
+"""What an archive and a standby cluster cost the main job, and how far they lag, on fresh clusters of this machine.
+
+    scripts/stream.py BINARY [--rate 200000]    without a rate, the payments run flat out
+
+Each round runs the payments alone, and then with both. It ends with a switchover under load, and a comparison.
+Processor times are for each row: a payment has five. The collector's is what the primary's instances take more.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+ROWS_PER_PAYMENT = 5
+WARMUP_SECONDS = 5
+
+
+class Cluster:
+    def __init__(self, binary: str, directory: Path) -> None:
+        self.binary, self.directory = binary, directory
+
+    def command(self, words: str) -> list[str]:
+        return [self.binary, *words.split(), "--dir", str(self.directory)]
+
+    def ask(self, words: str) -> str:
+        done = subprocess.run(self.command(words), check=False, capture_output=True, text=True)
+        if done.returncode:
+            raise SystemExit(f"conclave {words}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def status(self) -> Any:
+        return json.loads(self.ask("status --json"))
+
+    def pids(self, kind: str) -> list[int]:
+        return [process["pid"] for process in self.status()[kind]]
+
+    def commits(self) -> int:
+        return sum(instance["activity"]["transactions"]["commits"] for instance in self.status()["instances"])
+
+    @contextlib.contextmanager
+    def running(self, words: str) -> Iterator[subprocess.Popen[bytes]]:
+        with subprocess.Popen(self.command(words), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+
+def processor_seconds(pids: list[int]) -> float:
+    fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
+    return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def readers(primary: Cluster) -> dict[str, Any]:
+    found = (primary.status()["stream"] or {"readers": {}})["readers"]
+    return {"standby" if name.startswith("standby:") else "archive": reader for name, reader in found.items()}
+
+
+def measure(flags: argparse.Namespace, primary: Cluster, others: dict[str, list[int]]) -> str:
+    groups = {"primary": primary.pids("instances"), "its disks": primary.pids("disks")} | others
+    result, rate = primary.directory / "run.json", f"--rate {flags.rate}" if flags.rate else ""
+    words = f"bench --steps run --warmup {WARMUP_SECONDS}s --duration {flags.seconds}s {rate} {flags.bench}"
+    lags: dict[str, list[float]] = {}
+    with primary.running(f"{words} --json {result}") as bench:
+        time.sleep(WARMUP_SECONDS + 1)
+        commits, before = primary.commits(), {name: processor_seconds(pids) for name, pids in groups.items()}
+        end = time.monotonic() + flags.seconds - 1
+        while time.monotonic() < end:
+            asked = time.time()
+            for name, reader in readers(primary).items():
+                lags.setdefault(name, []).append(asked - reader["through"] / 1e6)
+            time.sleep(0.13)
+        rows = ROWS_PER_PAYMENT * (primary.commits() - commits)
+        spent = [f"{name} {(processor_seconds(pids) - before[name]) / rows * 1e6:.2f}" for name, pids in groups.items()]
+        if bench.wait():
+            raise SystemExit("the payments have failed")
+    run = json.loads(result.read_text())["run"]
+    behind = [f"; {name} behind {statistics.median(it):.2f} s, at most {max(it):.2f}" for name, it in lags.items()]
+    speed = f"{run['settled_per_second']:.0f}/s, p99 {run['latency']['p99_ms']:.1f} ms"
+    return f"{speed}; µs a row: {', '.join(spent)}{''.join(behind)}"
+
+
+def play(flags: argparse.Namespace, has_readers: bool) -> None:
+    with contextlib.ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="conclave-stream.", dir=flags.scratch)))
+        primary, standby = (Cluster(flags.binary, scratch / name) for name in ("primary", "standby"))
+        primary.ask(f"up --detach --port {flags.port} {flags.primary}")
+        stack.callback(primary.ask, "down")
+        primary.ask("bench --steps load")
+        if not has_readers:
+            print("alone:", measure(flags, primary, {}), flush=True)
+            return
+        peer = f"--peer {primary.directory}"
+        standby.ask(f"init --port {flags.port + 1000} {flags.standby}")
+        standby.ask(f"standby create {scratch}/backups {peer}")
+        standby.ask("up --detach")
+        stack.callback(standby.ask, "down")
+        relay = stack.enter_context(standby.running(f"standby follow {peer}"))
+        archiver = stack.enter_context(primary.running(f"archive {scratch}/backups"))
+        while sum(reader["has_base"] for reader in readers(primary).values()) < 2:
+            time.sleep(0.2)
+        others = {"standby": standby.pids("instances"), "its own disks": standby.pids("disks")}
+        print("with both:", measure(flags, primary, others | {"commands": [relay.pid, archiver.pid]}), flush=True)
+        with primary.running(f"bench --steps run --duration 10m {f'--rate {flags.rate}' * bool(flags.rate)} {flags.bench}"):
+            time.sleep(WARMUP_SECONDS)
+            print(" ", standby.ask(f"standby switchover {peer}").partition(". ")[2], end="")
+        began = time.monotonic()
+        print(" ", standby.ask(f"standby compare {peer}").strip(), f"That took {time.monotonic() - began:.1f} s.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary")
+    parser.add_argument("--rate", type=int, help="payments offered each second")
+    parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--primary", default="--instances 4 --disks 6 --cache 2GiB", help="flags for `init`")
+    parser.add_argument("--standby", default="--instances 2 --disks 6 --cache 2GiB", help="likewise")
+    parser.add_argument("--bench", default="--connections 400 --pipeline 16", help="flags for the payments")
+    parser.add_argument("--port", type=int, default=21000)
+    parser.add_argument("--scratch", default=os.environ.get("TMPDIR", "/var/tmp"))
+    flags = parser.parse_args()
+    for _ in range(flags.rounds):
+        for has_readers in (False, True):
+            play(flags, has_readers)
+
+
+if __name__ == "__main__":
+    main()
