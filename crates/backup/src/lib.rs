@@ -24,7 +24,8 @@
 //! 4. **Only a whole, sound backup is used.** Files are durable before they are listed, the manifest
 //!    comes last, and each frame's checksum covers its file's identity and its place there. A page
 //!    whose versions have a gap is an error too, and so is the absence of one that the trees have used.
-//!    A backup is read back in this way before it counts as finished. (`part`, `rebuild`)
+//!    A backup is read back in this way before it counts as finished, but of the runs that it shares only a part.
+//!    (`part`, `rebuild`)
 //! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
 //!    can join until it is finished. (`restore`)
 //! 6. **Memory does not grow with the pages.** Redo is stored in files sorted by page, and a restore
@@ -38,7 +39,7 @@
 //!    the disks have been put back from copies. (`base`)
 //! 9. **A backup's own pages and redo are of one history.** The disks can have been put back only
 //!    before a cold start, so after any cold start they begin again. (`take`)
-//! 10. **A backup goes only once the latest has been read in full,** the runs that it shares included,
+//! 10. **A backup goes only once the latest has been found sound** in all that the two do not share,
 //!     and only one command changes a directory at a time. (`series`, `folder`, `bucket`)
 //! 11. **A restore to a time applies each commit up to then that its backup lacks, or fails.** The backup notes where
 //!     the logs ended at its instant, and between which two segments of the stream that lies. Both must be in
@@ -210,8 +211,10 @@ pub struct Settings {
     pub part_bytes: usize,
     /// What a restore reads ahead in the pages, and again in all runs of redo together.
     pub read_ahead_bytes: usize,
-    /// Batches that a restore writes at once.
+    /// Batches of pages that a restore writes at once. Of runs it writes a quarter as many for each disk.
     pub writes: usize,
+    /// A backup reads again at least about this much of the runs that it shares.
+    pub reread_bytes: u64,
     /// How often the logs are looked at.
     pub poll_period: Duration,
     /// How often progress is recorded, for a later run to go on from.
@@ -242,6 +245,7 @@ impl Default for Settings {
             part_bytes: 128 << 20,
             read_ahead_bytes: 16 << 20,
             writes: 32,
+            reread_bytes: 4 << 20,
             poll_period: Duration::from_millis(200),
             save_period: Duration::from_secs(10),
             hold_limit: Duration::from_millis(20),

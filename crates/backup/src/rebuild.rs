@@ -10,7 +10,7 @@ use conclave_tree::Muster;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::part::{Kind, Reader};
-use crate::run::batches;
+use crate::run::read_all;
 use crate::{
     Contents, Error, Manifest, PageStream, Progress, Result, Settings, Store, Tally, base,
 };
@@ -39,11 +39,9 @@ pub async fn verify_contents(
         ..Progress::default()
     });
     let files = store.list().await?;
-    for piece in manifest.runs.iter().flat_map(|run| run.pieces(&files)) {
-        for blocks in batches(piece.blocks.clone(), settings.batch_pages) {
-            piece.read(&**store, blocks.clone()).await?;
-            progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
-        }
+    let note = |blocks| progress.update(|progress| progress.run_blocks.done += blocks);
+    for piece in Vec::from_iter(manifest.runs.iter().flat_map(|run| run.pieces(&files))) {
+        read_all(&**store, piece.batches(settings.batch_pages), note).await?;
     }
     let report = |pages| progress.update(|progress| progress.done_pages = pages);
     read_through(contents, settings, report).await

@@ -15,14 +15,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::rebuild::next_batch;
-use crate::run::{BLOCK, Piece, Run, batches};
+use crate::run::{BLOCK, Piece, Run};
 use crate::{Contents, Error, Progress, Result, Settings, Tally, archive, outcome_of};
 
 /// Exists from before the first page is restored until after the last.
 const BOOKMARK_FILE: &str = "db/restore";
-
-/// So that one run's file is made and zeroed while others are written.
-const RUNS_AT_ONCE: usize = 4;
 
 /// How far a restore has come. On disk it is one block: a CRC-32C of the rest, and this.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -187,8 +184,9 @@ impl Restore<'_> {
         let runs = self.contents.manifest.runs[place.bookmark.next_run..].to_vec();
         let write = |run: Run| self.write_run(run, run.pieces(&files));
         let (written, mut to_note) = futures::channel::mpsc::unbounded();
+        let at_once = self.group.status().await?.disks.len();
         let writing = async move {
-            let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
+            let mut writes = stream::iter(runs).map(write).buffered(at_once);
             while writes.try_next().await?.is_some() {
                 _ = written.unbounded_send(());
             }
@@ -217,20 +215,25 @@ impl Restore<'_> {
         if end < run.blocks {
             return Err(Error::Damaged(format!("a file of run {} has gone", run.id)));
         }
-        for piece in &pieces {
-            let write = |blocks| self.write_blocks(&file, piece, blocks);
-            let batches = stream::iter(batches(piece.blocks.clone(), self.settings.batch_pages));
-            let at_once = self.settings.writes.div_ceil(RUNS_AT_ONCE);
-            batches.map(write).buffer_unordered(at_once).try_collect::<()>().await?;
-        }
-        Ok(())
-    }
-
-    async fn write_blocks(&self, file: &File, piece: &Piece, blocks: Range<u64>) -> Result<()> {
-        let bytes = piece.read(&**self.contents.store, blocks.clone()).await?;
-        file.write(blocks.start * BLOCK, bytes, Priority::Read).await?;
-        self.progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
-        Ok(())
+        // Each batch is a task, so that all threads decrypt and verify.
+        let file = Arc::new(file);
+        let write = |(piece, blocks): (Piece, Range<u64>)| {
+            let (store, file, progress) =
+                (self.contents.store.clone(), file.clone(), self.progress.clone());
+            outcome_of(self.runtime.spawn_owned(async move {
+                let bytes = piece.read(&*store, blocks.clone()).await?;
+                file.write(blocks.start * BLOCK, bytes, Priority::Read).await?;
+                progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
+                Ok(())
+            }))
+        };
+        let batches =
+            Vec::from_iter(pieces.iter().flat_map(|it| it.batches(self.settings.batch_pages)));
+        stream::iter(batches)
+            .map(write)
+            .buffer_unordered(self.settings.writes.div_ceil(4))
+            .try_collect()
+            .await
     }
 
     async fn write_pages(&self, place: &mut Place) -> Result<()> {

@@ -8,11 +8,14 @@ use bytes::Bytes;
 use conclave_runs::{RunId, verify_block};
 use conclave_storage::RUN_FILE_PREFIX;
 use conclave_types::BLOCK_SIZE;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, Store};
 
 const PREFIX: &str = "run-";
+const READS_AT_ONCE: usize = 16;
 pub(crate) const BLOCK: u64 = BLOCK_SIZE as u64;
 
 /// A run that the database lists.
@@ -61,6 +64,12 @@ impl Piece {
         piece_name(self.run, self.blocks.start)
     }
 
+    /// Its blocks, in parts of at most `size`.
+    pub fn batches(&self, size: u64) -> impl Iterator<Item = (Self, Range<u64>)> + use<> {
+        let piece = self.clone();
+        batches(self.blocks.clone(), size).map(move |blocks| (piece.clone(), blocks))
+    }
+
     /// Reads and verifies some of its blocks.
     pub async fn read(&self, store: &dyn Store, blocks: Range<u64>) -> Result<Bytes> {
         let offset = |block: u64| (block - self.blocks.start) * BLOCK;
@@ -74,6 +83,24 @@ impl Piece {
                 offset(place)
             ))),
         }
+    }
+}
+
+/// Reads and verifies `batches`, several at a time, and reports the blocks of each.
+pub(crate) async fn read_all(
+    store: &dyn Store,
+    batches: impl IntoIterator<Item = (Piece, Range<u64>), IntoIter: Send>,
+    report: impl Fn(u64),
+) -> Result<()> {
+    let (mut batches, mut reads) = (batches.into_iter(), FuturesUnordered::new());
+    loop {
+        while reads.len() < READS_AT_ONCE
+            && let Some((piece, blocks)) = batches.next()
+        {
+            reads.push(async move { piece.read(store, blocks).await });
+        }
+        let Some(bytes) = reads.try_next().await? else { return Ok(()) };
+        report(bytes.len() as u64 / BLOCK);
     }
 }
 

@@ -30,6 +30,9 @@ use crate::{ERASE_LINE, WrongUsage, local, print, print_json};
 /// Enough to keep receiving while a file is sorted and checksummed.
 pub const THREADS: usize = 4;
 
+/// Enough for a restore to fill a link of 100 Gbit/s.
+const THREADS_MAX: usize = 16;
+
 #[derive(clap::Args)]
 pub struct Place {
     /// The backups' directory, on this machine, or s3://BUCKET/PREFIX.
@@ -271,7 +274,9 @@ impl Place {
     ) -> Result<()> {
         show_log(Level::WARN);
         let progress = Watched::default();
-        let outcome = Runtime::run(THREADS, async |runtime| {
+        let threads = std::thread::available_parallelism()
+            .map_or(THREADS, |it| it.get().clamp(THREADS, THREADS_MAX));
+        let outcome = Runtime::run(threads, async |runtime| {
             let (started, stop) = (runtime.now(), stop_requested()?);
             tokio::select! {
                 biased;

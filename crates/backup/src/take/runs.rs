@@ -9,15 +9,30 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Job, Pace, decode};
-use crate::run::{BLOCK, Piece, Run, batches, of_file};
+use crate::run::{BLOCK, Piece, Run, batches, of_file, read_all};
 use crate::service::PIN_LEASE;
-use crate::{Behind, Error, Request, Result, Tally, outcome_of};
+use crate::{Behind, Error, Request, Result, Series, Settings, Tally, outcome_of};
 
 /// What the store lacks of some runs.
 type Gaps = Vec<(RunId, Range<u64>)>;
 
 fn blocks_in(gaps: &Gaps) -> u64 {
     gaps.iter().map(|(_, blocks)| blocks.end - blocks.start).sum()
+}
+
+/// Of any so many backups in a row, one reads each block that they share.
+const TURNS_MAX: u64 = 32;
+
+/// What the backup with this `number` reads again of the `pieces` that it shares.
+fn share_of(number: u64, pieces: &[Piece], settings: &Settings) -> Vec<(Piece, Range<u64>)> {
+    let bytes: u64 = pieces.iter().map(|it| (it.blocks.end - it.blocks.start) * BLOCK).sum();
+    // With a power of two, no block misses its turn when the database grows or shrinks.
+    let turns = 1 << (bytes / settings.reread_bytes).clamp(1, TURNS_MAX).ilog2();
+    let of_piece = |piece: &Piece| {
+        let first = u64::from(crc32c::crc32c(piece.name().as_bytes())).wrapping_add(number) % turns;
+        piece.batches(settings.batch_pages).skip(first as usize).step_by(turns as usize)
+    };
+    pieces.iter().flat_map(of_piece).collect()
 }
 
 impl Job {
@@ -43,15 +58,22 @@ impl Job {
         }
     }
 
-    /// Reads the runs that this backup would share with earlier ones, and copies again what has rotted.
+    /// Reads a part of the runs that this backup would share with earlier ones, and the next backup another part. If any
+    /// of it has rotted, more may have: it then reads them all, and copies again what has.
     pub(super) async fn mend_shared_runs(&self) -> Result<()> {
         let files = self.store.list().await?;
         if files.keys().all(|name| of_file(name).is_none()) {
             return Ok(());
         }
         let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;
+        let pieces = Vec::from_iter(runs.iter().flat_map(|run| run.pieces(&files)));
+        let number = Series::read(&*self.store).await?.next_number();
+        let due = share_of(number, &pieces, &self.settings);
+        if read_all(&*self.store, due, |_| ()).await.is_ok() {
+            return Ok(());
+        }
         let (mut pace, mut saving) = (Pace::new(self), Behind::default());
-        for piece in runs.iter().flat_map(|run| run.pieces(&files)) {
+        for piece in pieces {
             // A bad sector is rot too. If the whole directory is at fault, the copying fails.
             let Err(error) = self.read_piece(&piece).await else { continue };
             tracing::warn!(%error, "a run is copied anew");
@@ -146,9 +168,26 @@ impl Job {
     }
 
     async fn read_piece(&self, piece: &Piece) -> Result<()> {
-        for blocks in batches(piece.blocks.clone(), self.settings.batch_pages) {
-            piece.read(&*self.store, blocks).await?;
+        read_all(&*self.store, piece.batches(self.settings.batch_pages), |_| ()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_backup_reads_a_small_share_and_those_in_a_row_read_everything_once() {
+        let run = conclave_types::codec::decode(&[2, 3, 4]).unwrap();
+        let pieces =
+            Vec::from_iter(batches(0..1_000_000, 30_000).map(|blocks| Piece { run, blocks }));
+        let mut read = Vec::new();
+        for number in 7..7 + TURNS_MAX {
+            let share = share_of(number, &pieces, &Settings::default());
+            assert!(share.iter().map(|(_, it)| it.end - it.start).sum::<u64>() < 40_000);
+            read.extend(share.into_iter().flat_map(|(_, blocks)| blocks));
         }
-        Ok(())
+        read.sort_unstable();
+        assert!(read.into_iter().eq(0..1_000_000));
     }
 }
