@@ -24,8 +24,11 @@ use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, W
 const PASS_ROWS: u64 = 1 << 28;
 /// The last age is not divided further.
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
-const SLICE_ROWS: usize = 1 << 22;
-const CONNECTIONS_PER_HOST: usize = 2;
+/// A pass has a slice for each connection, within these sizes.
+const SLICE_ROWS: Range<usize> = 1 << 19..1 << 21;
+const CONNECTIONS_PER_HOST: usize = 3;
+/// Loads into a table that is still small take turns. So these rows go first, by themselves.
+const FIRST_SLICE_ROWS: usize = 1 << 14;
 /// Each has a sum for every account.
 const SUMMING_THREADS: usize = 8;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
@@ -83,6 +86,8 @@ struct Pass {
     runs: Vec<Vec<Item>>,
     /// Where each slice begins, and where the last ends.
     cuts: Vec<Item>,
+    /// Whether the table may still be empty.
+    is_first: bool,
 }
 
 /// What the connections of one load share.
@@ -194,31 +199,37 @@ impl Bench {
             })
         };
         let runs = try_join_all((0..threads).map(sort_run)).await?;
-        let starts = runs[0].iter().copied().step_by(SLICE_ROWS.div_ceil(threads)).skip(1);
+        let rows = runs[0].len() * threads / self.loading_connections();
+        let step = rows.clamp(SLICE_ROWS.start, SLICE_ROWS.end).div_ceil(threads);
+        let first = if age.start == 0 { FIRST_SLICE_ROWS.div_ceil(threads) } else { step };
+        let starts = runs[0].iter().copied().skip(first).step_by(step);
         // Transfers of one rank are in no order of key, and slices that overlap have to be merged.
         let starts =
             starts.map(|it| if table == Table::Entries { it } else { Item::new(it.rank(), 0) });
         let cuts = [Item(0)].into_iter().chain(starts).chain([Item(u64::MAX)]).collect();
-        Ok(Pass { table, runs, cuts })
+        Ok(Pass { table, runs, cuts, is_first: age.start == 0 })
+    }
+
+    fn loading_connections(&self) -> usize {
+        self.dialer.target.hosts.len() * CONNECTIONS_PER_HOST
     }
 
     async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
         let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
         let openings = Arc::new(self.openings(&pass).await?);
-        let next = Arc::new(AtomicUsize::new(0));
-        let send_some = |instance| {
+        let send_some = |instance, next: &Arc<AtomicUsize>, count: usize| {
             let (pass, books, openings, next) =
                 (pass.clone(), books.clone(), openings.clone(), next.clone());
             self.on_thread(move |bench| async move {
-                let count = openings.len();
                 let take = move || Some(next.fetch_add(1, Relaxed)).filter(|&slice| slice < count);
                 let slices = std::iter::from_fn(take);
                 bench.send_slices(instance, &pass, slices, &openings, &books).await
             })
         };
-        let connections =
-            (self.dialer.target.hosts.len() * CONNECTIONS_PER_HOST).min(openings.len());
-        try_join_all((0..connections).map(send_some)).await.map(drop)
+        let (alone, count) = (usize::from(pass.is_first), openings.len());
+        send_some(0, &Arc::default(), alone).await?;
+        let (next, connections) = (Arc::new(alone.into()), self.loading_connections().min(count));
+        try_join_all((0..connections).map(|it| send_some(it, &next, count))).await.map(drop)
     }
 
     async fn send_slices(

@@ -24,7 +24,7 @@ use crate::{Bench, Options, Step};
 const PROBLEMS_MAX: usize = 10;
 
 /// A ledger is read in one part for each this much history, up to a few for each instance.
-const PART_HISTORY: u64 = 5_000_000;
+const PART_HISTORY: u64 = 1_000_000;
 const PARTS_PER_INSTANCE: u64 = 4;
 
 const PROGRESS_ROWS: u64 = 1000;

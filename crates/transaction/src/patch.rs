@@ -261,6 +261,11 @@ impl Database {
         patch: &Patch,
         direction: Direction,
     ) -> Result<Option<KeyBuffer>> {
+        if let Some(keys) = patch.keys()
+            && self.is_left_to_runs(tree, &keys).await?
+        {
+            return Ok(None);
+        }
         let mut reader = patch.reader_of(KeyRange::all(), direction);
         while !reader.rest().is_empty() {
             let entries = reader.next(self).await?.ordered(direction);

@@ -50,6 +50,16 @@ impl Database {
         Ok(copied.rows.overlaid(Direction::Forward, found.map(|(key, it)| (*key, it.as_deref()))))
     }
 
+    /// Whether one leaf has all of `range`, and leaves it to the runs.
+    pub(crate) async fn is_left_to_runs(&self, tree: TreeId, range: &KeyRange) -> Result<bool> {
+        let (source, forest) = ((tree, Fetch::Borrow), &self.0.forest);
+        let copies = forest.copy_leaves(source, &range.low, None, Direction::Forward, 1).await?;
+        let leaf = copies[0].leaf();
+        Ok(leaf.high().is_none_or(|high| &range.high[..] <= high)
+            && leaf.marks().trimmed > Generation::NONE
+            && leaf.range(&range.low, None).next().is_none())
+    }
+
     /// Those of these ascending keys for which the leaves do not defer to the runs.
     pub(crate) async fn decided_by_leaves<'a>(
         &self,
