@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build deb try-installs check test-runner demo scorecard instructions audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
+.PHONY: build deb try-installs check test-runner demo scorecard instructions thousandth audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -28,6 +28,13 @@ instructions: build
 	@scripts/require.sh valgrind valgrind --version
 	@scripts/require.sh python3-psycopg /usr/bin/python3 -c 'import psycopg'
 	scripts/instructions.py --cases all --check $(FLAGS) target/release/conclave
+
+# A thousandth of 12 TB under retention, with runs, caches and accounts in proportion. It takes four hours and 40 GB of disk.
+# For a tenth of that: make thousandth SECONDS_KEPT=350
+SECONDS_KEPT ?= 3500
+thousandth: build
+	@scripts/require.sh postgresql-client psql --version
+	ACCOUNTS=1000000 TUNING='delta = "1MiB"' UP_FLAGS='--instances 8 --disks 24 --cache 512MiB' scripts/retire.sh $(SECONDS_KEPT) 40000
 
 # .config/nextest.toml says which tests each profile has, and how long one may take.
 check: lint test-runner
