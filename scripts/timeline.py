@@ -53,7 +53,9 @@ def describe(samples: list[Any]) -> str:
 
     waits: Counter[str] = Counter()
     for one in samples:
-        waits.update({it["wait"]: it["fraction"] * 100 / len(samples) for it in one["waits"]})
+        waits.update(
+            {it["wait"]: it["fraction"] * 100 / len(samples) for it in one["waits"]}
+        )
     longest = ",".join(f"{name[:8]}{share:.0f}" for name, share in waits.most_common(2))
     disks = [it["work"] for one in samples for it in one["disks"] if it.get("work")]
     written = sum(it["bytes_written"] for it in disks) / len(samples) / 1e6
@@ -77,9 +79,14 @@ def main(pattern: str, period: float) -> None:
             if one := sample(pattern):
                 samples.append(one)
         seconds = time.monotonic() - began
-        busy, stolen = ((a - b) / seconds for a, b in zip(processor_seconds(), before, strict=True))
+        busy, stolen = (
+            (a - b) / seconds for a, b in zip(processor_seconds(), before, strict=True)
+        )
         if any(it["total"]["commits"] > 1000 for it in samples):
-            print(f"{describe(samples)} c{busy:.0f}/{stolen:.0f}/{max(gaps) * 1000:.0f}", flush=True)
+            print(
+                f"{describe(samples)} c{busy:.0f}/{stolen:.0f}/{max(gaps) * 1000:.0f}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

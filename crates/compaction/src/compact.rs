@@ -1,57 +1,40 @@
 //! Compacting runs, away from the hub.
+//!
+//! Every member that compacts works out the same plan from a tree's manifest, and takes the merges whose lots
+//! fall to it. Members that disagree only waste some work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use conclave_runs::{Compaction, Edit, Levels, NewRun, Pace, Purpose, RunId};
+use conclave_runs::{Compaction, Edit, Levels, Pace, Purpose, RunId};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result, TreeId};
-use conclave_types::Member;
+use conclave_types::{Level, Member};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::Compactor;
+use crate::pacing::{Arrivals, Pressure};
 use crate::room::Room;
-use crate::{Compactor, Settings};
 
-/// This member's compactions under way.
-#[derive(Default)]
-struct Busy {
-    compactions: usize,
-    inputs: BTreeSet<RunId>,
+/// One of this member's compactions under way.
+struct Job {
+    tree: TreeId,
+    inputs: Vec<RunId>,
+    bytes: u64,
+    takes_flushed_runs: bool,
+    pace: Pace,
 }
 
-/// A merge is at least this much quicker than its tree grows. Each byte is merged about a dozen times, and
-/// the merges of one tree mostly take turns.
-const PACE_PER_GROWTH: u64 = 8;
-
-/// The size of each tree's runs, and what has been added to them within about `Settings::debt_horizon`.
-#[derive(Default)]
-struct Arrivals(BTreeMap<TreeId, (u64, u64)>);
-
-impl Arrivals {
-    /// To be called once for each tick.
-    fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
-        let kept = 1.0 - settings.tick.div_duration_f64(settings.debt_horizon);
-        let update = |(tree, size): (TreeId, u64)| {
-            let (before, recent) = self.0.get(&tree).copied().unwrap_or((size, 0));
-            (tree, (size, (recent as f64 * kept) as u64 + size.saturating_sub(before)))
-        };
-        self.0 = sizes.map(update).collect();
-    }
-
-    /// The debt for which a merge of so many bytes would keep up with the tree.
-    fn as_debt(&self, tree: TreeId, input_bytes: u64) -> u64 {
-        (self.0[&tree].1 * PACE_PER_GROWTH).saturating_sub(input_bytes)
-    }
-}
+/// By their first inputs.
+type Jobs = BTreeMap<RunId, Job>;
 
 impl Compactor {
     pub(crate) async fn keep_compacting(self) {
-        let busy = Arc::new(Mutex::new(Busy::default()));
-        let mut arrivals = Arrivals::default();
+        let (jobs, mut arrivals) = (Arc::new(Mutex::new(Jobs::new())), Arrivals::default());
         loop {
             self.runtime().sleep(self.settings.tick).await;
             let (mut members, me, room) =
@@ -61,59 +44,108 @@ impl Compactor {
                 manifests.iter().map(|(&tree, it)| (tree, it.levels.bytes())),
                 &self.settings,
             );
-            let mut compactions_max = self.settings.compactions_max;
             if room.is_tight {
                 // Several at once could each take a part of the headroom, and all fail.
                 members.truncate(1);
-                compactions_max = 1;
             }
-            // The trees are dealt out in turn. Members that disagree on that only waste some work.
-            let dealt = manifests.into_iter().zip(members.iter().cycle());
-            let is_mine = |member| member == me || self.runtime().buggify("compaction: a rival");
-            let mut trees = Vec::from_iter(dealt.filter(|(_, it)| is_mine(**it)).map(|it| it.0));
-            trees.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.levels.depth()));
-            for (tree, manifest) in trees {
-                self.retirement.lock().note_dealt(tree);
-                let mut state = busy.lock();
-                if state.compactions < compactions_max
-                    && let Some(compaction) =
-                        self.choose((tree, &manifest.levels), &state.inputs, room)
-                {
-                    state.compactions += 1;
-                    state.inputs.extend(compaction.input_ids());
-                    let debt = manifest.levels.debt_bytes()
-                        + self.retirement.lock().debt_bytes(tree, &manifest.levels);
-                    let debt = debt.max(arrivals.as_debt(tree, compaction.input_bytes()));
-                    self.runtime().spawn(self.clone().work_on(
-                        tree,
-                        compaction,
-                        debt,
-                        busy.clone(),
-                    ));
+            // A member of release 0.3 looks only at the trees that it is dealt whole.
+            let are_shared = self.membership().view().level >= Level::V0_4;
+            let sharers = if are_shared { members.len().max(1) } else { 1 };
+            let mut trees = Vec::from_iter(manifests.into_iter().enumerate());
+            trees.sort_by_key(|(_, (_, manifest))| std::cmp::Reverse(manifest.levels.depth()));
+            for (turn, (tree, manifest)) in trees {
+                let share =
+                    members.iter().cycle().skip(turn).take(sharers).position(|&it| it == me);
+                let is_rival = self.runtime().buggify("compaction: a rival");
+                let is_mine = |it: &Compaction| {
+                    is_rival || share == Some((it.lot() % sharers as u64) as usize)
+                };
+                if is_rival || share.is_some() {
+                    self.retirement.lock().note_dealt(tree);
+                    self.start_next((tree, &manifest.levels), &jobs, room, is_mine);
+                }
+                for job in jobs.lock().values().filter(|job| job.tree == tree) {
+                    let pressure = Pressure {
+                        growth: arrivals.per_second(tree, &self.settings),
+                        depth: manifest.levels.depth(),
+                        merges: manifest.levels.due_compactions().len().clamp(1, sharers),
+                        owed_bytes: self.owed_bytes((tree, &manifest.levels), room)
+                            / sharers as u64,
+                    };
+                    job.pace
+                        .set(pressure.pace((job.bytes, job.takes_flushed_runs), &self.settings));
                 }
             }
         }
     }
 
+    /// What must be merged for the sake of space.
+    fn owed_bytes(&self, (tree, levels): (TreeId, &Levels), room: Room) -> u64 {
+        if room.is_tight { levels.bytes() } else { self.retirement.lock().debt_bytes(tree, levels) }
+    }
+
+    fn start_next(
+        &self,
+        (tree, levels): (TreeId, &Arc<Levels>),
+        shared: &Arc<Mutex<Jobs>>,
+        room: Room,
+        is_mine: impl Fn(&Compaction) -> bool,
+    ) {
+        let mut jobs = shared.lock();
+        // Flushed runs have places of their own, or they would pile up behind long merges.
+        let has_place = |for_flushed: bool| match room.is_tight {
+            true => jobs.is_empty(),
+            false => {
+                let alike = jobs.values().filter(|job| job.takes_flushed_runs == for_flushed);
+                alike.count() < self.settings.compactions_max
+            }
+        };
+        let busy = BTreeSet::from_iter(jobs.values().flat_map(|job| &job.inputs).copied());
+        let may =
+            |it: &Compaction| is_mine(it) && has_place(it.takes_flushed_runs()) && it.avoids(&busy);
+        let Some(compaction) = self.choose((tree, levels), room, may) else { return };
+        let (inputs, pace) =
+            (Vec::from_iter(compaction.input_ids()), Pace::new(self.settings.least_pace));
+        let (first, takes_flushed_runs) = (inputs[0], compaction.takes_flushed_runs());
+        jobs.insert(
+            first,
+            Job {
+                tree,
+                inputs,
+                bytes: compaction.input_bytes(),
+                takes_flushed_runs,
+                pace: pace.clone(),
+            },
+        );
+        let (work, shared) = (self.clone().work_on(tree, compaction, pace), shared.clone());
+        self.runtime().spawn(work.map(move |()| drop(shared.lock().remove(&first))));
+    }
+
     fn choose(
         &self,
         (tree, levels): (TreeId, &Arc<Levels>),
-        busy: &BTreeSet<RunId>,
         room: Room,
+        may: impl Fn(&Compaction) -> bool,
     ) -> Option<Compaction> {
-        let purge = || levels.next_purge(busy).filter(|_| room.is_full);
+        let planned = std::cell::LazyCell::new(|| {
+            let inputs = levels.due_compactions().flat_map(|it| Vec::from_iter(it.input_ids()));
+            BTreeSet::from_iter(inputs)
+        });
+        let is_free = |it: &Compaction| may(it) && it.avoids(&planned);
+        let purge = || room.is_full.then(|| levels.purges().find(is_free))?;
         let gather =
-            || levels.next_gathering(busy, self.extent_size()).filter(|_| self.is_padded());
+            || levels.gatherings(self.extent_size()).find(is_free).filter(|_| self.is_padded());
         let bytes = match self.runtime().buggify("compaction: there is little room") {
             true => levels.bytes() / 4,
             false => room.compaction_bytes,
         };
         let retirement = self.retirement.lock();
-        let retire = |is_urgent| retirement.next_compaction((tree, levels), busy, is_urgent);
         // On full disks it comes first, as it needs the least room and frees the most.
-        let compaction = (room.is_full.then(|| retire(true)).flatten())
-            .or_else(|| levels.next_compaction(busy))
-            .or_else(|| retire(false))
+        let urgent = room.is_full.then(|| retirement.next_compaction((tree, levels), &may, true));
+        let compaction = (urgent.flatten())
+            .or_else(|| levels.due_compactions().find(&may))
+            .or_else(|| levels.burials().find(is_free))
+            .or_else(|| retirement.next_compaction((tree, levels), is_free, false))
             .or_else(purge)
             .or_else(gather)?;
         Some(compaction.within(bytes).expiring(retirement.expiry(tree)))
@@ -129,19 +161,13 @@ impl Compactor {
         members
     }
 
-    async fn work_on(
-        self,
-        tree: TreeId,
-        compaction: Compaction,
-        debt: u64,
-        busy: Arc<Mutex<Busy>>,
-    ) {
+    async fn work_on(self, tree: TreeId, compaction: Compaction, pace: Pace) {
         let began = self.runtime().now();
-        match self.compact(tree, &compaction, debt).await {
+        match self.compact(tree, &compaction, pace).await {
             Ok(()) => {
                 let (bytes, rank) = (compaction.input_bytes(), compaction.target());
                 let elapsed = self.runtime().now() - began;
-                tracing::info!(%tree, %rank, bytes, debt, ?elapsed, "compacted runs");
+                tracing::info!(%tree, %rank, bytes, ?elapsed, "compacted runs");
             }
             Err(error) => {
                 self.rest_after(&error, "a compaction", tree).await;
@@ -153,20 +179,17 @@ impl Compactor {
         }
         // The next must not be chosen from the runs as they were.
         let _ = self.database().read_manifest(tree).await;
-        let mut busy = busy.lock();
-        busy.compactions -= 1;
-        compaction.input_ids().for_each(|id| _ = busy.inputs.remove(&id));
     }
 
-    /// Carries out and publishes `compaction`, the quicker the greater its tree's `debt`.
-    pub async fn compact(&self, tree: TreeId, compaction: &Compaction, debt: u64) -> Result<()> {
+    /// Carries out and publishes `compaction`.
+    pub async fn compact(&self, tree: TreeId, compaction: &Compaction, pace: Pace) -> Result<()> {
         if let Some(edit) = compaction.as_move() {
             self.runtime().probe("compaction: runs were moved down as they were");
             return self.publish_edit(tree, compaction, &edit).await;
         }
         let turn = self.take_headroom_turn().await;
         let purpose = if turn.is_some() { Purpose::Compacting } else { Purpose::Merging };
-        let outputs = self.merge(tree, compaction, (debt, purpose)).await?;
+        let outputs = compaction.merge((self.prefixers)(tree).await, pace, purpose).await?;
         self.runtime().probe("compaction: merged");
         if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {
             self.clone().delete(compaction.input_ids().collect(), self.settings.delete_delay).await;
@@ -197,18 +220,6 @@ impl Compactor {
         Some(self.headroom_turn.clone().lock_owned().await)
     }
 
-    async fn merge(
-        &self,
-        tree: TreeId,
-        compaction: &Compaction,
-        (debt, purpose): (u64, Purpose),
-    ) -> Result<Vec<NewRun>> {
-        let owed = (compaction.input_bytes() + debt) as f64;
-        let pace = (owed / self.settings.debt_horizon.as_secs_f64()) as u64;
-        let pace = Pace::new(pace.max(self.settings.least_pace));
-        Ok(compaction.merge((self.prefixers)(tree).await, pace, purpose).await?)
-    }
-
     /// `Conflict` means that the edit surely has not been made.
     async fn publish_edit(&self, tree: TreeId, compaction: &Compaction, edit: &Edit) -> Result<()> {
         if !self.database().publish_compaction(tree, edit, compaction.target()).await? {
@@ -228,24 +239,5 @@ impl Compactor {
             }
             self.runtime().probe("compaction: a run was deleted");
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_pace_follows_a_trees_growth_and_not_its_size() {
-        let (settings, mut arrivals, mut size) =
-            (Settings::default(), Arrivals::default(), 1 << 40);
-        let mut pace_after = |bytes_per_tick| {
-            for _ in 0..2000 {
-                size += bytes_per_tick;
-                arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
-            }
-            arrivals.as_debt(TreeId::ROOT, 0) / settings.debt_horizon.as_secs() / 1_000_000
-        };
-        assert_eq!([0, 1_000_000, 0].map(&mut pace_after), [0, 79, 0]);
     }
 }

@@ -8,7 +8,8 @@
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
-//! | `compact` | the members that are no homes, or else all | merge runs, at a pace that follows the debt and the growth |
+//! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
+//! | `pacing` | the same | merges follow the growth of their tree, and hurry when it is deep |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
@@ -37,6 +38,7 @@ mod check;
 mod compact;
 mod flush;
 mod memory;
+mod pacing;
 mod report;
 mod retire;
 mod retrieve;
@@ -80,11 +82,11 @@ pub struct Settings {
     pub trim_delay: Duration,
     /// A tree with so many layers of runs is not flushed.
     pub depth_max: usize,
-    /// How many compactions one member does at a time.
+    /// How many compactions one member does at a time, and how many more of flushed runs.
     pub compactions_max: usize,
-    /// A compaction aims to pay its tree's debt, and its own share of it, in this long,
+    /// Growth is averaged over this long, and expired rows are to be dropped within it.
     pub debt_horizon: Duration,
-    /// but writes at least so many bytes a second, as does a flush.
+    /// A compaction writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,

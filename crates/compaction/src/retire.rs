@@ -20,6 +20,9 @@ const AGES_PER_BLOCK: usize = 8;
 /// The horizons are read again after so many runs of a tree have been sampled.
 const SAMPLES_PER_ROUND: usize = 64;
 
+/// So many of the most expired runs are dealt out at a time.
+const CANDIDATES_MAX: usize = 64;
+
 /// The aged trees that this member compacts.
 #[derive(Default)]
 pub(crate) struct Retirement {
@@ -64,7 +67,7 @@ impl Retirement {
     pub fn next_compaction(
         &self,
         (tree, levels): (TreeId, &Arc<Levels>),
-        busy: &BTreeSet<RunId>,
+        may: impl Fn(&Compaction) -> bool,
         is_urgent: bool,
     ) -> Option<Compaction> {
         if !is_urgent && self.debt_bytes(tree, levels) == 0 {
@@ -74,8 +77,14 @@ impl Retirement {
         let mut runs = Vec::from_iter(levels.runs().map(|(_, run)| (share(run), run.meta().id)));
         runs.retain(|&(share, _)| share > 0);
         runs.sort_unstable();
-        let mut compactions = runs.iter().rev().filter_map(|&(_, id)| levels.rewriting(id));
-        compactions.find(|it| it.input_ids().all(|id| !busy.contains(&id)))
+        // All members see the same samples, and so leave alone what another has more reason to take.
+        let (greatest, mut taken) = (runs.last()?.0, BTreeSet::new());
+        let best = runs.iter().rev().take(CANDIDATES_MAX).take_while(|it| it.0 >= greatest / 2);
+        best.filter_map(|&(_, id)| levels.rewriting(id)).find(|compaction| {
+            let is_free = compaction.avoids(&taken);
+            taken.extend(compaction.input_ids());
+            is_free && may(compaction)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_compaction::{Compactor, Gate, Prefixers, Settings};
 use conclave_routing::Router;
 use conclave_runtime::{Bug, Runtime};
-use conclave_simulator::{World, catch_bug, simulate};
+use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::Options;
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
 use conclave_transaction::{
@@ -415,6 +415,56 @@ fn a_reader_that_waits_for_many_rows_of_runs_goes_on_with_a_snapshot() {
         })
         .unwrap();
     });
+}
+
+#[test]
+fn the_merges_of_one_tree_are_shared_and_outlast_members_that_die_in_them() {
+    let scenario = |world: World| async move {
+        let (cluster, nodes, tree) = start(&world, Settings::off()).await;
+        let step = ["compaction: merged", "compaction: published", "runs: a write began"];
+        let (step, mut model) = (step[world.seed() as usize % 3], Model::new());
+        let mut grow = async |layers: &Layers| {
+            let key = |_| (world.random_in(0..1 << 31) as u32).to_be_bytes().to_vec();
+            let (keys, mut writer) = (Vec::from_iter((0..12).map(key)), layers.database.begin());
+            committed!(writer, {
+                keys.iter().try_for_each(|key| writer.put(tree, key, &[7; 50]))?
+            })
+            .unwrap();
+            model.extend(keys.into_iter().map(|key| (key, vec![7; 50])));
+            // One that fails leaves its rows to the next.
+            let _ = layers.compactor.flush(tree).await;
+            world.sleep(Duration::from_secs(1)).await;
+        };
+        for _ in 0..40 {
+            grow(&nodes[0]).await;
+        }
+        let mergers = nodes.iter().filter(|it| it.compactor.statistics().compacted_bytes > 0);
+        assert!(mergers.count() > 1, "one member did all the merges");
+        let (victims, mut kills) = ([2, 3].map(|it| cluster.node(it)), 2);
+        let runtime = nodes[0].database.runtime().clone();
+        let has_struck = Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let striking = has_struck.clone();
+        world.observe(move |origin, Probe(name)| {
+            let victim = victims.iter().find(|it| it.name() == origin.process.name());
+            if let Some(victim) = victim.filter(|_| *name == step && kills > 0) {
+                kills -= 1;
+                striking.store(true, std::sync::atomic::Ordering::Relaxed);
+                victim.restart();
+            }
+        });
+        for _ in 0..40 {
+            grow(&nodes[0]).await;
+        }
+        runtime.sleep(Duration::from_secs(20)).await;
+        assert!(has_struck.load(std::sync::atomic::Ordering::Relaxed));
+        let levels = nodes[0].database.read_manifest(tree).await.unwrap().levels.clone();
+        assert!(levels.debt_bytes() == 0 && levels.depth() <= 7, "{} deep", levels.depth());
+        let mut reader = nodes[0].database.begin();
+        let all = || Cursor::prefix(tree, &[], Direction::Forward, Intent::Read);
+        let rows = committed!(reader, { drain(&mut reader, all(), 1000).await? }).unwrap();
+        assert!(rows.into_iter().eq(model));
+    };
+    simulate(0..6, scenario);
 }
 
 #[test]

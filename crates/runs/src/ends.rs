@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use conclave_types::{Direction, KeyRange, compare_keys, key_after};
+use conclave_types::{Direction, KeyBuffer, KeyRange, compare_keys, key_after};
+use prefetch_index::prefetch_index;
 
 use crate::heads::Heads;
 use crate::list::{Cursor, List, ListBuilder, Malformed};
@@ -42,9 +43,11 @@ impl EndsBuilder {
     }
 }
 
-/// One segment's list, in memory.
+/// The lists of all a run's segments, in memory and joined into one.
 pub(crate) struct Ends {
-    list: Box<[u8]>,
+    entries: Box<[u8]>,
+    /// Where each entry with a whole key begins.
+    offsets: Box<[u32]>,
     restarts: Heads,
 }
 
@@ -52,46 +55,65 @@ impl Ends {
     /// A range with more ends than this is searched from its other side.
     const STEPS_MAX: usize = 4;
 
-    /// If `list` makes no sense, every question is answered with [`Malformed`].
-    pub fn new(list: Box<[u8]>) -> Self {
-        let keys: Result<Vec<_>, _> = List::of_keys(&list)
-            .and_then(|it| (0..it.restart_count()).map(|at| it.key_at_restart(at)).collect());
-        match keys.map(|keys| Heads::of(keys.into_iter())) {
-            Ok(restarts) => Self { list, restarts },
-            Err(Malformed) => Self { list: Box::default(), restarts: Heads::default() },
+    /// If any of `lists` makes no sense, every question is answered with [`Malformed`].
+    pub fn new(lists: &[Box<[u8]>]) -> Self {
+        Self::join(lists).or_else(|_| Self::join(&[])).expect("no list is malformed")
+    }
+
+    fn join(lists: &[Box<[u8]>]) -> Result<Self, Malformed> {
+        let mut entries = Vec::with_capacity(lists.iter().map(|list| list.len()).sum());
+        let (mut offsets, mut keys) = (Vec::new(), Vec::new());
+        for list in lists {
+            let list = List::of_keys(list)?;
+            let (bytes, restarts) = list.parts();
+            for (restart, offset) in restarts.enumerate() {
+                offsets.push(u32::try_from(entries.len() + offset as usize).or(Err(Malformed))?);
+                keys.push(list.key_at_restart(restart)?);
+            }
+            entries.extend_from_slice(bytes);
         }
-    }
-
-    /// The first of two steps that have the processor load what [`Self::approach`] will read.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.restarts.prefetch_samples();
+        let restarts = Heads::of(keys.into_iter());
+        Ok(Self { entries: entries.into(), offsets: offsets.into(), restarts })
     }
 
     #[inline]
-    pub fn prefetch_near(&self, key: &[u8]) {
-        List::prefetch_offsets(&self.list, self.restarts.prefetch_block(key));
+    fn entries_from(&self, restart: usize) -> &[u8] {
+        self.offsets.get(restart).map_or(&[], |&offset| &self.entries[offset as usize..])
     }
 
-    /// Where the search for `key` begins. The processor is told to load that.
     #[inline]
-    pub fn approach(&self, key: &[u8]) -> usize {
-        let Ok(list) = List::of_keys(&self.list) else { return 0 };
-        let is_reached = |restart| list.key_at_restart(restart).is_ok_and(|it| it <= key);
-        let restart = self.restarts.rank(key, is_reached).saturating_sub(1);
-        list.prefetch_from(restart);
+    fn list_from(&self, restart: usize) -> List<'_> {
+        List::of_entries(self.entries_from(restart))
+    }
+
+    /// The first step towards `key`. The processor is told to load what [`Self::approach`] will read.
+    #[inline]
+    pub fn prefetch_near(&self, key: &[u8]) -> usize {
+        let near = self.restarts.approach(key);
+        [near.saturating_sub(1), near + 14]
+            .into_iter()
+            .for_each(|at| prefetch_index(&self.offsets, at));
+        near
+    }
+
+    /// Where the search for `key` begins, given the first step. The processor is told to load that.
+    #[inline]
+    pub fn approach(&self, near: usize, key: &[u8]) -> usize {
+        let is_reached = |at| self.list_from(at).key_at_restart(0).is_ok_and(|it| it <= key);
+        let restart = self.restarts.rank_from(near, key, is_reached).saturating_sub(1);
+        [0, 64, 128].into_iter().for_each(|at| prefetch_index(self.entries_from(restart), at));
         restart
     }
 
+    /// `key` must not be above the run's last.
     pub fn may_contain(&self, key: &[u8]) -> Result<bool, Malformed> {
-        match List::of_keys(&self.list)?.seek(self.approach(key), key)? {
-            Some(end) => Ok(key.starts_with(prefix_of(&end)?)),
-            None => Ok(false),
-        }
+        let restart = self.approach(self.prefetch_near(key), key);
+        let end = self.list_from(restart).seek(0, key)?.ok_or(Malformed)?;
+        Ok(key.starts_with(prefix_of(&end)?))
     }
 
-    /// Moves the start of `tail` past every key that the segment may have in it. Its end must lie between the
-    /// segment's first and last key, and `restart` be the [approach](Self::approach) to `from`, which is not above its start.
+    /// Moves the start of `tail` past every key that the run may have in it. Its end must lie between the
+    /// run's first and last key, and `restart` be the [approach](Self::approach) to `from`, which is not above its start.
     #[inline]
     pub fn skip_keys(
         &self,
@@ -99,7 +121,7 @@ impl Ends {
         tail: &mut KeyRange,
         ignores_open_group: bool,
     ) -> Result<(), Malformed> {
-        let mut end = List::of_keys(&self.list)?.seek(restart, from)?.ok_or(Malformed)?;
+        let mut end = self.list_from(restart).seek(0, from)?.ok_or(Malformed)?;
         for _ in 0..Self::STEPS_MAX {
             if compare_keys(&end.key, &tail.high).is_ge() {
                 if compare_keys(prefix_of(&end)?, &tail.high).is_lt() && !ignores_open_group {
@@ -117,22 +139,22 @@ impl Ends {
     }
 
     /// Moves the start of `rest` over the gap in which it lies, if it lies in one. It must lie between
-    /// the segment's first and last key.
+    /// the run's first and last key.
     pub fn skip_gap(&self, rest: &mut KeyRange, direction: Direction) -> Result<(), Malformed> {
-        let ends = List::of_keys(&self.list)?;
-        let (below, _) = ends.rank(rest.start(direction))?;
-        let mut cursor = if below > 0 { ends.at(below - 1)? } else { ends.cursor() };
-        let gap_start = key_after(&cursor.key);
-        if !cursor.advance()? {
-            return Ok(());
+        let start = rest.start(direction);
+        let is_below = |at| self.list_from(at).key_at_restart(0).is_ok_and(|it| it < start);
+        let restart = self.restarts.rank(start, is_below).saturating_sub(1);
+        let (mut cursor, mut last_below) = (self.list_from(restart).cursor(), None);
+        while cursor.advance()? && compare_keys(&cursor.key, start).is_lt() {
+            last_below = Some(KeyBuffer::from_slice(&cursor.key));
         }
         let gap_end = prefix_of(&cursor)?;
-        match direction {
-            Direction::Forward => rest.advance_to(gap_end, direction),
-            Direction::Backward if below > 0 && &rest.high[..] <= gap_end => {
-                rest.advance_to(&gap_start, direction);
+        match (direction, last_below) {
+            (Direction::Forward, _) => rest.advance_to(gap_end, direction),
+            (Direction::Backward, Some(last)) if &rest.high[..] <= gap_end => {
+                rest.advance_to(&key_after(&last), direction);
             }
-            Direction::Backward => {}
+            (Direction::Backward, _) => {}
         }
         Ok(())
     }

@@ -44,10 +44,13 @@ impl Levels {
             return self.sinking(move |run| run.meta().id == id).next();
         }
         let mut compaction = Compaction::new(self, vec![self.runs[at].clone()], Rank::BOTTOM);
-        // Runs would otherwise only ever get smaller.
-        let is_small = |run: &Run| run.meta().bytes() < compaction.run_bytes() / 2;
-        let next = self.runs.get(at + 1).filter(|it| is_small(&it.1) && is_small(&self.runs[at].1));
-        compaction.inputs.extend(next.cloned());
+        let least = compaction.run_bytes() / 2;
+        let is_small = |(_, run): &&(Rank, Arc<Run>)| run.meta().bytes() < least;
+        match is_small(&&self.runs[at]) {
+            // Runs would otherwise only ever get smaller.
+            true => compaction.inputs.extend(self.runs.get(at + 1).filter(is_small).cloned()),
+            false => compaction.lot = id.number,
+        }
         Some(compaction)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use conclave_runtime::Bug;
 use conclave_types::{Direction, KeyBuffer, KeyRange, number_type};
@@ -14,7 +14,8 @@ use crate::filter::KeyHash;
 use crate::heads::Heads;
 use crate::layout::{RunId, RunMeta};
 use crate::residency::Demand;
-use crate::run::{InMemory, Probe, Run, first_overlapping, reaching_beyond, surrounding};
+use crate::run::{Probe, Run, first_overlapping, reaching_beyond, surrounding};
+use crate::stack::Merge;
 use crate::{Result, Store};
 
 number_type! {
@@ -58,14 +59,17 @@ pub struct Levels {
     pub(crate) layers: Vec<Layer>,
     /// For each layer, of the first key of each run.
     lows: Vec<Heads>,
+    bytes: u64,
     pub(crate) demand: Arc<Demand>,
+    /// The merges that are due, once somebody has asked.
+    pub(crate) plan: OnceLock<Vec<Merge>>,
 }
 
 impl Store {
     /// The runs of a tree that has none yet.
     pub fn no_runs(&self) -> Arc<Levels> {
-        let (runs, layers, lows, demand) = Default::default();
-        Arc::new(Levels { store: self.clone(), runs, layers, lows, demand })
+        let (runs, layers, lows, bytes, demand, plan) = Default::default();
+        Arc::new(Levels { store: self.clone(), runs, layers, lows, bytes, demand, plan })
     }
 }
 
@@ -79,7 +83,7 @@ impl Levels {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.runs().map(|(_, run)| run.meta().bytes()).sum()
+        self.bytes
     }
 
     /// The most runs that a look-up has to consider.
@@ -105,7 +109,9 @@ impl Levels {
         let (store, demand) = (self.store.clone(), self.demand.clone());
         let layers = into_layers(&runs);
         let lows = |layer: &Layer| Heads::of(layer.iter().map(|run| &run.meta().keys.low[..]));
-        Arc::new(Self { lows: layers.iter().map(lows).collect(), layers, runs, store, demand })
+        let (lows, plan) = (layers.iter().map(lows).collect(), OnceLock::new());
+        let bytes = runs.iter().map(|(_, run)| run.meta().bytes()).sum();
+        Arc::new(Self { store, runs, layers, lows, bytes, demand, plan })
     }
 
     /// The same tree after `edit`.
@@ -191,29 +197,27 @@ impl Levels {
     pub fn empty_tail(&self, range: &KeyRange) -> KeyRange {
         self.demand.count(false);
         let mut tail = KeyRange::new(&range.low, &range.high);
-        let mut looks = SmallVec::<[(InMemory, usize); 8]>::new();
+        let mut residents = SmallVec::<[_; 8]>::new();
         for (layer, lows) in self.layers.iter().zip(&self.lows) {
-            if let Some(index) = reaching_beyond(lows, |at| &layer[at].meta().keys, &mut tail)
-                && let Some(segment) = layer[index].reaching_beyond(&mut tail)
-            {
-                looks.push((segment, 0));
+            if let Some(index) = reaching_beyond(lows, |at| &layer[at].meta().keys, &mut tail) {
+                residents.push(layer[index].resident.load());
             }
         }
-        let ends = || looks.iter().filter_map(|(segment, _)| segment.ends());
-        ends().for_each(|ends| ends.prefetch());
-        ends().for_each(|ends| ends.prefetch_near(&range.low));
-        for (segment, restart) in &mut looks {
-            *restart = segment.ends().map_or(0, |ends| ends.approach(&range.low));
+        // Each step is taken in all layers before the next, so that their misses of the processor's caches overlap.
+        let mut looks = SmallVec::<[_; 8]>::new();
+        for ends in residents.iter().filter_map(|it| it.ends.as_deref()) {
+            looks.push((ends, ends.prefetch_near(&range.low)));
+        }
+        for (ends, place) in &mut looks {
+            *place = ends.approach(*place, &range.low);
         }
         let is_hasty = self.store.runtime().planted(Bug::TailIgnoresOpenGroup);
-        for (segment, restart) in &looks {
-            let skipped = segment
-                .ends()
-                .map(|ends| ends.skip_keys((*restart, &range.low), &mut tail, is_hasty));
-            if skipped != Some(Ok(())) {
-                tail.exhaust(Direction::Forward);
-                break;
-            }
+        let is_known = looks.len() == residents.len()
+            && looks.iter().all(|(ends, restart)| {
+                ends.skip_keys((*restart, &range.low), &mut tail, is_hasty).is_ok()
+            });
+        if !is_known {
+            tail.exhaust(Direction::Forward);
         }
         tail
     }
@@ -243,25 +247,22 @@ pub(crate) fn skip_gap(layer: &[Arc<Run>], rest: &mut KeyRange, direction: Direc
     }
 }
 
-/// Each sorted level is a layer. A flushed run goes just above the flushed runs that it overlaps.
+/// Each run goes just above the older runs that it overlaps.
 pub(crate) fn into_layers(runs: &[(Rank, Arc<Run>)]) -> Vec<Layer> {
-    let (flushed, sorted) = runs.split_at(runs.partition_point(|(rank, _)| rank.is_flushed()));
     let mut layers: Vec<Vec<Arc<Run>>> = Vec::new();
-    for (_, run) in flushed.iter().rev() {
-        let keys = &run.meta().keys;
-        let overlaps = |layer: &Vec<Arc<Run>>| {
-            first_overlapping(layer, |it| &it.meta().keys, keys, Direction::Forward).is_some()
-        };
-        let height = layers.iter().rposition(overlaps).map_or(0, |below| below + 1);
-        layers.resize(layers.len().max(height + 1), Vec::new());
-        let index = layers[height].partition_point(|it| it.meta().keys.low < keys.low);
-        layers[height].insert(index, run.clone());
-    }
-    layers.reverse();
-    for level in sorted.chunk_by(|one, other| one.0 == other.0) {
+    for level in runs.chunk_by(|one, other| one.0 == other.0).rev() {
         let is_disjoint = level.is_sorted_by(|a, b| a.1.meta().keys.high <= b.1.meta().keys.low);
         assert!(is_disjoint, "invariant 4: the runs of rank {} overlap", level[0].0);
-        layers.push(level.iter().map(|(_, run)| run.clone()).collect());
+        for (_, run) in level {
+            let keys = &run.meta().keys;
+            let overlaps = |layer: &Vec<Arc<Run>>| {
+                first_overlapping(layer, |it| &it.meta().keys, keys, Direction::Forward).is_some()
+            };
+            let height = layers.iter().rposition(overlaps).map_or(0, |below| below + 1);
+            layers.resize(layers.len().max(height + 1), Vec::new());
+            let index = layers[height].partition_point(|it| it.meta().keys.low < keys.low);
+            layers[height].insert(index, run.clone());
+        }
     }
-    layers.into_iter().map(Layer::from).collect()
+    layers.into_iter().rev().map(Layer::from).collect()
 }

@@ -10,7 +10,7 @@
 //! | `filter`, `ends`, `heads` | proving without I/O that a key, or a range of keys, is absent |
 //! | `writer`, `run` | making one run, and looking into one |
 //! | `levels`, `many`, `scan` | looking into all the runs of a tree |
-//! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
+//! | `stack`, `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
 //! | `expiry` | rows that count as tombstones from some time on |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
@@ -31,7 +31,7 @@
 //!    overlap. [`Levels::admits`] refuses an edit that would break this.
 //! 5. **A merge loses nothing.** It drops a tombstone, or a row that has expired, only if no older run can hold the key, and checks
 //!    that the count and the hash of its inputs equal those of what it wrote and dropped.
-//! 6. **Memory does not grow with the data,** but for 160 bytes for each segment of about 2 MiB. The
+//! 6. **Memory does not grow with the data,** but for 170 bytes for each segment of about 2 MiB. The
 //!    filters give way to those.
 //! 7. **Only a filter that has been tested says "absent".** The writer tries every key on it, and puts
 //!    its checksum into the directory. One that differs from that says "maybe". (`seal`)
@@ -54,6 +54,7 @@ mod residency;
 mod run;
 mod scan;
 mod seal;
+mod stack;
 mod store;
 mod verify;
 mod writer;
@@ -111,9 +112,7 @@ pub struct Settings {
     pub read_ahead_blocks: usize,
     /// A compaction writes runs of this size, or larger ones for a tree of thousands.
     pub run_bytes: u64,
-    /// The least that the newest sorted level is meant to hold.
-    pub level_bytes: u64,
-    /// How much larger each level is meant to be than the one above it.
+    /// Runs are merged into older ones that are at most so many times as large.
     pub level_ratio: u64,
     /// Flushed runs are merged into the levels when so many lie on top of each other.
     pub flushed_depth: usize,
@@ -129,9 +128,8 @@ impl Default for Settings {
             write_blocks: 32,
             read_ahead_blocks: 32,
             run_bytes: 64 << 20,
-            level_bytes: 128 << 20,
-            level_ratio: 8,
-            flushed_depth: 4,
+            level_ratio: 2,
+            flushed_depth: 2,
         }
     }
 }
@@ -146,9 +144,6 @@ impl Settings {
             write_blocks: 2,
             read_ahead_blocks: 2,
             run_bytes: 24 << 10,
-            level_bytes: 16 << 10,
-            level_ratio: 3,
-            flushed_depth: 2,
             ..Self::default()
         }
     }

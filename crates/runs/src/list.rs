@@ -14,7 +14,6 @@
 use std::cmp::Ordering;
 
 use conclave_types::{KeyBuffer, common_prefix_length, compare_keys};
-use prefetch_index::prefetch_index;
 
 const RESTART_INTERVAL: usize = 32;
 const ESCAPE: usize = 15;
@@ -136,6 +135,12 @@ impl<'a> List<'a> {
         Ok(Self { count, restarts: restarts.as_chunks().0, entries, has_values: false })
     }
 
+    /// The keys in `entries`, which begin with a whole one. To pass their end is [`Malformed`].
+    #[inline]
+    pub fn of_entries(entries: &'a [u8]) -> Self {
+        Self { count: usize::MAX, restarts: &[[0; 4]], entries, has_values: false }
+    }
+
     pub fn count(self) -> usize {
         self.count
     }
@@ -212,27 +217,13 @@ impl<'a> List<'a> {
         Ok(low)
     }
 
-    pub fn restart_count(self) -> usize {
-        self.restarts.len()
+    /// The bytes of all entries, and where among them each one with a whole key begins.
+    pub fn parts(self) -> (&'a [u8], impl Iterator<Item = u32>) {
+        (self.entries, self.restarts.iter().map(|&offset| u32::from_le_bytes(offset)))
     }
 
     pub fn key_at_restart(self, restart: usize) -> Result<&'a [u8], Malformed> {
         Ok(self.take(&mut self.entries_from(restart)?).ok_or(Malformed)?.suffix)
-    }
-
-    /// Has the processor load where the restarts from about this one on are.
-    #[inline]
-    pub fn prefetch_offsets(list: &[u8], restart: usize) {
-        [0, 64].into_iter().for_each(|at| prefetch_index(list, size_of::<u32>() * restart + at));
-        prefetch_index(list, 0);
-    }
-
-    /// Has the processor load what a search from `restart` is likely to read.
-    #[inline]
-    pub fn prefetch_from(self, restart: usize) {
-        if let Ok(entries) = self.entries_from(restart) {
-            [0, 64, 128].into_iter().for_each(|at| prefetch_index(entries, at));
-        }
     }
 
     #[inline]

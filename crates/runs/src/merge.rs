@@ -6,6 +6,7 @@ use conclave_types::{Direction, KeyRange};
 
 use crate::filter::KeyHash;
 use crate::layout::Digest;
+use crate::stack::ends_at_edge;
 use crate::{Compaction, Error, NewRun, Pace, Prefixer, Result, Scan, Writer};
 
 /// About a tenth of a millisecond of work, after which other tasks get a turn.
@@ -35,6 +36,7 @@ impl Compaction {
                 .await?;
         }
         self.require_balance(&outputs, balance)?;
+        self.levels.store.stamp(&outputs).await?;
         self.levels.store.require_two_copies(&outputs).await?;
         Ok(outputs)
     }
@@ -49,7 +51,11 @@ impl Compaction {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
         let reading = (Priority::Background, usize::MAX);
         let mut scan = Scan::new(&self.input_layers(), part, Direction::Forward, reading);
-        let mut written: u64 = outputs.iter().map(|run| run.meta.bytes()).sum();
+        let highs = self.inputs.iter().map(|(_, run)| &run.meta().keys.high);
+        let high = highs.max().expect("a compaction has an input").min(&scan.rest().high);
+        let edges = self.levels.stack().edges(self.target, &KeyRange::new(&scan.rest().low, high));
+        let (mut edges, mut written) = (&edges[..], outputs.iter().map(|it| it.meta.bytes()).sum());
+        let mut written_at_edge = written;
         while !scan.rest().is_empty() {
             // A remainder too small for a run of its own joins the one before.
             let left = self.input_bytes().saturating_sub(written);
@@ -58,26 +64,43 @@ impl Compaction {
             let writer = store.writer(prefixer.clone(), expected).paced(pace.clone());
             let mut writer = writer.for_purpose(purpose);
             // The last segment's filter and the directory must still fit the file.
-            let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
+            let may_overrun = is_last || !edges.is_empty();
+            let full = if may_overrun { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
             while !scan.rest().is_empty() && writer.bytes() < full {
+                let passed = edges.partition_point(|&edge| edge <= &scan.rest().low[..]);
+                if passed > 0 {
+                    let gained = written + writer.bytes() - written_at_edge;
+                    (edges, written_at_edge) = (&edges[passed..], written + writer.bytes());
+                    let is_rest_tiny = left < writer.bytes() + run_bytes / 4;
+                    if ends_at_edge(writer.bytes(), gained, run_bytes) && !is_rest_tiny {
+                        store.runtime().probe("runs: a run ended where one beneath it does");
+                        break;
+                    }
+                }
                 scan.read().await?;
-                self.copy_some(&mut scan, &mut writer, balance);
+                let next = KeyRange::new(&[], edges.first().copied().unwrap_or(KeyRange::END));
+                self.copy_some((&mut scan, &next), &mut writer, balance);
                 writer.drain().await?;
                 store.runtime().yield_now().await;
             }
             written += writer.bytes();
-            outputs.extend(writer.finish().await?);
+            outputs.extend(writer.finish_unstamped().await?);
         }
         balance.dropped += scan.hidden();
         Ok(())
     }
 
-    fn copy_some(&self, scan: &mut Scan, writer: &mut Writer, balance: &mut Balance) {
+    fn copy_some(
+        &self,
+        (scan, range): (&mut Scan, &KeyRange),
+        writer: &mut Writer,
+        balance: &mut Balance,
+    ) {
         let runtime = self.levels.store.runtime();
         let drops_all = runtime.planted(Bug::DropTombstonesEarly);
         let forgets_expired = runtime.planted(Bug::ExpiryLeavesNoTombstone);
         let mut count = 0;
-        scan.advance(|key, mut value| {
+        scan.advance_within(range, |key, mut value| {
             let expired = value.take_if(|value| self.expiry.as_ref().is_some_and(|it| it(value)));
             if expired.is_some() {
                 runtime.probe("runs: a merge met an expired row");

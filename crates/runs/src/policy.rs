@@ -1,19 +1,30 @@
-//! Choosing what to compact.
-//!
-//! The bottom level has the size that it has. Each level above is meant to be smaller by a fixed
-//! ratio, and flushed runs go into the smallest that is still worth having.
+//! Choosing what to compact. `stack` finds the merges that keep a tree shallow, and the rest is here.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_types::{KeyBuffer, KeyRange};
+use conclave_types::{Direction, KeyBuffer, KeyRange};
 
 use crate::layout::RunId;
 use crate::levels::{Edit, Layer, Listed, Rank, into_layers};
-use crate::{Expiry, Levels, NewRun, Run};
+use crate::run::first_overlapping;
+use crate::stack::{Limits, Merge, Span, Stack};
+use crate::{Expiry, Levels, NewRun, Run, Settings};
 
-/// A tree's runs grow with it, so that it has about so many at most.
+/// A tree's runs grow with it, so that it has about so many,
 const RUNS_PER_TREE: u64 = 2048;
+/// but only to this size.
+const RUN_BYTES_MAX: u64 = 1 << 30;
+
+/// A merge takes in so many times the size of a run at most,
+const RUNS_PER_MERGE: u64 = 16;
+/// and never more than this.
+const MERGE_BYTES_MAX: u64 = 8 << 30;
+/// That of flushed runs takes in sorted ones only up to so many.
+const RUNS_PER_FLUSH_MERGE: u64 = 6;
+
+/// So many flushed runs that lie side by side count like two that lie on each other.
+const FLUSHED_RUNS_PER_LAYER: usize = 32;
 
 /// One compaction takes flushed runs of at most so many times the size of a run.
 const FLUSHED_RUNS_AT_ONCE: u64 = 16;
@@ -30,58 +41,61 @@ pub struct Compaction {
     /// No output reaches across one of these.
     pub(crate) cuts: Vec<KeyBuffer>,
     pub(crate) expiry: Option<Expiry>,
+    pub(crate) lot: u64,
+}
+
+impl Settings {
+    pub(crate) fn limits(&self, tree_bytes: u64) -> Limits {
+        let run_bytes = self.run_bytes.max(RUN_BYTES_MAX.min(tree_bytes / RUNS_PER_TREE));
+        Limits {
+            run_bytes,
+            merge_bytes: MERGE_BYTES_MAX.min(run_bytes * RUNS_PER_MERGE),
+            flush_merge_bytes: self.run_bytes * RUNS_PER_FLUSH_MERGE,
+            ratio: self.level_ratio,
+        }
+    }
 }
 
 type Ranked<'a> = (Rank, &'a Arc<Run>);
 
 impl Levels {
-    /// The bytes that are in a level beyond what it is meant to hold, and so wait to be compacted.
+    /// The bytes of the runs that are due to be merged into older ones.
     pub fn debt_bytes(&self) -> u64 {
-        let is_deep = self.flushed_depth() > self.store.settings().flushed_depth;
-        let flushed = if is_deep { bytes_of(self.flushed()) } else { 0 };
-        let excess = |rank| self.level_bytes(rank).saturating_sub(self.capacity(rank));
-        flushed + self.upper_levels().map(excess).sum::<u64>()
-    }
-
-    /// The most pressing compaction that needs none of the `busy` runs, if any is due.
-    pub fn next_compaction(self: &Arc<Self>, busy: &BTreeSet<RunId>) -> Option<Compaction> {
-        let depth = self.flushed_depth() as f64 / self.store.settings().flushed_depth as f64;
-        let fullness = |rank| self.level_bytes(rank) as f64 / self.capacity(rank).max(1) as f64;
-        let mut due = Vec::from_iter(self.upper_levels().map(|rank| (fullness(rank), Some(rank))));
-        due.push((depth, None));
-        due.retain(|(pressure, _)| *pressure >= 1.0);
-        due.sort_by(|one, other| other.0.total_cmp(&one.0));
-        let is_free =
-            |compaction: &Compaction| compaction.input_ids().all(|id| !busy.contains(&id));
-        // Flushed runs need all of their level. If merges out of it kept overlapping, they would never get that.
-        let mut awaited = None;
-        let relieve = |(_, level): (f64, Option<Rank>)| match level {
-            Some(_) if level == awaited => None,
-            Some(rank) => self.cheapest_first(rank).map(|run| self.push_down(run)).find(is_free),
-            None => {
-                let merge = self.merge_flushed();
-                let has_begun = self.flushed().any(|(_, run)| busy.contains(&run.meta().id));
-                awaited = Some(merge.target).filter(|_| !has_begun);
-                Some(merge).filter(is_free)
-            }
+        let newer = |merge: &Merge| {
+            let runs = merge.inputs.iter().map(|&at| (self.runs[at].0, &self.runs[at].1));
+            let base = self.runs[merge.inputs[merge.inputs.len() - 1]].0;
+            bytes_of(runs.filter(|(rank, _)| *rank > base || rank.is_flushed()))
         };
-        due.into_iter().find_map(relieve).or_else(|| self.sinking(is_tomb).find(is_free))
+        self.plan().iter().map(newer).sum()
     }
 
-    /// For full disks: a compaction that takes any tombstones towards the rows that they delete.
-    pub fn next_purge(self: &Arc<Self>, busy: &BTreeSet<RunId>) -> Option<Compaction> {
-        let mut purges = self.sinking(|run| run.meta().digest.tombstones > 0);
-        purges.find(|compaction| compaction.input_ids().all(|id| !busy.contains(&id)))
+    /// The compactions that keep the tree shallow, the most pressing first. No two share a run.
+    pub fn due_compactions(self: &Arc<Self>) -> impl ExactSizeIterator<Item = Compaction> {
+        self.plan().iter().rev().map(|merge| {
+            let (rank, first) = &self.runs[merge.inputs[0]];
+            let lot = if rank.is_flushed() { 0 } else { first.meta().id.number };
+            Compaction { lot, ..self.compaction_of(merge) }
+        })
     }
 
-    /// For disks that cannot afford padding: one that takes a run of fewer `bytes` towards the others.
-    pub fn next_gathering(
-        self: &Arc<Self>,
-        busy: &BTreeSet<RunId>,
-        bytes: u64,
-    ) -> Option<Compaction> {
-        let mut gatherings = self.sinking(move |run| run.meta().bytes() < bytes);
-        gatherings.find(|compaction| compaction.input_ids().all(|id| !busy.contains(&id)))
+    /// The first of those, or else one for the sake of tombstones, that needs none of the `busy` runs.
+    pub fn next_compaction(self: &Arc<Self>, busy: &BTreeSet<RunId>) -> Option<Compaction> {
+        self.due_compactions().chain(self.burials()).find(|it| it.avoids(busy))
+    }
+
+    /// Compactions that take runs with many tombstones towards the rows that they delete.
+    pub fn burials(self: &Arc<Self>) -> impl Iterator<Item = Compaction> {
+        self.sinking(is_tomb)
+    }
+
+    /// For full disks: the same for runs with any.
+    pub fn purges(self: &Arc<Self>) -> impl Iterator<Item = Compaction> {
+        self.sinking(|run| run.meta().digest.tombstones > 0)
+    }
+
+    /// For disks that cannot afford padding: those that take runs of fewer `bytes` towards the others.
+    pub fn gatherings(self: &Arc<Self>, bytes: u64) -> impl Iterator<Item = Compaction> {
+        self.sinking(move |run| run.meta().bytes() < bytes)
     }
 
     /// Compactions that move the chosen runs down, the lowest first, as those free space soonest.
@@ -89,80 +103,89 @@ impl Levels {
         self: &Arc<Self>,
         is_chosen: impl Fn(&Run) -> bool,
     ) -> impl Iterator<Item = Compaction> {
-        let runs = self
-            .runs
-            .iter()
-            .rev()
-            .filter(move |(rank, run)| *rank > Rank::BOTTOM && is_chosen(run));
-        runs.map(|(rank, run)| match rank.is_flushed() {
-            true => self.merge_flushed(),
-            false => self.push_down((*rank, run)),
+        let stack = std::cell::LazyCell::new(|| self.stack());
+        let upper = self.runs.iter().enumerate().rev().filter(|(_, it)| it.0 > Rank::BOTTOM);
+        upper.filter(move |(_, it)| is_chosen(&it.1)).map(move |(at, (rank, _))| {
+            self.compaction_of(&match rank.is_flushed() {
+                true => stack.new_level_of(&self.oldest_flushed()),
+                false => stack.push_down(&[at]),
+            })
         })
     }
 
-    fn flushed(&self) -> impl Iterator<Item = Ranked<'_>> {
-        self.runs().take_while(|(rank, _)| rank.is_flushed())
+    pub(crate) fn stack(&self) -> Stack<'_> {
+        let metas = self.runs().map(|(rank, run)| (rank, run.meta()));
+        let spans = metas.map(|(rank, meta)| Span { rank, keys: &meta.keys, bytes: meta.bytes() });
+        Stack::new(spans.collect(), self.limits())
     }
 
-    fn flushed_depth(&self) -> usize {
-        let sorted = BTreeSet::from_iter(self.runs().map(|it| it.0).filter(|it| !it.is_flushed()));
-        let depth = self.layers.len() - sorted.len();
+    fn limits(&self) -> Limits {
+        self.store.settings().limits(self.bytes())
+    }
+
+    fn plan(&self) -> &[Merge] {
+        self.plan.get_or_init(|| {
+            let (stack, layers) = (self.stack(), into_layers(self.flushed()));
+            match self.move_of_a_load(&stack, &layers) {
+                Some(merge) => [stack.plan(&[]), vec![merge]].concat(),
+                None if self.are_due(&layers) => stack.plan(&self.oldest_flushed()),
+                None => stack.plan(&[]),
+            }
+        })
+    }
+
+    fn flushed(&self) -> &[(Rank, Arc<Run>)] {
+        &self.runs[..self.runs.partition_point(|(rank, _)| rank.is_flushed())]
+    }
+
+    /// Whether the flushed runs, which make these layers, are to be merged.
+    fn are_due(&self, layers: &[Layer]) -> bool {
+        let enough = self.store.settings().flushed_depth;
+        // A flush comes a slice at a time, and its first few are not worth a merge.
+        let is_covered = |run: &Arc<Run>| {
+            let keys = &run.meta().keys;
+            first_overlapping(&layers[0], |it| &it.meta().keys, keys, Direction::Forward).is_some()
+        };
         // Rising keys never overlap, but their runs must not pile up unlevelled either.
-        depth.max(self.flushed().count() / 16)
+        layers.len() > enough
+            || (layers.len() == enough && layers[enough - 1].iter().all(is_covered))
+            || self.flushed().len() >= enough * FLUSHED_RUNS_PER_LAYER
     }
 
-    fn level(&self, rank: Rank) -> &[(Rank, Arc<Run>)] {
-        let start = self.runs.partition_point(|(other, _)| *other > rank);
-        &self.runs[start..self.runs.partition_point(|(other, _)| *other >= rank)]
+    /// A bulk load lists large runs side by side. They get a level as they are.
+    fn move_of_a_load(&self, stack: &Stack, layers: &[Layer]) -> Option<Merge> {
+        let (oldest, run_bytes) = (layers.last()?, self.limits().run_bytes);
+        let bytes: u64 = oldest.iter().map(|run| run.meta().bytes()).sum();
+        let is_a_load = bytes > self.limits().flush_merge_bytes
+            && bytes / oldest.len() as u64 >= run_bytes / 2
+            && oldest.iter().all(|run| run.meta().digest.tombstones == 0);
+        let target = oldest
+            .iter()
+            .map(|run| stack.rank_above(Rank::FIRST_FLUSHED, &run.meta().keys))
+            .max()?;
+        let ids = BTreeSet::from_iter(oldest.iter().map(|run| run.meta().id));
+        let inputs =
+            (0..self.flushed().len()).filter(|&at| ids.contains(&self.runs[at].1.meta().id));
+        (is_a_load && !target.is_flushed()).then(|| Merge { inputs: inputs.collect(), target })
     }
 
-    fn level_bytes(&self, rank: Rank) -> u64 {
-        self.level(rank).iter().map(|(_, run)| run.meta().bytes()).sum()
-    }
-
-    /// The ranks from just above the bottom to the highest sorted level that has a run.
-    fn upper_levels(&self) -> impl Iterator<Item = Rank> {
-        let top = self.runs().map(|(rank, _)| rank).find(|rank| !rank.is_flushed());
-        (1..=top.unwrap_or_default().0).map(Rank)
-    }
-
-    /// What a level is meant to hold: nothing, if that would be too little to be worth it.
-    fn capacity(&self, rank: Rank) -> u64 {
-        let settings = self.store.settings();
-        let divisor = settings.level_ratio.saturating_pow(rank.0 as u32);
-        Some(self.level_bytes(Rank::BOTTOM) / divisor)
-            .filter(|&bytes| bytes >= settings.level_bytes)
-            .unwrap_or(0)
+    /// As many as go down at a time.
+    fn oldest_flushed(&self) -> Vec<usize> {
+        let (flushed, bytes) = (self.flushed(), self.store.settings().run_bytes);
+        (flushed.len() - oldest_within(flushed, bytes * FLUSHED_RUNS_AT_ONCE)..flushed.len())
+            .collect()
     }
 
     fn overlapping(&self, rank: Rank, keys: &KeyRange) -> &[(Rank, Arc<Run>)] {
-        let level = self.level(rank);
+        let start = self.runs.partition_point(|(other, _)| *other > rank);
+        let level = &self.runs[start..self.runs.partition_point(|(other, _)| *other >= rank)];
         let start = level.partition_point(|(_, run)| run.meta().keys.high <= keys.low);
         &level[start..level.partition_point(|(_, run)| run.meta().keys.low < keys.high)]
     }
 
-    /// The runs of a level, by how many bytes of the level below each of their own would rewrite.
-    fn cheapest_first(&self, rank: Rank) -> impl Iterator<Item = Ranked<'_>> {
-        let mut runs = Vec::from_iter(self.level(rank).iter().map(|(rank, run)| (*rank, run)));
-        runs.sort_by_cached_key(|(_, run)| {
-            let below = self.overlapping(Rank(rank.0 - 1), &run.meta().keys);
-            below.iter().map(|(_, it)| it.meta().blocks).sum::<u64>() * 1024 / run.meta().blocks
-        });
-        runs.into_iter()
-    }
-
-    fn push_down(self: &Arc<Self>, (rank, run): Ranked) -> Compaction {
-        self.compaction(vec![(rank, run.clone())], Rank(rank.0 - 1))
-    }
-
-    fn merge_flushed(self: &Arc<Self>) -> Compaction {
-        let worth_having = (1..Rank::FIRST_FLUSHED.0).map(Rank).filter(|&it| self.capacity(it) > 0);
-        let target = worth_having.chain(self.upper_levels()).max().unwrap_or(Rank::BOTTOM);
-        // A bulk load lists runs by the hundred. They go down a few at a time, the oldest first.
-        let mut inputs = Vec::from_iter(self.flushed().map(|(rank, run)| (rank, run.clone())));
-        let fitting =
-            oldest_within(&inputs, self.store.settings().run_bytes * FLUSHED_RUNS_AT_ONCE);
-        self.compaction(inputs.split_off(inputs.len() - fitting), target)
+    fn compaction_of(self: &Arc<Self>, merge: &Merge) -> Compaction {
+        let inputs = merge.inputs.iter().map(|&at| self.runs[at].clone());
+        Compaction::new(self, inputs.collect(), merge.target)
     }
 
     /// Adds the runs of `target` that lie among the keys of `inputs`.
@@ -196,7 +219,21 @@ fn bytes_of<'a>(runs: impl Iterator<Item = Ranked<'a>>) -> u64 {
 
 impl Compaction {
     pub(crate) fn new(levels: &Arc<Levels>, inputs: Vec<(Rank, Arc<Run>)>, target: Rank) -> Self {
-        Self { levels: levels.clone(), inputs, target, cuts: Vec::new(), expiry: None }
+        Self { levels: levels.clone(), inputs, target, cuts: Vec::new(), expiry: None, lot: 0 }
+    }
+
+    /// Compactions with different lots may be left to different members, since they seldom come to share a run.
+    pub fn lot(&self) -> u64 {
+        self.lot
+    }
+
+    pub fn avoids(&self, runs: &BTreeSet<RunId>) -> bool {
+        self.input_ids().all(|id| !runs.contains(&id))
+    }
+
+    /// Whether later flushes have to wait for it.
+    pub fn takes_flushed_runs(&self) -> bool {
+        self.inputs[0].0.is_flushed()
     }
 
     /// Whether it only writes runs of its target anew.
@@ -216,13 +253,24 @@ impl Compaction {
         bytes_of(self.inputs.iter().map(|(rank, run)| (*rank, run)))
     }
 
-    /// This, if it needs room for about `bytes` at most. Otherwise one that only cuts the newer inputs
+    /// This, if it is small and needs room for about `bytes` at most. Otherwise one that only cuts the newer inputs
     /// into pieces that lie over few older runs, and that can go down one at a time.
     pub fn within(mut self, bytes: u64) -> Self {
+        let bytes = bytes.min(MERGE_BYTES_MAX);
         if self.input_bytes() <= bytes || self.as_move().is_some() || self.is_in_place() {
             return self;
         }
+        let base = self.inputs[self.inputs.len() - 1].0;
+        if base < self.inputs[0].0 && !base.is_flushed() {
+            self.target = base;
+        }
         let newer = self.inputs.partition_point(|(rank, _)| *rank > self.target);
+        // To cut up only the oldest of several levels would leave the same merge due, for ever.
+        let (rank, oldest) = &self.inputs[newer - 1];
+        if newer > 1 && !rank.is_flushed() {
+            let alone = self.levels.rewriting(oldest.meta().id).expect("an input is listed");
+            return alone.within(bytes);
+        }
         let (mut cuts, mut taken) = (Vec::new(), 0);
         for meta in self.inputs[newer..].iter().map(|(_, run)| run.meta()) {
             if taken > 0 && taken + meta.bytes() > bytes / 2 {
@@ -266,7 +314,7 @@ impl Compaction {
     }
 
     pub(crate) fn run_bytes(&self) -> u64 {
-        self.levels.store.settings().run_bytes.max(self.levels.bytes() / RUNS_PER_TREE)
+        self.levels.limits().run_bytes
     }
 
     pub(crate) fn input_layers(&self) -> Vec<Layer> {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::ends::Ends;
 use crate::filter::PLANES;
 use crate::layout::Segment;
-use crate::run::{Parts, Resident};
+use crate::run::Resident;
 use crate::{Levels, Result, Run, Store};
 
 /// How much of a demand is remembered from one decision to the next.
@@ -391,7 +391,7 @@ impl Run {
         let mut resident = Resident::clone(&self.resident.load());
         if allowance.ends && resident.ends.is_none() && self.meta().ends_bytes > 0 {
             let lists = read_parts(segments, |it| self.read_ends((directory, it))).await?;
-            resident.ends = Some(lists.into_iter().map(Ends::new).collect());
+            resident.ends = Some(Ends::new(&lists).into());
         }
         if allowance.indexes && resident.indexes.is_none() {
             let read =
@@ -405,10 +405,10 @@ impl Run {
                 |it| self.read_planes((directory, it), missing.clone(), Priority::Background);
             let parts = read_parts(segments, read).await?;
             let plane = |number: usize| {
-                let of_segment = |(part, segment): (&[u8], &Segment)| {
-                    Box::from(&part[number * segment.plane_bytes()..][..segment.plane_bytes()])
-                };
-                parts.iter().map(|part| &part[..]).zip(segments).map(of_segment).collect::<Parts>()
+                let of_segments = parts.iter().zip(segments).map(|(part, segment)| {
+                    &part[number * segment.plane_bytes()..][..segment.plane_bytes()]
+                });
+                Arc::from(Vec::from_iter(of_segments).concat())
             };
             resident.planes.extend((0..missing.len()).map(plane));
         }

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::{Direction, KeyRange, compare_keys};
+use smallvec::SmallVec;
 use tokio::sync::OnceCell;
 
 use crate::ends::Ends;
 use crate::file::{PAYLOAD_SIZE, RunFile};
-use crate::filter::{self, KeyHash};
+use crate::filter::{self, KeyHash, PLANES};
 use crate::heads::Heads;
 use crate::layout::{RunMeta, Section, Segment, decode_directory};
 use crate::list::{List, Malformed};
@@ -41,18 +42,18 @@ pub(crate) struct Directory {
     pub segments: Vec<Segment>,
     /// Of the first key of each segment.
     lows: Heads,
+    /// Where in a plane each segment's part begins, and where the last ends.
+    plane_offsets: Box<[usize]>,
     index_bytes: u64,
 }
-
-/// The same part of every segment.
-pub(crate) type Parts = Arc<[Box<[u8]>]>;
 
 /// What of a run's filter, prefix ends and block indexes is in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Resident {
-    pub ends: Option<Arc<[Ends]>>,
+    pub ends: Option<Arc<Ends>>,
     pub indexes: Option<Arc<[Bytes]>>,
-    pub planes: Vec<Parts>,
+    /// Each has the parts of all segments, one after another.
+    pub planes: SmallVec<[Arc<[u8]>; PLANES]>,
 }
 
 /// What memory alone says of a key.
@@ -68,26 +69,26 @@ pub(crate) enum Probe {
 /// misses of the processor's caches overlap.
 pub(crate) struct InMemory {
     resident: Guard<Arc<Resident>>,
-    segment: usize,
+    /// Its part of each plane.
+    part: Range<usize>,
 }
 
 impl InMemory {
-    pub fn ends(&self) -> Option<&Ends> {
-        Some(&self.resident.ends.as_ref()?[self.segment])
-    }
-
     pub fn prefetch_filter(&self, hash: KeyHash) {
         for plane in self.resident.planes.iter().take(GOOD_PLANES) {
-            filter::prefetch(&plane[self.segment], hash);
+            filter::prefetch(&plane[self.part.clone()], hash);
         }
     }
 
     /// Unless it `minds_how`, a key in a gap may count as filtered, which is cheaper to find out.
     pub fn probe(&self, run: &Run, (key, hash): (&[u8], KeyHash), minds_how: bool) -> Probe {
         let planes = &self.resident.planes;
-        let passes = planes.iter().all(|plane| filter::may_contain(&plane[self.segment], hash))
+        let passes = planes
+            .iter()
+            .all(|plane| filter::may_contain(&plane[self.part.clone()], hash))
             && !(planes.is_empty() && run.store.runtime().planted(Bug::MissingFilterSaysAbsent));
-        let is_in_gap = || self.ends().is_some_and(|ends| ends.may_contain(key) == Ok(false));
+        let is_in_gap =
+            || self.resident.ends.as_ref().is_some_and(|ends| ends.may_contain(key) == Ok(false));
         match passes {
             _ if (passes || minds_how) && is_in_gap() => Probe::InGap,
             true => Probe::Maybe,
@@ -117,7 +118,7 @@ impl Run {
     pub(crate) fn directory_bytes(&self) -> u64 {
         self.directory
             .get()
-            .map_or(0, |it| (it.segments.len() * size_of::<(Segment, u64)>()) as u64)
+            .map_or(0, |it| (it.segments.len() * size_of::<(Segment, u64, usize)>()) as u64)
     }
 
     /// A guess, until the directory has been read.
@@ -135,7 +136,9 @@ impl Run {
         let segments = decode_directory(&bytes).ok_or_else(|| self.malformed(Malformed))?;
         let index_bytes = segments.iter().map(|it| u64::from(it.index_bytes)).sum();
         let lows = Heads::of(segments.iter().map(|it| &it.keys.low[..]));
-        Ok(Directory { file, segments, lows, index_bytes })
+        let mut offsets = vec![0];
+        segments.iter().for_each(|it| offsets.push(offsets[offsets.len() - 1] + it.plane_bytes()));
+        Ok(Directory { file, segments, lows, plane_offsets: offsets.into(), index_bytes })
     }
 
     pub(crate) fn malformed(&self, _: Malformed) -> Error {
@@ -146,23 +149,14 @@ impl Run {
         self.around(key).map_or_else(|probe| probe, |it| it.probe(self, (key, hash), true))
     }
 
-    /// The segment whose keys surround `key`, or else all that can be said of that.
+    /// The only segment that may hold `key`, or else all that can be said of that.
     #[inline]
     pub(crate) fn around(&self, key: &[u8]) -> Result<InMemory, Probe> {
-        let directory = self.directory.get().ok_or(Probe::Maybe)?;
-        let segment = directory.segment_of(key).ok_or(Probe::InGap)?;
-        Ok(InMemory { resident: self.resident.load(), segment })
-    }
-
-    /// See [`reaching_beyond`].
-    #[inline]
-    pub(crate) fn reaching_beyond(&self, tail: &mut KeyRange) -> Option<InMemory> {
-        let Some(Directory { segments, lows, .. }) = self.directory.get() else {
-            tail.exhaust(Direction::Forward);
-            return None;
-        };
-        let segment = reaching_beyond(lows, |at| &segments[at].keys, tail)?;
-        Some(InMemory { resident: self.resident.load(), segment })
+        let Directory { segments, lows, plane_offsets, .. } =
+            self.directory.get().ok_or(Probe::Maybe)?;
+        let next = lows.rank(key, |at| &segments[at].keys.low[..] <= key);
+        let part = plane_offsets[next.checked_sub(1).ok_or(Probe::InGap)?]..plane_offsets[next];
+        Ok(InMemory { resident: self.resident.load(), part })
     }
 
     pub(crate) fn has_good_filter(&self) -> bool {
@@ -206,7 +200,7 @@ impl Run {
                 return rest.exhaust(direction);
             }
             // Ends that make no sense skip nothing.
-            let _ = ends[segment].skip_gap(rest, direction);
+            let _ = ends.skip_gap(rest, direction);
         }
     }
 

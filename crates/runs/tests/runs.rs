@@ -145,6 +145,8 @@ async fn runs_hold_what_a_map_holds(world: World) {
         tree.compare(&world).await;
         if world.chance(0.6) {
             tree.compact().await;
+        } else if let Some(purge) = tree.levels.clone().purges().last() {
+            tree.carry_out(purge.within(tree.levels.bytes() / world.random_in(1..8))).await;
         }
     }
     tree.compare(&world).await;
@@ -410,31 +412,36 @@ fn a_merge_gives_no_runs_that_have_lost_a_disk_while_they_were_written() {
     });
 }
 
+/// Each flush is followed by some of the merges that are due, in any order, as on members that lag.
 #[test]
-fn merges_out_of_a_full_level_make_way_for_deep_flushed_runs() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut tree) = start(&world, Settings::small()).await;
-        let mut parts = (0..).step_by(200).map(|first| scattered(first..first + 200));
-        for entries in parts.by_ref().take(6) {
-            tree.flush(entries).await;
+fn merges_stay_small_and_few_are_spoilt_by_those_that_overtake_it() {
+    let scenario = |world: World| async move {
+        let settings = Settings { run_bytes: 32 << 10, segment_blocks: 8, ..Settings::default() };
+        let (_cluster, mut tree) = start(&world, settings).await;
+        let (mut under_way, mut most_at_once) = (Vec::<Compaction>::new(), 0);
+        let mut bytes = [0, 0];
+        for first in (0..80_000).step_by(1000) {
+            tree.flush_with(None, scattered(first..first + 1000)).await;
+            for due in Vec::from_iter(tree.levels.due_compactions()) {
+                assert!(due.input_bytes() <= 512 << 10);
+                // As if each lot had a member, which knows only of its own work.
+                let own = under_way.iter().filter(|it| it.lot() == due.lot());
+                let busy = BTreeSet::from_iter(own.flat_map(Compaction::input_ids));
+                under_way.extend(Some(due).filter(|it| it.avoids(&busy)));
+            }
+            most_at_once = most_at_once.max(under_way.len());
+            for done in Vec::from_iter(under_way.extract_if(.., |_| world.chance(0.7))) {
+                let is_spoilt = !tree.levels.admits(&done.edit(&[]), done.target());
+                bytes[usize::from(is_spoilt)] += done.input_bytes();
+                if !is_spoilt {
+                    tree.carry_out(done).await;
+                }
+            }
         }
+        assert!(bytes[1] * 10 < bytes[0], "{bytes:?} bytes were merged to some end, and in vain");
         tree.compact().await;
-        for entries in parts.by_ref().take(3) {
-            tree.flush(entries).await;
-        }
-        let none = BTreeSet::new();
-        tree.carry_out(tree.levels.next_compaction(&none).unwrap()).await;
-        let busy = BTreeSet::from_iter(tree.levels.next_compaction(&none).unwrap().input_ids());
-        assert!(tree.levels.next_compaction(&busy).is_some(), "a second could run beside it");
-        for entries in parts.take(40) {
-            tree.flush(entries).await;
-        }
-        assert!(
-            tree.levels.next_compaction(&busy).is_none(),
-            "they would follow each other for ever"
-        );
-        let depth = tree.levels.depth();
-        tree.carry_out(tree.levels.next_compaction(&none).unwrap()).await;
-        assert!(tree.levels.depth() < depth);
-    });
+        assert!(most_at_once > 3 && tree.levels.depth() <= 6 && tree.levels.bytes() > 1 << 20);
+        tree.compare(&world).await;
+    };
+    simulate(0..4, scenario).assert_reached(&["runs: a run ended where one beneath it does"]);
 }

@@ -116,7 +116,6 @@ fn with_runs(world: &World) -> Settings {
     settings.compaction.delta_bytes = 256 << 10;
     settings.compaction.slice_bytes = 512 << 10;
     settings.transaction.runs.run_bytes = 512 << 10;
-    settings.transaction.runs.level_bytes = 1 << 20;
     settings
 }
 

@@ -45,7 +45,11 @@ pub async fn meddle(run: Run) {
             let work = move |Stack { compactor, .. }| async move {
                 match (choice, plan) {
                     (0, _) => compactor.sweep().await,
-                    (1 | 2, Some(compaction)) => compactor.compact(tree, &compaction, 0).await,
+                    (1 | 2, Some(compaction)) => {
+                        compactor
+                            .compact(tree, &compaction, conclave_runs::Pace::new(12 << 20))
+                            .await
+                    }
                     _ => compactor.flush(tree).await,
                 }
             };

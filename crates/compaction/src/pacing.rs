@@ -1,0 +1,89 @@
+//! How fast merges go: fast enough to keep up with what arrives, and no faster, as payments share the disks.
+
+use std::collections::BTreeMap;
+
+use conclave_transaction::TreeId;
+
+use crate::Settings;
+
+/// The merges of a tree's flushed runs take turns, and write each byte two or three times.
+const FLUSH_PACE_PER_GROWTH: u64 = 8;
+/// All its other merges together go at so many times its growth for each of its layers.
+const PACE_PER_GROWTH_AND_LAYER: u64 = 2;
+/// A merge of up to this size ends within `Settings::debt_horizon`.
+const BYTES_WITHIN_HORIZON: u64 = 1 << 30;
+/// Each layer beyond so many doubles the pace.
+const DEPTH_OF_HASTE: usize = 8;
+
+/// The size of each tree's runs, and what has been added to them within about `Settings::debt_horizon`.
+#[derive(Default)]
+pub(crate) struct Arrivals(BTreeMap<TreeId, (u64, u64)>);
+
+/// What one tree asks of its merges.
+#[derive(Clone, Copy)]
+pub(crate) struct Pressure {
+    /// Bytes a second.
+    pub growth: u64,
+    pub depth: usize,
+    /// About how many are under way on all members.
+    pub merges: usize,
+    /// What this member is to merge within `Settings::debt_horizon`, whatever arrives.
+    pub owed_bytes: u64,
+}
+
+impl Arrivals {
+    /// To be called once for each tick.
+    pub fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
+        let kept = 1.0 - settings.tick.div_duration_f64(settings.debt_horizon);
+        let update = |(tree, size): (TreeId, u64)| {
+            let (before, recent) = self.0.get(&tree).copied().unwrap_or((size, 0));
+            (tree, (size, (recent as f64 * kept) as u64 + size.saturating_sub(before)))
+        };
+        self.0 = sizes.map(update).collect();
+    }
+
+    pub fn per_second(&self, tree: TreeId, settings: &Settings) -> u64 {
+        within_horizon(self.0[&tree].1, settings)
+    }
+}
+
+impl Pressure {
+    /// Bytes a second for one merge of so many bytes.
+    pub fn pace(self, (bytes, takes_flushed_runs): (u64, bool), settings: &Settings) -> u64 {
+        let keeping_up = match takes_flushed_runs {
+            true => self.growth * FLUSH_PACE_PER_GROWTH,
+            false => {
+                self.growth * PACE_PER_GROWTH_AND_LAYER * self.depth as u64 / self.merges as u64
+            }
+        };
+        let owed = self.owed_bytes + bytes.min(BYTES_WITHIN_HORIZON);
+        let pace = keeping_up.max(within_horizon(owed, settings)).max(settings.least_pace);
+        pace.saturating_mul(2u64.saturating_pow(self.depth.saturating_sub(DEPTH_OF_HASTE) as u32))
+    }
+}
+
+fn within_horizon(bytes: u64, settings: &Settings) -> u64 {
+    (bytes as f64 / settings.debt_horizon.as_secs_f64()) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_follows_a_trees_growth_and_depth_and_not_its_size() {
+        let (settings, mut arrivals, mut size) =
+            (Settings::default(), Arrivals::default(), 1 << 40);
+        let mut pace_after = |(bytes_per_tick, depth)| {
+            for _ in 0..2000 {
+                size += bytes_per_tick;
+                arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
+            }
+            let growth = arrivals.per_second(TreeId::ROOT, &settings);
+            Pressure { growth, depth, merges: 2, owed_bytes: 0 }.pace((0, false), &settings)
+                / 1_000_000
+        };
+        let cases = [(0, 5), (1_000_000, 5), (1_000_000, 10), (0, 5)];
+        assert_eq!(cases.map(&mut pace_after), [12, 49, 399, 12]);
+    }
+}
