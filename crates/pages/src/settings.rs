@@ -34,6 +34,8 @@ pub struct Settings {
     /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
     /// it: 1 GiB in a log and 3 GiB in all, or what the survivors of one failure can recover in one pass if that is less.
     pub redo_target_bytes: Option<u64>,
+    /// Without that target, a log that no standby follows is kept to about so much for each survivor, if that costs few writes.
+    pub unfollowed_redo_bytes: u64,
     /// A round also begins once logs that have stopped growing hold this much.
     pub leftover_redo_bytes: Option<u64>,
     /// The longest that redo waits for a checkpoint round to begin.
@@ -80,6 +82,7 @@ impl Default for Settings {
             requests_max: 16_384,
             blocked_limit: Duration::from_millis(8500),
             redo_target_bytes: None,
+            unfollowed_redo_bytes: 16 * MIB,
             leftover_redo_bytes: Some(16 * MIB),
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_duration: Duration::from_secs(30),

@@ -113,6 +113,11 @@ impl Policy {
     }
 }
 
+/// About the largest capacity at which a log that has `used` so much makes a round due.
+pub(super) fn capacity_when_due(used: u64) -> u64 {
+    (used.saturating_sub(1) as f64 / Policy::BEGIN_AT) as u64
+}
+
 fn total(logs: &[Usage]) -> f64 {
     logs.iter().map(|log| log.used as f64).sum()
 }

@@ -16,6 +16,7 @@
 mod coordinator;
 mod inbox;
 mod setbacks;
+mod unfollowed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -40,6 +41,7 @@ use crate::page::PageId;
 use crate::peers::message::{Message, Post, ToCheckpointer};
 use crate::peers::report::{Progress, Stage, Usage};
 use crate::peers::roster::Roster;
+use crate::standby::Standby;
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
@@ -67,6 +69,7 @@ pub(crate) struct Checkpointer {
     post: Arc<Post>,
     locks: Arc<Locks>,
     writer: Arc<PageWriter>,
+    standby: Arc<Standby>,
     inbox: Watched<Inbox>,
     open_round: Mutex<Option<OpenRound>>,
     /// Shared by the cuts under way, which a new generation must wait for.
@@ -88,6 +91,7 @@ impl Checkpointer {
         post: &Arc<Post>,
         locks: &Arc<Locks>,
         writer: &Arc<PageWriter>,
+        standby: &Arc<Standby>,
     ) -> Arc<Self> {
         let (inbox, unfinished, finished, awaited) = Default::default();
         Arc::new(Self {
@@ -97,6 +101,7 @@ impl Checkpointer {
             post: post.clone(),
             locks: locks.clone(),
             writer: writer.clone(),
+            standby: standby.clone(),
             inbox,
             open_round: Mutex::default(),
             unfinished,
@@ -173,15 +178,16 @@ impl Checkpointer {
     }
 
     async fn report_usage(&self, roster: &Roster) -> Result<(), Error> {
-        let mut reported = None;
+        let (mut reported, mut count) = (None, unfollowed::Count::default());
         loop {
+            let shortened = self.shortened_capacity(&mut count, roster.members.len()).await;
             let (finished, covered) = self.finished.get();
             let log = self.redo.usage();
             let is_awaited = self.awaited.load(Ordering::SeqCst) > finished.0;
             let usage = Usage {
                 finished,
                 used: log.used,
-                capacity: log.capacity,
+                capacity: log.capacity.min(shortened.unwrap_or(u64::MAX)),
                 has_news: self.redo.end() > covered,
                 is_urgent: is_awaited || log.waiting || self.setbacks.lock().keeps_newcomers_out(),
             };

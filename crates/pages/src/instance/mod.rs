@@ -97,7 +97,8 @@ impl Instance {
         Evictor::start(&context, &cache, &locks, &writer);
         context.spawn(standby.clone().follow_primaries(locks.clone()));
         let recovery = Recovery::start(&context, &redo, &post, &locks, &standby);
-        let checkpointer = Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer);
+        let checkpointer =
+            Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &standby);
         let gate = Gate::default();
         Self {
             context,

@@ -84,6 +84,43 @@ fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
     assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
 }
 
+/// The checkpoints while node 3 writes 160 chunks, of which 20 are too many without a standby.
+async fn count_rounds(world: &World, page_count: u64, is_followed: bool) -> u64 {
+    world.configure(|settings| settings.buggify = false);
+    let mut setup = Setup::small(4000);
+    setup.pages.unfollowed_redo_bytes = 10 * CHUNK_BYTES;
+    setup.pages.redo.capacity_bytes = 256 << 20;
+    let rig =
+        Rig::start(world, Shape::new(3, 3), setup, Workload::new(page_count, 1, 5, 200)).await;
+    let pages = rig.life(3).layers;
+    let follow = || rig.life(2).layers.stand_by_for(Some(pages.membership().me()));
+    world.until(5 * SECOND, || !is_followed || follow()).await;
+    while pages.durable_position().0 < 160 * CHUNK_BYTES {
+        world.sleep(SECOND / 10).await;
+        change_all(&rig, 3).await;
+    }
+    let rounds = pages.statistics().checkpoints;
+    rig.cluster.node(3).kill();
+    world.sleep(SECOND).await;
+    rig.verify_on(1).await;
+    rounds
+}
+
+#[test]
+fn a_log_without_a_standby_is_kept_short_if_that_costs_few_writes() {
+    for (page_count, is_followed, is_short) in
+        [(20, false, true), (20, true, false), (1000, false, false)]
+    {
+        simulate(0..2, |world| async move {
+            let rounds = count_rounds(&world, page_count, is_followed).await;
+            assert!(
+                if is_short { (5..=8).contains(&rounds) } else { rounds == 0 },
+                "{rounds} rounds"
+            );
+        });
+    }
+}
+
 /// Nodes 4 and 5 each have a long log, and die in turn. What is left beside either log is too much for one member.
 #[test]
 fn each_of_two_busy_members_is_recovered_by_its_own_standby() {
