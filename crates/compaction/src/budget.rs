@@ -50,6 +50,10 @@ impl Budget {
         }
     }
 
+    pub fn is_queue(&self, tree: TreeId) -> bool {
+        self.trees.get(&tree).is_some_and(is_queue)
+    }
+
     /// What it has counted of the trees that have gone to other homes.
     pub fn take_gone(&mut self, has_gone: impl Fn(TreeId) -> bool) -> Vec<(TreeId, Growth)> {
         self.searched.retain(|&tree| !has_gone(tree));

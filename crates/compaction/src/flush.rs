@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Compactor;
+use crate::readers::Lineup;
 use crate::report::{Advice, Agenda, Reporter};
 
 /// About a tenth of a millisecond of work, after which payments get a turn.
@@ -73,7 +74,9 @@ impl Compactor {
         let (database, agenda) = (self.database(), Arc::new(Mutex::new(Agenda::default())));
         self.serve_reports(&agenda);
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
+        self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
         let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
+        let mut lineup = Lineup::default();
         let mut busy = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
@@ -103,6 +106,7 @@ impl Compactor {
             advice.as_ref().inspect(|it| reporter.note_bequest(&it.of_all.bequest, home_of));
             let Advice { of_all, memories } = advice.unwrap_or_default();
             self.choose_proxies(&memories);
+            self.choose_readers(&mut lineup, &memories);
             database.meters().growth.set_too_fast(of_all.is_behind);
             database.meters().lookups.set_warm_trees(of_all.warm_trees);
         }
@@ -171,7 +175,7 @@ impl Compactor {
         match self.flush_at((tree, ranges), take, pace).await {
             Ok(()) if take == Take::AllAndLeaves => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
-                agenda.lock().usage.forget_misses();
+                agenda.lock().usage.note_flushed(tree);
             }
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")

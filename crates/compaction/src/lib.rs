@@ -7,11 +7,13 @@
 //! | `flush` | the same, for its ranges of them, as it has the leaves | mark and copy, write, publish, trim |
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
+//! | `scatter` | the same | which trees cost checkpoints a leaf for every few writes |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
 //! | `pacing` | the same | merges follow the growth of their tree, and hurry when it is deep |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
+//! | `readers` | every member | who reads each range of keys of the trees that do not fit one memory |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
 //! | `check` | whoever is asked | verify the listed runs, and the leaves' marks |
@@ -39,10 +41,12 @@ mod compact;
 mod flush;
 mod memory;
 mod pacing;
+mod readers;
 mod report;
 mod retire;
 mod retrieve;
 mod room;
+mod scatter;
 mod sweep;
 mod usage;
 

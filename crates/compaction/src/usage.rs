@@ -48,6 +48,7 @@ pub(crate) struct Usage {
     /// What `misses` must reach before the trees are measured again.
     misses_due: f64,
     oversized: Option<TreeId>,
+    scattered: Vec<TreeId>,
 }
 
 impl Usage {
@@ -93,11 +94,23 @@ impl Usage {
         }
     }
 
-    pub fn take_oversized(&mut self, may: impl Fn(TreeId) -> bool) -> Option<TreeId> {
-        self.oversized.take_if(|tree| may(*tree))
+    /// Names the trees that have too many leaves for their checkpoints, worst first.
+    pub fn set_scattered(&mut self, trees: Vec<TreeId>) {
+        self.scattered = trees;
     }
 
-    pub fn forget_misses(&mut self) {
+    pub fn take_oversized(&mut self, may: impl Fn(TreeId) -> bool) -> Option<TreeId> {
+        self.oversized
+            .take_if(|tree| may(*tree))
+            .or_else(|| self.scattered.extract_if(.., |tree| may(*tree)).next())
+    }
+
+    pub fn note_flushed(&mut self, tree: TreeId) {
+        self.scattered.retain(|&other| other != tree);
+        self.forget_misses();
+    }
+
+    fn forget_misses(&mut self) {
         self.oversized = None;
         (self.misses, self.misses_due) = (0.0, 0.0);
     }
@@ -120,6 +133,17 @@ impl Compactor {
         }
     }
 
+    /// Roughly.
+    pub(crate) async fn count_leaves(&self, tree: TreeId) -> Result<f64> {
+        Ok(self.database().forest().sample_leaves(tree, LEAVES_SAMPLED).await?.1)
+    }
+
+    /// The most leaves for whose runs the disks have room.
+    pub(crate) async fn leaves_with_room(&self) -> f64 {
+        let status = self.database().forest().pages().group().status().await;
+        (status.map_or(0, |it| it.free_bytes()) / BLOCK_SIZE as u64) as f64 / FREE_PAGES_PER_LEAF
+    }
+
     /// The suspect that is likely to miss most, if any takes much of the cache, and its number of leaves.
     /// One that has runs already gives up its leaves sooner. `misses` are scaled like the look-ups.
     async fn most_to_blame(
@@ -129,12 +153,10 @@ impl Compactor {
         cache_pages: u64,
     ) -> Result<Option<(TreeId, f64)>> {
         let (mut worst, mut most) = (None, 0.0);
-        let status = self.database().forest().pages().group().status().await;
-        let free_pages = status.map_or(0, |it| it.free_bytes()) / BLOCK_SIZE as u64;
+        let leaves_max = self.leaves_with_room().await;
         let mut measured = Vec::new();
         for (tree, lookups) in suspects {
-            let (_, leaves) = self.database().forest().sample_leaves(tree, LEAVES_SAMPLED).await?;
-            measured.push((tree, lookups, leaves));
+            measured.push((tree, lookups, self.count_leaves(tree).await?));
         }
         let is_crowded = measured.iter().map(|it| it.2).sum::<f64>() > cache_pages as f64 * 0.75;
         for (tree, lookups, leaves) in measured {
@@ -144,7 +166,7 @@ impl Compactor {
                 false => 0.5,
             };
             let blame = lookups * (1.0 - cache_pages as f64 * share / leaves);
-            if blame > most && leaves * FREE_PAGES_PER_LEAF <= free_pages as f64 {
+            if blame > most && leaves <= leaves_max {
                 (worst, most) = (Some((tree, leaves)), blame);
             }
         }

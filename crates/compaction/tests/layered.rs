@@ -9,9 +9,9 @@ use conclave_routing::Router;
 use conclave_runtime::{Bug, Runtime};
 use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::Options;
-use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
+use conclave_transaction::testing::{self, Cluster, Row, Setup, create_tree, drain};
 use conclave_transaction::{
-    AccessSet, Coverage, Cursor, Database, Direction, Error, Intent, KeyRange, Prefixer,
+    AccessSet, Coverage, Cursor, Database, Direction, Error, Indexed, Intent, KeyRange, Prefixer,
     Transaction, TreeId, committed,
 };
 use futures::future::{join_all, try_join};
@@ -34,14 +34,14 @@ async fn start_slow(
     settings: Settings,
     delay: Duration,
 ) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
-    start_in(world, settings, delay, 1024).await
+    start_in(world, settings, delay, Setup::varied(world, 1024)).await
 }
 
 async fn start_in(
     world: &World,
     settings: Settings,
     delay: Duration,
-    cache_pages: u64,
+    setup: Setup,
 ) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
     let open = move |runtime: Runtime, database: Database| {
         let by_first_byte = || -> Prefixer { Arc::new(|_| 1) };
@@ -58,7 +58,7 @@ async fn start_in(
         async { Layers { database, compactor } }
     };
     let small = conclave_transaction::Settings::small();
-    let cluster = testing::start_with_cache(world, (3, cache_pages), small, open).await;
+    let cluster = testing::start_with(world, (3, setup), small, open).await;
     let mut nodes = Vec::new();
     for number in 1..=3 {
         nodes.push(cluster.next_life(number).await.layers);
@@ -499,6 +499,119 @@ fn a_member_with_a_proxy_reads_no_run_itself_until_the_proxy_is_gone() {
     });
 }
 
+/// Fills a tree in small commits.
+async fn fill(database: &Database, tree: TreeId, count: u16, value: impl Fn(u16) -> Vec<u8>) {
+    for keys in Vec::from_iter(0..count).chunks(20) {
+        let mut writer = database.begin();
+        committed!(writer, {
+            keys.iter().try_for_each(|&key| writer.put(tree, &key.to_be_bytes(), &value(key)))?
+        })
+        .unwrap();
+    }
+}
+
+#[test]
+fn only_scattered_updates_move_a_tree_that_fits_the_cache_into_runs() {
+    const ROWS: u16 = 3000;
+    for busy_rows in [ROWS, 100] {
+        simulate(0..2, |world| async move {
+            world.configure(|settings| settings.buggify = false);
+            let (settings, mut setup) =
+                (Settings { promoted_bytes: 1 << 40, ..Settings::off() }, Setup::small(2048));
+            setup.pages.redo_target_bytes = Some(128 << 10);
+            let (_cluster, nodes, tree) = start_in(&world, settings, Duration::ZERO, setup).await;
+            world.sleep(Duration::from_secs(2)).await;
+            let database = &nodes[usize::from(nodes[0].database.hub_to_be().node.0) - 1].database;
+            fill(database, tree, ROWS, |_| vec![0; 400]).await;
+            let mut model = vec![0; ROWS.into()];
+            for round in 1..=200 {
+                let (keys, mut writer) = (
+                    [(); 8].map(|()| world.random_in(0..busy_rows.into()) as u16),
+                    database.begin(),
+                );
+                committed!(writer, {
+                    keys.iter()
+                        .try_for_each(|key| writer.put(tree, &key.to_be_bytes(), &[round; 400]))?
+                })
+                .unwrap();
+                keys.into_iter().for_each(|key| model[usize::from(key)] = round);
+                world.sleep(Duration::from_millis(20)).await;
+            }
+            world.sleep(Duration::from_secs(5)).await;
+            assert_eq!(database.has_runs_of(tree), busy_rows == ROWS);
+            assert_eq!(
+                world.probe_count("flush: a tree's writes were scattered") > 0,
+                busy_rows == ROWS
+            );
+            let (mut reader, all) =
+                (database.begin(), || Cursor::prefix(tree, &[], Direction::Forward, Intent::Read));
+            let rows = committed!(reader, { drain(&mut reader, all(), 500).await? }).unwrap();
+            assert!(rows.iter().map(|row| row.1[0]).eq(model));
+        });
+    }
+}
+
+/// Each entry's value is the key of a row in this tree.
+struct ByValue(TreeId);
+
+impl Indexed for ByValue {
+    fn row_of<'a>(&self, _: TreeId, (_, key): (&'a [u8], &'a [u8])) -> Option<(TreeId, &'a [u8])> {
+        Some((self.0, key))
+    }
+}
+
+#[test]
+fn each_range_of_a_large_tree_has_a_reader_and_entries_are_followed_to_their_rows() {
+    const ROWS: u16 = 400;
+    let scenario = |world: World| async move {
+        world.configure(|settings| settings.buggify = false);
+        let settings = Settings { least_memory: 0, ..Settings::off() };
+        let (cluster, nodes, table) =
+            start_in(&world, settings, Duration::ZERO, Setup::small(256)).await;
+        let index = create_tree(&nodes[0].database).await;
+        fill(&nodes[0].database, table, ROWS, |key| vec![key as u8; 200]).await;
+        fill(&nodes[0].database, index, ROWS, |key| (ROWS - 1 - key).to_be_bytes().into()).await;
+        for tree in [table, index] {
+            nodes[0].compactor.flush(tree).await.unwrap();
+        }
+        world.sleep(Duration::from_secs(10)).await;
+        let hub = usize::from(nodes[0].database.hub_to_be().node.0) - 1;
+        let readers = Vec::from_iter((0..3).filter(|&it| it != hub));
+        let reads = || [0, 1, 2].map(|at| nodes[at].database.runs().statistics().reads);
+        // The first reader looks ahead, and the hub runs it. Returns who has read from the disks.
+        let look_up = async |tree: TreeId, row: u16| {
+            let (before, mut access_set) = (reads(), AccessSet::default());
+            let key = if tree == index { ROWS - 1 - row } else { row }.to_be_bytes();
+            access_set.add_key(tree, &key, Intent::Read);
+            access_set.follow(index, Arc::new(ByValue(table)));
+            let (mut origin, mut reader) =
+                (nodes[readers[0]].database.begin(), nodes[hub].database.begin());
+            origin.look_ahead(&access_set).await;
+            reader.take_findings(origin.findings());
+            committed!(reader, {
+                assert!(reader.get(tree, &key, Intent::Read).await?.is_some());
+                assert_eq!(
+                    reader.get(table, &row.to_be_bytes(), Intent::Read).await?,
+                    Some(&[row as u8; 200][..])
+                );
+            })
+            .unwrap();
+            Vec::from_iter((0..3).filter(|&at| reads()[at] > before[at]))
+        };
+        assert_eq!(look_up(table, 20).await, [readers[0]]);
+        assert_eq!(look_up(table, 380).await, [readers[1]]);
+        assert_eq!(look_up(index, 300).await, readers);
+        cluster.node(readers[1] as u16 + 1).pause();
+        let mut access_set = AccessSet::default();
+        access_set.add_key(table, &340_u16.to_be_bytes(), Intent::Read);
+        let mut origin = nodes[readers[0]].database.begin();
+        world.within(Duration::from_millis(200), origin.look_ahead(&access_set)).await;
+        assert!(origin.findings().len() > 200, "it has read the row itself");
+    };
+    simulate(0..4, scenario)
+        .assert_reached(&["transaction: an index entry was followed to its row"]);
+}
+
 #[test]
 fn tiny_runs_leave_room_for_other_files() {
     simulate(0..2, |world| async move {
@@ -672,7 +785,8 @@ fn a_load_that_a_flush_meets_is_whole() {
 #[test]
 fn a_manifest_may_be_larger_than_the_cache() {
     simulate(0..2, |world| async move {
-        let (cluster, nodes, tree) = start_in(&world, Settings::off(), Duration::ZERO, 128).await;
+        let (cluster, nodes, tree) =
+            start_in(&world, Settings::off(), Duration::ZERO, Setup::varied(&world, 128)).await;
         let key = |number: u32| [&[7; 900][..], &number.to_be_bytes()].concat();
         let Layers { database, compactor } = &nodes[0];
         let runs =

@@ -13,7 +13,7 @@
 //! | `stack`, `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
 //! | `expiry` | rows that count as tombstones from some time on |
-//! | `store`, `residency` | one instance's files, block cache and memory for filters |
+//! | `store`, `residency`, `share` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup, or for the change stream |
 //! | `verify` | checking and mending a run |
 //!
@@ -54,6 +54,7 @@ mod residency;
 mod run;
 mod scan;
 mod seal;
+mod share;
 mod stack;
 mod store;
 mod verify;

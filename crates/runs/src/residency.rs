@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use conclave_storage::Priority;
+use conclave_types::KeyRange;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -75,6 +76,7 @@ pub(crate) struct Demand {
     /// Look-ups and scans that prefix ends settled, or might have.
     of_ends: Fading,
     of_filters: Fading,
+    pub own_keys: Mutex<Option<KeyRange>>,
 }
 
 impl Demand {
@@ -153,12 +155,12 @@ impl Residency {
     fn decide(&self) -> Vec<Decision> {
         let (mut layers, mut candidates, mut lookups) = (Vec::new(), Vec::new(), 0.0);
         for levels in self.levels_in_use() {
-            let Demand { of_ends, of_filters } = &*levels.demand;
+            let Demand { of_ends, of_filters, .. } = &*levels.demand;
             [of_ends, of_filters].into_iter().for_each(Fading::fade);
             levels.runs().for_each(|(_, run)| run.index_demand.fade());
             lookups += of_ends.get() + of_filters.get();
-            for layer in &levels.layers {
-                candidates.extend(levels.demand.candidates(layer, layers.len()));
+            for (layer, weight) in levels.weighed_layers() {
+                candidates.extend(levels.demand.candidates(&layer, layers.len(), weight));
                 layers.push(Vec::from_iter(layer.iter().map(Decision::about)));
             }
         }
@@ -195,12 +197,13 @@ impl Residency {
 }
 
 impl Demand {
-    fn candidates(&self, runs: &[Arc<Run>], layer: usize) -> Vec<Candidate> {
+    fn candidates(&self, runs: &[Arc<Run>], layer: usize, weight: f64) -> Vec<Candidate> {
         let has = Allowance::of(&runs[runs.len() / 2].resident.load());
         let segments: u64 = runs.iter().map(|run| run.segment_count()).sum();
         let candidate = |part, demand: f64, share: f64| {
             let bytes: u64 = runs.iter().map(|run| run.bytes_of(part)).sum();
-            let (saving, worth) = (demand * share, demand.max(IDLE_DEMAND) * share / bytes as f64);
+            let (saving, worth) =
+                (demand * share, demand.max(IDLE_DEMAND) * share * weight / bytes as f64);
             let is_in_demand = saving * REPAYMENT_WINDOWS >= segments as f64 && demand >= 1.0;
             let new = Candidate { part, is_resident: false, saving, worth, is_in_demand, layer };
             (bytes > 0)
@@ -324,11 +327,11 @@ impl Levels {
     pub async fn warm(&self, before: &Self) {
         let known = std::collections::BTreeSet::from_iter(before.runs().map(|it| it.1.meta().id));
         let (mut layers, mut candidates) = (Vec::new(), Vec::new());
-        for layer in &self.layers {
+        for (layer, weight) in self.weighed_layers() {
             let new = layer.iter().filter(|run| !known.contains(&run.meta().id));
             let new = Vec::from_iter(new.map(Decision::about));
             if !new.is_empty() {
-                candidates.extend(self.demand.candidates(layer, layers.len()));
+                candidates.extend(self.demand.candidates(&layer, layers.len(), weight));
                 layers.push(new);
             }
         }

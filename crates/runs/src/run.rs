@@ -121,6 +121,13 @@ impl Run {
             .map_or(0, |it| (it.segments.len() * size_of::<(Segment, u64, usize)>()) as u64)
     }
 
+    /// The first key of the segment with this block, or else of the run.
+    pub(crate) fn key_before(&self, block: u64) -> &conclave_types::KeyBuffer {
+        let segments = self.directory.get().map_or(&[][..], |it| &it.segments);
+        let before = &segments[..segments.partition_point(|it| it.blocks.start <= block)];
+        &before.last().map_or(&self.meta.keys, |it| &it.keys).low
+    }
+
     /// A guess, until the directory has been read.
     pub(crate) fn index_bytes(&self) -> u64 {
         self.directory.get().map_or(self.meta.blocks * INDEX_BYTES_PER_BLOCK, |it| it.index_bytes)

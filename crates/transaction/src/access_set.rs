@@ -1,5 +1,7 @@
 //! What a transaction is expected to touch, known before it runs.
 
+use std::sync::Arc;
+
 use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
 use conclave_types::key_head;
@@ -26,11 +28,21 @@ impl Intent {
     }
 }
 
+/// A table, which knows where the entries of its indexes lead.
+pub trait Indexed: Send + Sync {
+    /// The tree and key of the row, given an entry of `index` as it is stored.
+    fn row_of<'a>(&self, index: TreeId, entry: (&'a [u8], &'a [u8])) -> Option<(TreeId, &'a [u8])>;
+}
+
+pub(crate) type Index = (TreeId, Arc<dyn Indexed>);
+
 /// The rows that a transaction is expected to touch. Only a hint: it decides where the transaction
 /// runs, and lets its leaves be fetched in one wave.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct AccessSet {
     touches: Vec<Touch>,
+    /// Those whose entries are followed to their rows.
+    pub(crate) indexes: Vec<Index>,
     /// What [`Database::look_ahead`] has found, and the touches that it has left open.
     pub(crate) findings: Findings,
     pub(crate) unsettled: Vec<usize>,
@@ -79,6 +91,7 @@ impl AccessSet {
 
     pub fn clear(&mut self) {
         self.touches.clear();
+        self.indexes.clear();
         self.findings.0.clear();
         self.unsettled.clear();
         self.is_located = false;
@@ -144,6 +157,13 @@ impl AccessSet {
         self.add(tree, (key, side), intent, Extent::Rows { end, limit });
     }
 
+    /// Says that the rows are read too, to which the entries that it touches in `index` lead.
+    pub fn follow(&mut self, index: TreeId, table: Arc<dyn Indexed>) {
+        if self.indexes.iter().all(|known| known.0 != index) {
+            self.indexes.push((index, table));
+        }
+    }
+
     pub(crate) fn touches(&self) -> std::slice::Iter<'_, Touch> {
         self.touches.iter()
     }
@@ -170,7 +190,7 @@ impl Database {
     pub async fn read_ahead(&self, set: &mut AccessSet) {
         let touches = Vec::from_iter(set.unsettled.drain(..).map(|at| &set.touches[at]));
         if !touches.is_empty() {
-            set.findings.fetch(self, touches).await;
+            set.findings.fetch(self, touches, &set.indexes).await;
         }
     }
 

@@ -59,6 +59,7 @@ pub struct Meters {
     pub growth: GrowthMeter,
     pub clutter: ClutterMeter,
     pub lookups: LookupMeter,
+    pub dirt: crate::DirtMeter,
     pub footprints: crate::FootprintMeter,
 }
 

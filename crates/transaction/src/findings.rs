@@ -7,14 +7,14 @@
 use conclave_pages::Mode;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::codec::{self, append_number, try_take_number};
-use conclave_types::{Direction, KeyRange, compare_keys, key_after};
+use conclave_types::{Direction, KeyRange, Member, compare_keys, key_after};
 use futures::future::{BoxFuture, join_all};
 use serde::Deserialize;
 
-use crate::access_set::{Extent, Touch};
+use crate::access_set::{Extent, Index, Touch};
 use crate::cold::{Beneath, Cold, Entry, Portion};
 use crate::manifest::Manifest;
-use crate::{Database, Rows};
+use crate::{AccessSet, Database, Intent, Rows};
 
 /// The findings are searched one by one, and travel with their transaction.
 pub(crate) const TOUCHES_MAX: usize = 128;
@@ -151,19 +151,20 @@ pub(crate) enum Lack {
 impl Findings {
     /// Becomes what memory says of `touches`. Returns the indexes of those that are worth a [fetch](Self::fetch).
     pub fn settle_all(&mut self, database: &Database, touches: &[Touch]) -> Vec<usize> {
-        let mut unsettled = Vec::new();
         self.0.clear();
-        if !database.has_runs() {
-            return unsettled;
-        }
+        if database.has_runs() { self.settle_more(database, touches) } else { Vec::new() }
+    }
+
+    fn settle_more(&mut self, database: &Database, touches: &[Touch]) -> Vec<usize> {
+        let mut unsettled = Vec::new();
         for (index, touch) in touches.iter().enumerate().take(TOUCHES_MAX) {
             let is_warm = || database.0.meters.lookups.is_warm(touch.tree);
             if matches!(touch.extent, Extent::Row) && is_warm() {
                 continue;
             }
             let lack = self.settle(database, touch);
-            let is_open =
-                lack == Lack::Read || (lack == Lack::Ends && database.0.proxies.are_wanted());
+            let is_open = lack == Lack::Read
+                || (lack == Lack::Ends && database.0.proxies.have_ends_of(touch.tree));
             // A row that is both checked as a parent and updated is read once.
             let is_twin = |&other: &usize| touch.is_same_row_as(&touches[other]);
             if is_open && !unsettled.iter().any(is_twin) && !touch.is_decided_here(database) {
@@ -196,19 +197,68 @@ impl Findings {
         database.0.manifests.with_known(touch.tree, settle).unwrap_or(Lack::Nothing)
     }
 
-    /// From a proxy, or else from the disks. Boxed, as most transactions never come to it.
+    /// From proxies, or else from the disks, and then the rows to which entries of `indexes` lead. Boxed, as most
+    /// transactions never come to it.
     pub fn fetch<'a>(
         &'a mut self,
         database: &'a Database,
-        mut touches: Vec<&'a Touch>,
+        touches: Vec<&'a Touch>,
+        indexes: &'a [Index],
     ) -> BoxFuture<'a, ()> {
         Box::pin(async move {
-            if let Some(found) = database.ask_proxy(&touches).await {
-                return self.0.extend_from_slice(&found);
+            self.fetch_wave(database, touches).await;
+            let rows = self.rows_behind(indexes);
+            let rows = rows.touches().as_slice();
+            let open = self.settle_more(database, rows);
+            if !open.is_empty() {
+                database.0.runtime.probe("transaction: an index entry was followed to its row");
+                self.fetch_wave(database, open.into_iter().map(|at| &rows[at]).collect()).await;
             }
-            touches.retain(|touch| !matches!(touch.extent, Extent::Tail { .. }));
-            self.read(database, &touches).await;
         })
+    }
+
+    async fn fetch_wave(&mut self, database: &Database, touches: Vec<&Touch>) {
+        let mut fetches = Vec::new();
+        for (proxy, share) in database.deal_out(touches) {
+            fetches.push(Self::fetch_share(database, proxy, share));
+        }
+        for found in join_all(fetches).await {
+            // Each share is within that limit too.
+            if self.0.len() < BYTES_MAX {
+                self.0.extend_from_slice(&found);
+            }
+        }
+    }
+
+    async fn fetch_share(
+        database: &Database,
+        proxy: Option<Member>,
+        mut touches: Vec<&Touch>,
+    ) -> bytes::Bytes {
+        if let Some(proxy) = proxy
+            && let Some(found) = database.ask_proxy(proxy, &touches).await
+        {
+            return found;
+        }
+        let mut findings = Self::default();
+        touches.retain(|touch| !matches!(touch.extent, Extent::Tail { .. }));
+        findings.read(database, &touches).await;
+        findings.0.into()
+    }
+
+    fn rows_behind(&self, indexes: &[Index]) -> AccessSet {
+        let (mut rest, mut rows) = (&self.0[..], AccessSet::default());
+        while !indexes.is_empty()
+            && let Some(finding) = Finding::take_from(&mut rest)
+        {
+            let Some((index, table)) = indexes.iter().find(|it| it.0 == finding.tree) else {
+                continue;
+            };
+            for (tree, key) in finding.rows().filter_map(|entry| table.row_of(*index, entry)) {
+                rows.add_key(tree, key, Intent::Read);
+            }
+        }
+        rows
     }
 
     /// Whoever needs what could not be read will meet the error itself.

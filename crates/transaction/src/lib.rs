@@ -17,7 +17,7 @@
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
-//! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
+//! | `clutter`, `lookups`, `dirt` | noticing which rows had better be in leaves, and which in runs |
 //! | `turns` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
@@ -68,6 +68,7 @@ mod cold;
 mod commit;
 mod copy;
 mod database;
+mod dirt;
 mod draft;
 mod error;
 mod findings;
@@ -98,7 +99,7 @@ mod transaction;
 mod turns;
 mod writes;
 
-pub use access_set::{AccessSet, Intent};
+pub use access_set::{AccessSet, Indexed, Intent};
 pub use bulk::BulkLoad;
 pub use change_log::{ChangePart, ChangeSpiller, SpilledChanges};
 pub use clutter::{Clutter, ClutterMeter};
@@ -109,6 +110,7 @@ pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
 pub use copy::{ReplayPause, UNFINISHED_KEY, tree_kept_by};
 pub use database::{Counts, Database, Meters};
+pub use dirt::{Dirt, DirtMeter};
 pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};
 pub use footprints::{Footprint, FootprintMeter};
@@ -121,6 +123,7 @@ pub use manifest::{Coverage, Manifest};
 pub use notes::{Admission, Claimant, LockCheck, Note, Notes, Tenure, Watch};
 pub use overflow::{RowMap, cut_long_values, join_long_values};
 pub use patch::{FlushRequest, Patch, PatchReader};
+pub use proxy::Readers;
 pub use reads::ReadMark;
 pub use retention::{Horizons, RowAge, SettledHorizons};
 pub use rows::{Cursor, Rows, prefix_end};

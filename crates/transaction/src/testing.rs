@@ -23,12 +23,12 @@ where
     T: Clone + Send + 'static,
     Opening: Future<Output = T> + Send,
 {
-    start_with_cache(world, (nodes, 1024), settings, open).await
+    start_with(world, (nodes, Setup::varied(world, 1024)), settings, open).await
 }
 
-pub async fn start_with_cache<T, Opening>(
+pub async fn start_with<T, Opening>(
     world: &World,
-    (nodes, cache_pages): (u16, u64),
+    (nodes, setup): (u16, Setup),
     settings: Settings,
     open: impl Fn(Runtime, Database) -> Opening + Clone + Send + Sync + 'static,
 ) -> Cluster<T>
@@ -46,7 +46,7 @@ where
             Result::<T>::Ok(open(runtime, database).await)
         }
     };
-    let (shape, setup) = (Shape::new(nodes, 3), Setup::varied(world, cache_pages));
+    let shape = Shape::new(nodes, 3);
     conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await
 }
 

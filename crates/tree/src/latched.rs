@@ -220,6 +220,11 @@ impl<'a> Latched<'a> {
         self.leaves[want].source
     }
 
+    /// Whether that leaf is latched exclusively, and has no change that is yet to be written.
+    pub fn is_clean(&self, want: usize) -> bool {
+        self.latches.is_clean(self.leaves[want].latch as usize)
+    }
+
     /// Whether no leaf has changed since it was seen.
     #[inline]
     pub fn is_as_seen(&self) -> bool {

@@ -116,6 +116,10 @@ impl<'a> Latches<'a> {
         matches!(&self.held[index].1, Latch::Write(latch) if latch.take_contention())
     }
 
+    pub fn is_clean(&self, index: usize) -> bool {
+        matches!(&self.held[index].1, Latch::Write(latch) if latch.is_clean())
+    }
+
     /// Begins a record, as `commit` if it is one.
     #[inline]
     pub fn begin(&self, reservation: Reservation, commit: Option<&Logging>) -> Record<'a> {

@@ -76,6 +76,11 @@ latch_accessors!(ReadLatch);
 latch_accessors!(WriteLatch);
 
 impl WriteLatch<'_> {
+    /// Whether a change would add to what the next checkpoint has to write.
+    pub fn is_clean(&self) -> bool {
+        self.frame.dirty_since().is_none()
+    }
+
     /// Whether the page's writers have often had to wait for each other, since this last said so.
     #[inline]
     pub fn take_contention(&self) -> bool {

@@ -446,6 +446,13 @@ impl Pages {
         self.0.checkpointer.cutting.wait_until(|&cutting| cutting > last).await
     }
 
+    /// The most redo that this instance's log is meant to keep while a standby follows it.
+    pub fn redo_target_bytes(&self) -> u64 {
+        let [target, _] =
+            self.0.context.settings.redo_targets(self.membership().view().members.len().max(1));
+        target.min(self.0.redo.usage().capacity)
+    }
+
     /// Returns once everything that this instance has logged is on disk, and cut from its log.
     pub async fn checkpoint(&self) -> Result<(), Error> {
         self.0.checkpointer.checkpoint().await

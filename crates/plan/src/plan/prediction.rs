@@ -6,7 +6,7 @@
 //! to evaluate and encode a few keys. The result is only a hint, so loops are walked once, and what
 //! is not understood is left out.
 
-use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
+use conclave_transaction::{AccessSet, Direction, Indexed, Intent, KEY_LENGTH_MAX, RowAge, TreeId};
 use conclave_value::fuel::Ration;
 use conclave_value::{Context, Value, fuel, key};
 
@@ -41,6 +41,31 @@ struct Touch {
     intent: Intent,
     /// It happens only if each of these guards has the truth that is given.
     guards: Vec<(usize, bool)>,
+    leads_to: Option<Rows>,
+}
+
+/// The table whose rows are read through the index of a touch.
+#[derive(Clone)]
+struct Rows(Arc<Table>);
+
+/// An index has only one table.
+impl PartialEq for Rows {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Indexed for Table {
+    fn row_of<'a>(
+        &self,
+        index: TreeId,
+        (key, stored): (&'a [u8], &'a [u8]),
+    ) -> Option<(TreeId, &'a [u8])> {
+        let place = (0..self.indexes.len()).find(|&at| self.tree_of(Path::Index(at)) == index)?;
+        let value = if self.retention.is_some() { RowAge::split(stored)?.0 } else { stored };
+        let key = self.row_key_in(&self.indexes[place], key, value).ok()?;
+        Some((self.tree_for(key), key))
+    }
 }
 
 /// What is done at a touch's key.
@@ -142,6 +167,9 @@ impl Plan {
             if buffer.len() > KEY_LENGTH_MAX {
                 continue;
             }
+            if let Some(Rows(table)) = &touch.leads_to {
+                access_set.follow(touch.tree, table.clone());
+            }
             match &touch.manner {
                 Manner::LookUp => access_set.add_key(touch.tree, buffer, touch.intent),
                 Manner::Append => access_set.add_append(touch.tree, buffer),
@@ -193,7 +221,10 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     fn note(&mut self, tree: TreeId, key: Vec<Expression>, manner: Manner, intent: Intent) {
-        let mut touch = Touch { tree, key, manner, intent, guards: self.guards.clone() };
+        self.add(Touch { tree, key, manner, intent, guards: self.guards.clone(), leads_to: None });
+    }
+
+    fn add(&mut self, mut touch: Touch) {
         // What both branches of a condition touch does not depend on it.
         while let Some(last) = touch.guards.last_mut() {
             last.1 = !last.1;
@@ -316,7 +347,9 @@ impl Walk<'_> {
             // A scan of a whole table belongs on a snapshot, wherever its first page is. But the head
             // of a queue is a place like any other.
             if !key.is_empty() || (scan.enough.is_some() && scan.intent == Intent::Write) {
-                self.note(tree, key, manner.clone(), scan.intent);
+                let (manner, intent, guards) = (manner.clone(), scan.intent, self.guards.clone());
+                let leads_to = (access.path != Path::Primary).then(|| Rows(scan.table.clone()));
+                self.add(Touch { tree, key, manner, intent, guards, leads_to });
             }
         }
     }

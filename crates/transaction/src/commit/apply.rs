@@ -143,6 +143,12 @@ impl Committer<'_> {
         if !timestamp.0.is_multiple_of(weight) {
             return trees;
         }
+        let mut last_page = None;
+        let dirties = |(want, write): (usize, Pending)| {
+            let page = latched.source(want).page;
+            (write.tree, last_page.replace(page) != Some(page) && latched.is_clean(want))
+        };
+        self.shared().meters.dirt.add(proposal.placed_writes().map(dirties), weight);
         let read = proposal.reads.lookup();
         for (want, write) in proposal.placed_writes() {
             let was_read = || read.value(write.tree, write.key).flatten().is_some();

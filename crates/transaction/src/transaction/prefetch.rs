@@ -20,7 +20,7 @@ impl Transaction {
         if !unsettled.is_empty() {
             let _waiting = self.stopwatch.wait(Wait::DiskRead);
             let unsettled = unsettled.into_iter().map(|at| &touches[at]).collect();
-            self.findings.fetch(&self.database, unsettled).await;
+            self.findings.fetch(&self.database, unsettled, &access_set.indexes).await;
         }
     }
 
