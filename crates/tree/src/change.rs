@@ -36,7 +36,7 @@ pub fn apply(body: &mut Body, change: &[u8]) {
 
 /// Goes by a change's first step, if that is a row.
 pub(crate) const PREFETCH: Prefetch = &[
-    |body, _| node::prefetch_slots(body),
+    |body, _| node::Address::of(body).prefetch_slots(),
     |body, change| match (Node::any(body), Effect::of_step(change)) {
         (Some(node), Some(Effect::Insert(_))) => node.prefetch_room(),
         (Some(node), Some(Effect::Replace(slot) | Effect::Remove(slot))) => {

@@ -1,6 +1,6 @@
 //! The busy inner nodes once more, as arrays of numbers that are searched without a branch.
 //!
-//! One writer at a time changes them in place, and readers take no lock and write nothing. So a reader may
+//! One writer at a time changes them in place, and readers take no lock. So a reader may
 //! mix two states, and be told a wrong page. That is allowed (invariant 2), but such a page is only looked
 //! for in the cache, and never fetched.
 
@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use conclave_pages::PageId;
 use conclave_types::key_head;
@@ -45,6 +45,15 @@ impl Line {
     }
 }
 
+/// The next node on the way to a leaf.
+#[derive(Clone, Copy)]
+pub(crate) struct Child<'a> {
+    pub page: PageId,
+    pub level: u8,
+    /// Where its parent notes the number of its dense node.
+    pub hint: Option<&'a AtomicU16>,
+}
+
 /// A search of a dense node that has taken some of its three steps. Each has the processor load what the next will read.
 #[derive(Clone, Copy)]
 pub(crate) struct Descent<'a> {
@@ -55,7 +64,7 @@ pub(crate) struct Descent<'a> {
     is_below_ties: bool,
 }
 
-impl Descent<'_> {
+impl<'a> Descent<'a> {
     #[inline(always)]
     pub fn go_on(&mut self) {
         let (node, line) = (self.node, self.index % WIDTH);
@@ -66,12 +75,16 @@ impl Descent<'_> {
 
     /// The child, unless it takes whole keys to tell.
     #[inline(always)]
-    pub fn finish(&self) -> Option<PageId> {
+    pub fn finish(&self) -> Option<Child<'a>> {
         let line = self.index % (WIDTH * WIDTH);
         let (highs, first) = (&self.node.highs[line], line * WIDTH);
         let index = highs.rank(self.head) % WIDTH;
         let is_clear = highs.0[index].load(Relaxed) != self.head || self.is_below_ties;
-        is_clear.then(|| PageId(self.node.children[first + index].load(Relaxed).into()))
+        is_clear.then(|| Child {
+            page: PageId(self.node.children[first + index].load(Relaxed).into()),
+            level: self.node.level.load(Relaxed),
+            hint: Some(&self.node.hints[first + index]),
+        })
     }
 }
 
@@ -82,6 +95,7 @@ pub(crate) struct DenseNode {
     tree: AtomicU64,
     /// The bytes of each key that come before its head.
     skipped: AtomicUsize,
+    /// That of its children.
     level: AtomicU8,
     /// The last of each line of `middle`, which has the last of each line of `highs`.
     top: Line,
@@ -89,6 +103,8 @@ pub(crate) struct DenseNode {
     /// The head of each child's high fence. From the last child on it is the greatest number.
     highs: [Line; WIDTH * WIDTH],
     children: [AtomicU32; CHILDREN_MAX],
+    /// Readers put right those that they find wrong.
+    hints: [AtomicU16; CHILDREN_MAX],
 }
 
 fn tag_of(tree: TreeId) -> u64 {
@@ -107,18 +123,13 @@ impl DenseNode {
         let (top, middle, highs) =
             (Line::new(), [const { Line::new() }; _], [const { Line::new() }; _]);
         let children = [const { AtomicU32::new(0) }; _];
-        Box::new(Self { page, tree, skipped, level, top, middle, highs, children })
+        let hints = [const { AtomicU16::new(0) }; _];
+        Box::new(Self { page, tree, skipped, level, top, middle, highs, children, hints })
     }
 
     #[inline]
     pub fn page(&self) -> PageId {
         PageId(self.page.load(Acquire))
-    }
-
-    /// That of its children.
-    #[inline]
-    pub fn level(&self) -> u8 {
-        self.level.load(Relaxed)
     }
 
     /// Takes the first step towards `want`.
@@ -135,10 +146,10 @@ impl DenseNode {
 
     /// All three steps at once.
     #[inline(always)]
-    pub fn child(&self, want: &Want) -> Option<(PageId, u8)> {
+    pub fn child(&self, want: &Want) -> Option<Child<'_>> {
         let mut descent = self.descend(want)?;
         descent.go_on();
-        Some((descent.finish()?, self.level()))
+        descent.finish()
     }
 
     #[inline]
@@ -206,32 +217,34 @@ pub(crate) struct DenseNodes {
 
 impl DenseNodes {
     pub fn new(bytes: usize) -> Self {
-        let nodes = (0..(bytes / size_of::<DenseNode>()).max(1)).map(|_| OnceLock::new()).collect();
+        let nodes = (0..(bytes / size_of::<DenseNode>()).clamp(1, 1 << u16::BITS))
+            .map(|_| OnceLock::new())
+            .collect();
         Self { nodes, made: AtomicUsize::new(0) }
     }
 
     /// The one with this number, if it still stands for `page`.
     #[inline]
-    pub fn get(&self, number: u32, page: PageId) -> Option<&DenseNode> {
-        let dense = self.nodes.get(number as usize)?.get()?;
+    pub fn get(&self, number: u16, page: PageId) -> Option<&DenseNode> {
+        let dense = self.nodes.get(usize::from(number))?.get()?;
         (dense.page() == page).then_some(dense)
     }
 
     /// The one with this number, whatever it stands for. The processor begins to load it.
     #[inline]
-    pub fn prefetch(&self, number: u32) -> Option<&DenseNode> {
-        let dense = self.nodes.get(number as usize)?.get()?;
+    pub fn prefetch(&self, number: u16) -> Option<&DenseNode> {
+        let dense = self.nodes.get(usize::from(number))?.get()?;
         prefetch_index(std::slice::from_ref(&dense.page), 0);
         prefetch_index(&dense.top.0, 0);
         Some(dense)
     }
 
     /// Returns its number.
-    pub fn add(&self, page: PageId, node: Node) -> Option<u32> {
+    pub fn add(&self, page: PageId, node: Node) -> Option<u16> {
         let number = self.made.load(Relaxed) % self.nodes.len();
         self.nodes[number].get_or_init(DenseNode::new).copy(page, node)?;
         self.made.fetch_add(1, Relaxed);
-        Some(number as u32)
+        Some(number as u16)
     }
 }
 
@@ -263,7 +276,10 @@ mod tests {
                 let key = key(number);
                 let want = Want::new(TreeId::ROOT, &key, side, Mode::Shared);
                 let right = Some((node.child(node.child_index(want.place())), 0));
-                assert_eq!(dense.child(&want), right.filter(|_| number >= 300 || side != Side::At));
+                assert_eq!(
+                    dense.child(&want).map(|it| (it.page, it.level)),
+                    right.filter(|_| number >= 300 || side != Side::At)
+                );
             }
         }
     }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::announce::{Boundary, News};
 use crate::inner_cache::{CachedNode, GLIMPSED_AT_ONCE};
 use crate::key::{Place, Side};
-use crate::node::{self, Bearing, Node};
+use crate::node::{Address, Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, Slot, Source, TreeId};
 
 /// A search whose leaves keep being taken away is given up after so many waves and so long.
@@ -186,7 +186,7 @@ impl Forest {
         loop {
             if let Some(latch) = &latch {
                 // A busy leaf is in another processor's cache. Its lines come faster together than as the search asks for them.
-                node::prefetch_slots(latch.body());
+                Address::of(latch.body()).prefetch_slots();
                 if let Some(node) = Node::of(latch.body(), want.tree).filter(|it| it.level() == 0) {
                     let leaf = leaf_in(latch, node);
                     let slot = leaf.slot_of(want.key);
@@ -225,12 +225,16 @@ impl Forest {
             self.0.inner_cache.glimpse_all(wants);
             // Each step is taken for all before the next, which gives the memory its time.
             wants.iter().filter_map(|want| want.near).for_each(|page| self.pages().prefetch(page));
-            let mut peeks = [None; GLIMPSED_AT_ONCE];
-            for (want, peek) in wants.iter_mut().zip(&mut peeks) {
+            let (mut peeks, mut addresses) = ([None; GLIMPSED_AT_ONCE], [None; GLIMPSED_AT_ONCE]);
+            for ((want, peek), address) in wants.iter_mut().zip(&mut peeks).zip(&mut addresses) {
                 *peek = self.peek(want);
-                peek.inspect(|it| it.look(|body| node::prefetch_slots(body)));
+                peek.inspect(|it| it.look(|body| *address = Some(Address::of(body))));
                 are_all_here &= peek.is_some();
             }
+            // Each page's first line needs a walk of the page tables. Those overlap only with no latch between them.
+            let addresses = || addresses[..wants.len()].iter().flatten();
+            addresses().for_each(|address| address.prefetch(0));
+            addresses().for_each(|address| address.prefetch_slots());
             for (want, peek) in wants.iter().zip(&peeks) {
                 let cells = |node: &Node| node.prefetch_cells(want.place());
                 peek.inspect(|it| it.look(|body| _ = Node::any(body).inspect(cells)));

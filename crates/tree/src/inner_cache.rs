@@ -1,11 +1,11 @@
 //! Unlocked copies of inner nodes, which say where a leaf probably is.
 //!
-//! They sit in a set-associative table of fixed size. A lookup takes no lock and writes nothing that
-//! another thread reads; a change replaces a whole copy. Those that transactions keep passing also get a `dense` form.
+//! They sit in a set-associative table of fixed size. A lookup takes no lock, and seldom
+//! writes anything; a change replaces a whole copy. Those that transactions keep passing also get a `dense` form.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
 
 use arc_swap::{ArcSwapOption, Guard};
 use conclave_pages::{BODY_SIZE, PageId};
@@ -13,7 +13,7 @@ use conclave_types::HashMap;
 use parking_lot::Mutex;
 
 use crate::announce::{Boundary, News};
-use crate::dense::{DenseNode, DenseNodes, Descent};
+use crate::dense::{Child, DenseNode, DenseNodes, Descent};
 use crate::key::{Key, Place};
 use crate::node::{self, Bearing, Node, Shape, child_value, entry_size};
 use crate::roots::Roots;
@@ -79,7 +79,7 @@ struct Set {
     pages: [AtomicU64; WAYS],
     used: [AtomicBool; WAYS],
     /// The number of the dense node that each last had.
-    dense: [AtomicU32; WAYS],
+    dense: [AtomicU16; WAYS],
     /// Counts the searches of each that had none.
     slow_searches: [AtomicU8; WAYS],
     cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
@@ -101,10 +101,16 @@ impl Set {
         self.pages.iter().position(|held| held.load(Relaxed) == page.0)
     }
 
+    fn dense_at<'a>(&self, way: usize, dense: &'a DenseNodes) -> Option<&'a DenseNode> {
+        dense.get(self.dense[way].load(Relaxed), PageId(self.pages[way].load(Relaxed)))
+    }
+
     /// An empty way, or else one that has not been used since the last time all of them were.
-    fn victim(&self) -> usize {
+    fn victim(&self, dense: &DenseNodes) -> usize {
         let cached_nodes = self.cached_nodes.each_ref().map(ArcSwapOption::load_full);
-        let unused = self.used.iter().position(|used| !used.load(Relaxed));
+        // The way through a hint leaves no mark.
+        let unused = (0..WAYS)
+            .find(|&way| !self.used[way].load(Relaxed) && self.dense_at(way, dense).is_none());
         cached_nodes.iter().position(Option::is_none).or(unused).unwrap_or_else(|| {
             self.used.iter().for_each(|used| used.store(false, Relaxed));
             let level = |way: &usize| {
@@ -151,8 +157,8 @@ impl InnerNodeCache {
         let mut page = root;
         for _ in 0..STEPS_MAX {
             match self.step(page, want)? {
-                (leaf, 0) => return Some(leaf),
-                (inner, _) => page = inner,
+                Child { page, level: 0, .. } => return Some(page),
+                inner => page = inner.page,
             }
         }
         None
@@ -161,9 +167,11 @@ impl InnerNodeCache {
     /// Notes the same in each want, which must be `near` its root. The parents of leaves are seldom in the processor's
     /// cache, so each step there is taken for all before the next.
     pub fn glimpse_all(&self, wants: &mut [Want]) {
-        let mut parents = [None; GLIMPSED_AT_ONCE];
-        for (want, parent) in wants.iter_mut().zip(&mut parents) {
-            *parent = self.approach(want);
+        let mut hints = [None; GLIMPSED_AT_ONCE];
+        wants.iter_mut().zip(&mut hints).for_each(|(want, hint)| *hint = self.approach(want));
+        let (hints, mut parents) = (&hints[..wants.len()], [None; GLIMPSED_AT_ONCE]);
+        for (hint, parent) in hints.iter().zip(&mut parents) {
+            *parent = hint.and_then(|hint| self.dense.prefetch(hint.load(Relaxed)));
         }
         let mut descents = [None; GLIMPSED_AT_ONCE];
         for ((want, parent), descent) in wants.iter().zip(&parents).zip(&mut descents) {
@@ -171,37 +179,42 @@ impl InnerNodeCache {
                 parent.filter(|it| Some(it.page()) == want.near).and_then(|it| it.descend(want));
         }
         descents[..wants.len()].iter_mut().flatten().for_each(Descent::go_on);
-        for ((want, parent), descent) in wants.iter_mut().zip(&parents).zip(&descents) {
-            if parent.is_some() {
-                want.near = descent
-                    .as_ref()
-                    .and_then(Descent::finish)
-                    .or_else(|| self.glimpse(want.near?, want));
+        for ((want, hint), descent) in wants.iter_mut().zip(hints).zip(&descents) {
+            if let Some(hint) = hint {
+                let leaf = descent.as_ref().and_then(Descent::finish).map(|leaf| leaf.page);
+                want.near = leaf.or_else(|| self.glimpse_and_mend(want, hint));
             }
         }
     }
 
-    /// Moves `want` down to the parent of its leaf, and returns what may be its dense node. Without one it goes all the way.
+    /// Moves `want` down to the parent of its leaf, and returns the hint at its dense node. Without one it goes all the way.
     #[inline(always)]
-    fn approach(&self, want: &mut Want) -> Option<&DenseNode> {
+    fn approach(&self, want: &mut Want) -> Option<&AtomicU16> {
         for _ in 0..STEPS_MAX {
-            let next = self.step(want.near?, want);
-            want.near = next.map(|(page, _)| page);
-            let (page, level) = next.filter(|&(_, level)| level > 0)?;
-            let set = self.set_of(page);
-            if level == 1
-                && let Some(way) = set.visit(page)
-                && let parent @ Some(_) = self.dense.prefetch(set.dense[way].load(Relaxed))
-            {
-                return parent;
+            let child = self.step(want.near?, want);
+            want.near = child.map(|it| it.page);
+            match child? {
+                Child { level: 0, .. } => break,
+                Child { level: 1, hint: hint @ Some(_), .. } => return hint,
+                _ => {}
             }
         }
         None
     }
 
-    /// The next page on the way from `page` to `want`, and its level.
+    #[inline(never)]
+    fn glimpse_and_mend(&self, want: &Want, hint: &AtomicU16) -> Option<PageId> {
+        let (parent, set) = (want.near?, self.set_of(want.near?));
+        let number = set.dense[set.way_of(parent)?].load(Relaxed);
+        if hint.load(Relaxed) != number {
+            hint.store(number, Relaxed);
+        }
+        self.glimpse(parent, want)
+    }
+
+    /// The next node on the way from `page` to `want`.
     #[inline(always)]
-    fn step(&self, page: PageId, want: &Want) -> Option<(PageId, u8)> {
+    fn step(&self, page: PageId, want: &Want) -> Option<Child<'_>> {
         let set = self.set_of(page);
         let way = set.visit(page)?;
         if let Some(dense) = self.dense.get(set.dense[way].load(Relaxed), page)
@@ -218,7 +231,7 @@ impl InnerNodeCache {
         (set, way): (&Set, usize),
         page: PageId,
         want: &Want,
-    ) -> Option<(PageId, u8)> {
+    ) -> Option<Child<'_>> {
         if self.dense_of(page).is_none() {
             let searches = (set.slow_searches[way].load(Relaxed) + 1) % SEARCHES_PER_DENSE_NODE;
             set.slow_searches[way].store(searches, Relaxed);
@@ -232,10 +245,14 @@ impl InnerNodeCache {
         let guard = set.cached_nodes[way].load();
         let node = guard.as_ref()?.node();
         match Bearing::of(node.body(), want.tree, node.level(), want.place()) {
-            Bearing::Here(_) => {
-                Some((node.child(node.child_index(want.place())), node.level() - 1))
+            Bearing::Here(_) => Some(Child {
+                page: node.child(node.child_index(want.place())),
+                level: node.level() - 1,
+                hint: None,
+            }),
+            Bearing::Right(_, right) => {
+                Some(Child { page: right, level: node.level(), hint: None })
             }
-            Bearing::Right(_, right) => Some((right, node.level())),
             Bearing::Stray => None,
         }
     }
@@ -412,7 +429,7 @@ impl InnerNodeCache {
 
     fn dense_of(&self, page: PageId) -> Option<&DenseNode> {
         let set = self.set_of(page);
-        self.dense.get(set.dense[set.way_of(page)?].load(Relaxed), page)
+        set.dense_at(set.way_of(page)?, &self.dense)
     }
 
     fn put(&self, page: PageId, cached_node: Arc<CachedNode>) {
@@ -422,7 +439,11 @@ impl InnerNodeCache {
 
     fn put_beside_dense(&self, page: PageId, cached_node: Arc<CachedNode>) {
         let set = self.set_of(page);
-        let way = set.way_of(page).unwrap_or_else(|| set.victim());
+        let way = set.way_of(page).unwrap_or_else(|| {
+            let way = set.victim(&self.dense);
+            set.dense_at(way, &self.dense).inspect(|dense| dense.void());
+            way
+        });
         set.cached_nodes[way].store(Some(cached_node));
         set.pages[way].store(page.0, Relaxed);
         set.used[way].store(true, Relaxed);
@@ -431,6 +452,7 @@ impl InnerNodeCache {
     fn remove(&self, page: PageId) {
         let set = self.set_of(page);
         if let Some(way) = set.way_of(page) {
+            set.dense_at(way, &self.dense).inspect(|dense| dense.void());
             set.pages[way].store(0, Relaxed);
             set.cached_nodes[way].store(None);
         }

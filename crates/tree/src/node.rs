@@ -21,6 +21,8 @@
 //! Nothing here depends on the body's length, so that cached nodes can use a roomier one.
 
 use std::cmp::Ordering;
+use std::num::NonZeroUsize;
+use std::ptr::NonNull;
 
 use conclave_pages::{Body, PageId};
 use conclave_types::KeyBuffer;
@@ -461,10 +463,28 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// Has the processor load a typical leaf's header, fences and slots.
-#[inline]
-pub(crate) fn prefetch_slots(body: &[u8]) {
-    (0..PREFETCHED_LINES).for_each(|line| prefetch_index(body, line * CACHE_LINE_BYTES));
+/// Where a page's body has been in memory. It is good only for prefetching, which reads nothing and cannot fail.
+#[derive(Clone, Copy)]
+pub(crate) struct Address(NonZeroUsize);
+
+impl Address {
+    #[inline]
+    pub fn of(body: &Body) -> Self {
+        Self(NonNull::from(body).addr())
+    }
+
+    #[inline(always)]
+    pub fn prefetch(self, line: usize) {
+        let (base, address) =
+            (<&[u8]>::default(), self.0.get().wrapping_add(line * CACHE_LINE_BYTES));
+        prefetch_index(base, address.wrapping_sub(base.as_ptr().addr()));
+    }
+
+    /// Has the processor load a typical leaf's header, fences and slots.
+    #[inline(always)]
+    pub fn prefetch_slots(self) {
+        (0..PREFETCHED_LINES).for_each(|line| self.prefetch(line));
+    }
 }
 
 /// The room that an entry takes in a node, with its slot.
