@@ -29,9 +29,12 @@ impl Compactor {
         let (pages, meter) = (self.database().forest().pages(), &self.database().meters().dirt);
         let mut debts = BTreeMap::<TreeId, f64>::new();
         loop {
-            let start = pages.log_end();
-            while pages.log_end().0 - start.0 <= pages.redo_target_bytes() {
+            // Rounds go by the room that the log takes on the disks, where it is packed and padded.
+            let (mut used, mut growth) = (pages.statistics().redo_bytes, 0);
+            while growth <= pages.redo_target_bytes() {
                 self.runtime().sleep(self.settings.tick).await;
+                let before = std::mem::replace(&mut used, pages.statistics().redo_bytes);
+                growth += used.saturating_sub(before);
             }
             let (mut suspects, earlier) =
                 (Vec::from_iter(meter.take()), std::mem::take(&mut debts));
