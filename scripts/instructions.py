@@ -42,6 +42,7 @@ REQUESTS = 2000
 STATEMENTS = {
     b"record": b"INSERT INTO transfers (bank, reference, payer, payee, amount) VALUES ($1, $2, $3, $4, $5)",
     b"post": b"UPDATE accounts SET balance = balance + $1, entries = entries + 1 WHERE id = $2",
+    b"recent": b"SELECT number, amount, balance FROM entries WHERE account = $1 ORDER BY number DESC LIMIT 10",
     b"enter": b"INSERT INTO entries SELECT id, entries, $1, $2, $3, balance FROM accounts WHERE id = $4",
 }
 
@@ -69,7 +70,7 @@ class Ledger:
 @dataclass(frozen=True)
 class Case:
     ledger: Ledger = Ledger()
-    reads: bool = False
+    reads: bytes = b""  # The name of a query, if it sends no payments.
     is_plain: bool = False  # A payment is five statements, and not a call.
     depth: int = 1  # How many requests a connection sends before it waits.
     shares_sync: bool = False
@@ -77,14 +78,15 @@ class Case:
 
 CASES = {
     "transfer": Case(),
-    "read": Case(reads=True),
+    "read": Case(reads=b"r"),
+    "recent": Case(reads=b"recent"),
     "pipeline": Case(depth=100),
     "batch": Case(depth=100, shares_sync=True),
     "statements": Case(is_plain=True),
     "history": Case(Ledger(history=200_000)),
     # Half of the clients are the hub's own. The other instance is also its standby.
     "forwarded": Case(Ledger(instances=2)),
-    "forwarded-read": Case(Ledger(instances=2), reads=True),
+    "forwarded-read": Case(Ledger(instances=2), reads=b"r"),
     "forwarded-pipeline": Case(Ledger(instances=2), depth=100),
     **{file.stem: Case(Ledger(str(file), 20_000)) for file in sorted((ROOT / "workload/ledgers").glob("*.sql"))},
 }
@@ -248,7 +250,7 @@ class Cluster(ExitStack):
                 messages += execution(b"post", gain, account) + execution(b"enter", bank, self.reference, gain, account)
             return messages
         if case.reads:
-            return execution(b"r", payer)
+            return execution(case.reads, payer)
         return execution(b"s", bank, self.reference, payer, payee, 5, first_size=4)
 
     def send(self, case: Case, requests: int) -> None:
@@ -263,7 +265,7 @@ class Cluster(ExitStack):
                 answer = b""
                 while answer.count(ready) < (1 if case.shares_sync else case.depth):
                     answer += os.read(socket, 1 << 16) or sys.exit(f"a connection was closed; see {KEPT}/log")
-                tag, times = (b"INSERT 0 1\0", 3) if case.is_plain else (b"SELECT 1\0" if case.reads else b"CALL\0", 1)
+                tag, times = (b"INSERT 0 1\0", 3) if case.is_plain else (b"SELECT " if case.reads else b"CALL\0", 1)
                 if answer.count(tag) != times * case.depth:
                     sys.exit(f"a request failed: {answer!r}")
 
