@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use conclave_transaction::{Direction, Intent};
+use conclave_transaction::{Direction, Intent, LockMode};
 use conclave_value::{Collation, Result, Text, Type, Value};
 
 use crate::catalog::{Need, Oid, Path, Referrer, RoutineId, SchemaVersion, Table};
@@ -98,6 +98,8 @@ pub enum Step {
         from: Register,
         counts: bool,
     },
+    /// Several that do not count, as pairs of `to` and `from`.
+    Copies(Box<[(Register, Register)]>),
     /// The expression has no task. See [`Expression::is_brief`].
     Evaluate {
         to: Register,
@@ -114,6 +116,7 @@ pub enum Step {
     /// The only step that goes back.
     Repeat(Label),
     JumpUnless(Register, Label),
+    JumpUnlessFalse(Register, Label),
     JumpIfNull(Register, Label),
     ClearFlags(Box<[Register]>),
     CountFlags {
@@ -140,6 +143,12 @@ pub enum Step {
     BeginWriting(Arc<Table>),
     /// Jumps if there is no such row.
     Find(Box<Lookup>, Label),
+    /// `FOR UPDATE` and its kin, without `NOWAIT`. Only the row's key need be there.
+    LockRow {
+        table: Arc<Table>,
+        row: Register,
+        mode: LockMode,
+    },
     /// Gives a row its hidden key and its generated columns.
     CompleteRow {
         table: Arc<Table>,
@@ -160,7 +169,7 @@ pub enum Step {
     Defer(Oid, Box<[Register]>),
 
     /// Has the interpreter run the instruction.
-    Interpret,
+    Interpret(Box<Exchange>),
     /// The same, unless the record with this register has the fields that the following steps expect.
     ExpectShape(Register, i64),
     /// The instruction begins a block with handlers.
@@ -171,6 +180,13 @@ pub enum Step {
     Fetch(Register, Label),
     /// Drops the loops, marks and errors of a call that has ended.
     Leave(u16),
+}
+
+/// The variables that the interpreter is given for an instruction.
+pub struct Exchange {
+    pub only_read: Vec<(Slot, Place)>,
+    /// It gives these back.
+    pub written: Vec<(Slot, Place)>,
 }
 
 #[derive(Clone)]
@@ -222,6 +238,7 @@ impl Step {
             Self::Jump(target)
             | Self::Repeat(target)
             | Self::JumpUnless(_, target)
+            | Self::JumpUnlessFalse(_, target)
             | Self::JumpIfNull(_, target)
             | Self::Find(_, target)
             | Self::MeetObstacle(_, target)
@@ -263,6 +280,7 @@ impl Place {
         }
     }
 
+    #[inline]
     pub fn load(&self, registers: &[Value]) -> Result<Value> {
         match self {
             Self::Whole(register) => Ok(registers[*register].clone()),
@@ -276,6 +294,7 @@ impl Place {
         }
     }
 
+    #[inline]
     pub fn store(&self, value: Value, registers: &mut [Value]) {
         match self {
             Self::Whole(register) => registers[*register].set(value),

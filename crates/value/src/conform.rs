@@ -10,6 +10,7 @@ impl Value {
     pub fn conform_to(&self, declared: &DeclaredType) -> Result<(), SqlState> {
         match (self, &declared.base) {
             (Self::Int(_), Type::Int8) => Ok(()),
+            (Self::Int(integer), Type::Int4) if fits(Type::Int4, *integer) => Ok(()),
             _ => self.conform_to_any(declared),
         }
     }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind;
 
+use crate::value::copy_text;
 use crate::{Blob, Context, Inet, Interval, Numeric, Result, SqlError, SqlState, Type, Value};
 use crate::{array, fuel, json, record, time, user};
 
@@ -21,7 +22,7 @@ impl Value {
     pub fn from_text(target: Type, text: &str, context: &Context) -> Result<Self> {
         Ok(match target {
             Type::Int2 | Type::Int4 | Type::Int8 => Self::Int(parse_integer(target, text)?),
-            Type::Unknown | Type::Text | Type::Varchar => Self::text(text),
+            Type::Unknown | Type::Text | Type::Varchar => Self::Text(copy_text(text)),
             Type::Void => Self::text(""),
             Type::Char => Self::Char(text.into()),
             Type::Bool => {
@@ -116,7 +117,7 @@ impl Value {
             Type::Int4 => Self::Int(i32::from_be_bytes(exactly(bytes)?).into()),
             Type::Int8 => Self::Int(i64::from_be_bytes(exactly(bytes)?)),
             Type::Unknown | Type::Void | Type::Text | Type::Varchar => {
-                Self::text(client_text(bytes)?)
+                Self::Text(copy_text(client_text(bytes)?))
             }
             Type::Char => Self::Char(client_text(bytes)?.into()),
             Type::Bool => Self::Bool(exactly(bytes)? != [0]),
@@ -364,8 +365,14 @@ fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr
 pub(crate) fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {
     let start = output.len();
     output.resize(start + 2 * bytes.len(), 0);
-    for (pair, byte) in output[start..].as_chunks_mut().0.iter_mut().zip(bytes) {
-        *pair = [byte >> 4, byte & 15].map(|half| b"0123456789abcdef"[usize::from(half)]);
+    fill_with_hex(bytes, &mut output[start..]);
+}
+
+#[inline]
+pub(crate) fn fill_with_hex(bytes: &[u8], digits: &mut [u8]) {
+    let digit = |half: u8| half.wrapping_add(if half < 10 { b'0' } else { b'a' - 10 });
+    for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(bytes) {
+        *pair = [digit(byte >> 4), digit(byte & 15)];
     }
 }
 
@@ -416,6 +423,17 @@ pub(crate) fn parse_escaped(text: &str) -> Result<Blob> {
 
 /// A hyphen may follow any group of four digits, and braces may surround the whole.
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    /// Negative for what is no digit.
+    static WORTHS: [i8; 256] = {
+        let (mut worths, mut byte) = ([-1; 256], 0);
+        while byte < worths.len() {
+            if let Some(worth) = (byte as u8 as char).to_digit(16) {
+                worths[byte] = worth as i8;
+            }
+            byte += 1;
+        }
+        worths
+    };
     let inner = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?;
     let (mut rest, mut bits) = (inner.as_bytes(), 0u128);
     for group in 0..8 {
@@ -424,8 +442,8 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
         }
         let digits: &[u8; 4];
         (digits, rest) = rest.split_first_chunk()?;
-        let add = |sum, &digit: &u8| Some(sum << 4 | char::from(digit).to_digit(16)?);
-        bits = bits << 16 | u128::from(digits.iter().try_fold(0u32, add)?);
+        let add = |sum, &digit: &u8| sum << 4 | i32::from(WORTHS[usize::from(digit)]);
+        bits = bits << 16 | u128::from(u16::try_from(digits.iter().fold(0, add)).ok()?);
     }
     rest.is_empty().then_some(bits.to_be_bytes())
 }

@@ -40,6 +40,7 @@ const NUMERIC_NAN: u8 = 0x82;
 pub fn encode(value: &Value, output: &mut Vec<u8>) {
     match *value {
         Value::Int(integer) => encode_integer(integer, output),
+        Value::Text(ref text) => encode_text(text, output),
         _ => encode_any(value, output),
     }
 }
@@ -116,8 +117,18 @@ fn encode_integer(integer: i64, output: &mut Vec<u8>) {
     push_tagged(tag, (integer << (64 - 8 * length)).to_be_bytes(), length.into(), output);
 }
 
+#[inline(never)]
 fn encode_text(text: &str, output: &mut Vec<u8>) {
-    output.extend(text.bytes().map(|byte| byte.wrapping_add(TEXT_SHIFT)));
+    // Whole words are shifted, in which no byte carries over to the next.
+    let start = output.len();
+    output.extend_from_slice(text.as_bytes());
+    let end = output.len();
+    output.extend_from_slice(&[0; 7]);
+    for word in output[start..].as_chunks_mut().0 {
+        let shifted = u64::from_ne_bytes(*word).wrapping_add(u64::from_ne_bytes([TEXT_SHIFT; 8]));
+        *word = shifted.to_ne_bytes();
+    }
+    output.truncate(end);
     output.push(TEXT_END);
 }
 
@@ -132,6 +143,7 @@ fn encode_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend([0, 1]);
 }
 
+#[inline(never)]
 fn encode_numeric(number: &Numeric, output: &mut Vec<u8>) {
     if number.is_nan() || number.is_zero() {
         return output.push(if number.is_nan() { NUMERIC_NAN } else { NUMERIC_ZERO });

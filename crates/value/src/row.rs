@@ -5,6 +5,7 @@
 
 use num_bigint::BigInt;
 
+use crate::value::copy_text;
 use crate::{Array, Interval, Numeric, Result, SqlError, SqlState, Value};
 
 /// Up to here, the tag is the integer itself.
@@ -205,7 +206,7 @@ fn malformed() -> SqlError {
 }
 
 fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
-    let text = |bytes| str::from_utf8(bytes).ok().map(Into::into);
+    let text = |bytes| str::from_utf8(bytes).ok().map(copy_text);
     if let ..=TINY_INTEGER_MAX | INTEGER..NULL = *input.first()? {
         return take_integer(input).map(Value::Int);
     }
@@ -238,7 +239,7 @@ fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
 
 #[inline(never)]
 fn take_rare(tag: u8, input: &mut &[u8], depth: usize) -> Option<Value> {
-    let text = |input: &mut &[u8]| str::from_utf8(take_counted(input)?).ok().map(crate::Text::from);
+    let text = |input: &mut &[u8]| str::from_utf8(take_counted(input)?).ok().map(copy_text);
     let part = |input: &mut &[u8]| take_value(input, depth + 1);
     Some(match tag {
         REAL => Value::Real(f32::from_bits(take_integer(input)?.try_into().ok()?)),

@@ -13,6 +13,14 @@ use crate::{Array, Inet, Interval, Labeled, Numeric, Record, fuel, json};
 pub type Text = EcoString;
 pub type Blob = EcoVec<u8>;
 
+/// `Text::from` copies byte by byte.
+#[inline]
+pub(crate) fn copy_text(text: &str) -> Text {
+    let mut copy = Text::with_capacity(text.len());
+    copy.push_str(text);
+    copy
+}
+
 /// Equality, order and hash are those of `GROUP BY` and `ORDER BY`: `1.0` equals `1.00`, NaN equals
 /// itself and follows all numbers, and null equals itself and follows everything. Text is ordered
 /// by its bytes, as in the "C" collation.

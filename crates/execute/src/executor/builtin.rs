@@ -18,7 +18,10 @@ use crate::sequence::{Name, Naming};
 use crate::{activity, query};
 
 /// The sequence that a default draws from. Evaluating its name would count a reference that all threads share.
-fn stored_draw<'e>(task: &Task, operands: &'e [Expression]) -> Option<(Name<'e>, Naming)> {
+pub(crate) fn stored_draw<'e>(
+    task: &Task,
+    operands: &'e [Expression],
+) -> Option<(Name<'e>, Naming)> {
     let naming = match task {
         Task::Identity => Naming::Identity,
         Task::Builtin(Builtin::StoredNextValue) => Naming::Stored,

@@ -33,6 +33,7 @@ use futures::future::{BoxFuture, Either};
 pub use self::analysis::Analysis;
 use self::analysis::Counting;
 pub use self::authority::{Authority, Principal};
+pub(crate) use self::builtin::stored_draw;
 pub use self::deferred::{Deferred, Duty};
 pub use self::interrupts::Interrupts;
 use self::pacing::Pacing;

@@ -111,6 +111,25 @@ impl Locking<'_, '_> {
         Ok(self.take_noted_locks(Some(claim)).await? == Taken::Later)
     }
 
+    /// That of a row which a query has found, unless it needs none.
+    fn lock_of_found(&mut self, table: &Table, row: &[Value]) -> Option<Lock> {
+        // An outer join may give a row of nulls.
+        if table.key_positions().any(|at| row[at].is_null()) || !self.executor.needs_locks(table) {
+            return None;
+        }
+        let key = &mut self.executor.work.key;
+        table.encode_key(row, key);
+        assert!(key.len() <= KEY_LENGTH_MAX, "a row that was found has a key that fits");
+        Some(Lock::row(table.tree_for(key), key))
+    }
+
+    /// [`Self::lock_row`], for a request that would wait.
+    pub fn note_row_lock(&mut self, table: &Table, row: &[Value], mode: LockMode) {
+        if let Some(lock) = self.lock_of_found(table, row) {
+            self.note_lock(lock, mode);
+        }
+    }
+
     /// Locks the row that a query is about to give. Returns false if it is to be skipped.
     pub async fn lock_row(
         &mut self,
@@ -120,15 +139,8 @@ impl Locking<'_, '_> {
     ) -> Flow<bool> {
         let RowLock { table, mode, wait } = request;
         let mut row = SmallVec::<[_; 8]>::from_iter((0..table.width()).map(|_| Value::Null));
-        let mut key = Vec::with_capacity(32);
         request.columns().zip(values).for_each(|(at, value)| row[at] = value.clone());
-        // An outer join may give a row of nulls.
-        if table.key_positions().any(|at| row[at].is_null()) || !self.executor.needs_locks(table) {
-            return Ok(true);
-        }
-        table.encode_key(&row, &mut key);
-        assert!(key.len() <= KEY_LENGTH_MAX, "a row that was found has a key that fits");
-        let lock = Lock::row(table.tree_for(&key), &key);
+        let Some(lock) = self.lock_of_found(table, &row) else { return Ok(true) };
         if *wait == LockWait::Wait {
             self.note_lock(lock, *mode);
             return Ok(true);
@@ -147,7 +159,7 @@ impl Locking<'_, '_> {
         }
         // One that has changed since the scan was locked by another at that time.
         if *wait == LockWait::SkipLocked
-            && !(is_free && self.is_as_found(table, &key, &row, frame).await?)
+            && !(is_free && self.is_as_found(table, &lock.key, &row, frame).await?)
         {
             self.executor.work.transaction.notes_mut().truncate(noted);
             return Ok(false);

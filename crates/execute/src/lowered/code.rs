@@ -1,8 +1,10 @@
 //! Steps that are being written, with their labels and registers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use conclave_plan::lowered::{Label, Lowered, Origin, Register, Step};
+use conclave_plan::routine::Instruction;
 use conclave_value::Value;
 
 pub(super) struct Code {
@@ -193,6 +195,11 @@ impl Code {
                 is_kept[position] = is_kept[position + 1..position_of(target)].contains(&true);
             }
         }
+        let mut is_entry = vec![false; lowered.steps.len() + 1];
+        for label in entries(&mut lowered) {
+            is_entry[position_of(label)] = true;
+        }
+        join_copies(&mut lowered.steps, &is_entry, &mut is_kept);
         let mut moved = vec![0];
         is_kept.iter().for_each(|&it| moved.push(moved[moved.len() - 1] + usize::from(it)));
         let starts = lowered.calls.iter_mut().flat_map(|call| &mut call.starts);
@@ -204,4 +211,49 @@ impl Code {
             all.filter_map(|(it, is_kept)| is_kept.then_some(it)).unzip();
         lowered
     }
+}
+
+/// The labels that a step, the interpreter or an error may lead to.
+fn entries(lowered: &mut Lowered) -> Vec<Label> {
+    let mut labels =
+        Vec::from_iter(lowered.steps.iter_mut().filter_map(|it| it.target_mut().copied()));
+    let mut open_calls = BTreeSet::new();
+    for (step, origin) in lowered.steps.iter().zip(&lowered.origins) {
+        if let (Step::Interpret(_) | Step::ExpectShape(..) | Step::Protect, Some(call)) =
+            (step, origin.call)
+        {
+            let (call, position) = (&lowered.calls[usize::from(call)], origin.position as usize);
+            labels.push(call.starts[position + 1]);
+            match &call.program.instructions[position] {
+                Instruction::Assign(..) | Instruction::Run { .. } | Instruction::Open { .. } => {}
+                Instruction::Raise(_) | Instruction::Fail(_) => {}
+                &Instruction::JumpUnless(_, target) => labels.push(call.starts[target]),
+                _ if open_calls.insert(origin.call) => labels.extend(&call.starts),
+                _ => {}
+            }
+        }
+    }
+    labels
+}
+
+/// Makes one step of each run of copies that can be entered only at its start.
+fn join_copies(steps: &mut [Step], is_entry: &[bool], is_kept: &mut [bool]) {
+    let mut runs = Vec::<(usize, Vec<_>)>::new();
+    let mut is_in_run = false;
+    for (position, step) in steps.iter().enumerate() {
+        is_in_run &= !is_entry[position];
+        match (step, runs.last_mut().filter(|_| is_in_run)) {
+            _ if !is_kept[position] => {}
+            (&Step::Copy { to, from, counts: false }, Some((_, pairs))) => {
+                pairs.push((to, from));
+                is_kept[position] = false;
+            }
+            (&Step::Copy { to, from, counts: false }, None) => {
+                runs.push((position, vec![(to, from)]));
+                is_in_run = true;
+            }
+            _ => is_in_run = false,
+        }
+    }
+    runs.into_iter().for_each(|(position, pairs)| steps[position] = Step::Copies(pairs.into()));
 }

@@ -9,6 +9,7 @@ use conclave_plan::lowered::{Label, Place, Register, Step};
 use conclave_plan::plan::{Builtin, Expression, Operation, Slot, Task};
 use conclave_plan::routine::variables::Record;
 use conclave_runtime::Bug;
+use conclave_syntax::ast::LockWait;
 use conclave_value::Value;
 
 use super::routine::Callee;
@@ -127,7 +128,18 @@ impl Lowering<'_, '_> {
     pub(super) fn put(&mut self, to: Register, value: Expression) {
         match self.register_with(&value) {
             Some(from) if from == to => {}
-            Some(from) => self.code.push(Step::Copy { to, from, counts: true }),
+            Some(from) => {
+                let counts = !value.is_brief() && value.as_slot().is_some();
+                self.code.push(Step::Copy { to, from, counts })
+            }
+            None if let Some(lock) = value.as_row_lock().filter(|it| it.wait == LockWait::Wait) => {
+                let row = self.code.allocate(lock.table.width());
+                for (column, part) in lock.columns().zip(&value.operands) {
+                    self.put(row + column, part.clone());
+                }
+                self.code.push(Step::LockRow { table: lock.table.clone(), row, mode: lock.mode });
+                self.code.set(to, Value::Bool(true));
+            }
             None if value.has_task() => {
                 let minds_caller = has_task(&value, |it| matches!(it, Task::System(_)))
                     || self.current_call().is_some_and(|it| it.has_own_authority);

@@ -3,7 +3,8 @@
 
 use std::mem::take;
 
-use conclave_plan::lowered::{InlinedCall, Label, PossibleRow, Register};
+use conclave_plan::lowered::{Exchange, InlinedCall, Label, Place, PossibleRow, Register};
+use conclave_plan::plan::Slot;
 use conclave_plan::routine::Instruction;
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_value::{SqlError, Value};
@@ -59,17 +60,8 @@ impl<'m, 'a> Machine<'m, 'a> {
         (self.executor.depth, self.executor.trigger_depth) = (0, 0);
     }
 
-    /// With a copy of the call's variables.
-    fn frame_of(&self, call: &InlinedCall) -> Flow<Frame> {
-        let mut frame = Frame::new(&[], call.program.slot_count);
-        for (slot, place) in &call.variables {
-            frame.slots[*slot].set(place.load(&self.frame.slots)?);
-        }
-        Ok(frame)
-    }
-
-    fn take_variables(&mut self, call: &InlinedCall, mut frame: Frame) -> Flow<()> {
-        for (slot, place) in &call.variables {
+    fn take_variables(&mut self, variables: &[(Slot, Place)], mut frame: Frame) -> Flow<()> {
+        for (slot, place) in variables {
             place.store(take(&mut frame.slots[*slot]), &mut self.frame.slots);
         }
         drop(frame);
@@ -86,9 +78,15 @@ impl<'m, 'a> Machine<'m, 'a> {
         Stop::Retry(Retry::Again)
     }
 
-    pub async fn interpret(&mut self) -> Flow<()> {
+    /// Without an exchange, it is given all variables.
+    pub async fn interpret(&mut self, exchange: Option<&Exchange>) -> Flow<()> {
         let (number, call, position) = self.instruction();
-        let (mut frame, mut rows) = (self.frame_of(call)?, RowStore::default());
+        let (mut frame, mut rows) = (Frame::new(&[], call.program.slot_count), RowStore::default());
+        let (written, only_read) =
+            exchange.map_or((&call.variables, &[][..]), |it| (&it.written, &it.only_read));
+        for (slot, place) in written.iter().chain(only_read) {
+            frame.slots[*slot].set(place.load(&self.frame.slots)?);
+        }
         if !has_expected_records(&call.program, position, &frame) {
             return Err(self.run_again_in_plain_way());
         }
@@ -107,7 +105,7 @@ impl<'m, 'a> Machine<'m, 'a> {
         if !is_as_before && matches!(outcome, Ok(_) | Err(Stop::Error(_))) {
             return Err(self.run_again_in_plain_way());
         }
-        let paid = self.take_variables(call, frame);
+        let paid = self.take_variables(written, frame);
         let next = outcome.and_then(|next| paid.map(|()| next))?;
         for (place, value) in call.results.iter().zip(rows.get(0).unwrap_or_default()) {
             place.store(value.clone(), &mut self.frame.slots);

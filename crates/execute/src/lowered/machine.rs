@@ -4,18 +4,19 @@ use std::mem::take;
 
 use conclave_plan::catalog::Path;
 use conclave_plan::lowered::{Label, Lookup, Lowered, Origin, Register, RowChange, Step};
-use conclave_plan::plan::Expression;
 use conclave_plan::plan::effort::is_long;
+use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::protocol::Outcome;
 use conclave_plan::stop::{Flow, Stop};
-use conclave_transaction::{Direction, Savepoint};
+use conclave_transaction::{Direction, KEY_LENGTH_MAX, Savepoint};
 use conclave_value::{Context, Type, Value};
 use smallvec::SmallVec;
 
 use crate::change::Changer;
-use crate::executor::{Duty, Executor, Frame, RowStore};
+use crate::executor::{Duty, Executor, Frame, RowStore, stored_draw};
 use crate::query::entry_without_row;
 use crate::routine::{Activation, require_row_count};
+use crate::work::Work;
 
 /// What a step counts for, of those that a loop repeats.
 const STEP_BYTES: usize = 256;
@@ -73,16 +74,19 @@ fn run_simple_steps(
     while let Some(step) = steps.get(next) {
         let mut following = next.wrapping_add(1);
         match *step {
-            Step::Copy { to, from, counts } => match registers[from] {
-                Value::Int(integer) => registers[to].set(Value::Int(integer)),
-                Value::Bool(truth) => registers[to].set(Value::Bool(truth)),
-                Value::Null => registers[to].set(Value::Null),
-                ref value if counts && is_long(value) => break,
-                ref value => {
-                    let value = value.clone();
-                    registers[to].set(value)
+            Step::Copies(ref pairs) => {
+                for &(to, from) in pairs {
+                    match registers[from] {
+                        Value::Int(integer) => registers[to].set(Value::Int(integer)),
+                        Value::Bool(truth) => registers[to].set(Value::Bool(truth)),
+                        Value::Null => registers[to].set(Value::Null),
+                        _ => copy_any(registers, to, from),
+                    }
                 }
-            },
+            }
+            Step::Copy { to, from, .. } if !is_long(&registers[from]) => {
+                copy_any(registers, to, from)
+            }
             Step::Evaluate { to, ref value, is_brief } => match value.shortcut(registers) {
                 Some(value) => registers[to].set(value),
                 None if is_brief && let Ok(value) = value.evaluate(registers, context) => {
@@ -95,7 +99,10 @@ fn run_simple_steps(
             Step::JumpIfNull(register, target) if registers[register].is_null() => {
                 following = target
             }
-            Step::JumpUnless(..) | Step::JumpIfNull(..) => {}
+            Step::JumpUnlessFalse(truth, target) if registers[truth].as_bool() != Some(false) => {
+                following = target
+            }
+            Step::JumpUnless(..) | Step::JumpUnlessFalse(..) | Step::JumpIfNull(..) => {}
             Step::ClearFlags(ref flags) => {
                 flags.iter().for_each(|&it| registers[it].set(Value::Bool(false)))
             }
@@ -109,6 +116,12 @@ fn run_simple_steps(
         next = following;
     }
     next
+}
+
+#[inline(never)]
+fn copy_any(registers: &mut [Value], to: Register, from: Register) {
+    let value = registers[from].clone();
+    registers[to].set(value)
 }
 
 fn sort_keys(keys: &mut [Value], direction: Direction) {
@@ -149,6 +162,14 @@ impl<'m> Machine<'m, '_> {
                     let (old, new) = reference.change.rows(&self.frame.slots);
                     self.executor.check_reference(reference, old, new).await?;
                 }
+                Step::Interpret(exchange) => Box::pin(self.interpret(Some(exchange))).await?,
+                Step::Perform { to, value, minds_caller: false }
+                    if let Operation::Task(task) = &value.operation
+                        && let Some((name, naming)) = stored_draw(task, &value.operands) =>
+                {
+                    let drawn = Box::pin(self.executor.drawing().next_value(name, naming)).await?;
+                    self.frame.slots[*to].set(Value::Int(drawn));
+                }
                 Step::Perform { to, value, minds_caller: false } => {
                     self.executor.tick().await?;
                     let value = self.executor.value(value, &mut self.frame).await?;
@@ -172,6 +193,9 @@ impl<'m> Machine<'m, '_> {
             match *step {
                 Step::BeginWriting(ref table) => executor.begin_writing_unheld(table),
                 Step::BeginLocking(ref tables) => executor.begin_locking(tables)?,
+                Step::LockRow { ref table, row, mode } => {
+                    executor.locking().note_row_lock(table, &registers[row..], mode)
+                }
                 Step::SetPoint(point) => {
                     self.points.truncate(point);
                     assert!(self.points.len() == point, "invariant 6: a statement lacks its point");
@@ -213,6 +237,18 @@ impl<'m> Machine<'m, '_> {
                 Step::Evaluate { to, ref value, .. } if self.try_tick() => {
                     self.evaluate(to, value)?
                 }
+                Step::Repeat(target) => {
+                    self.executor.note_copied((self.next - target) * STEP_BYTES);
+                    if !self.executor.try_tick() {
+                        return Ok(Some(step));
+                    }
+                    self.next = target;
+                }
+                Step::Find(ref lookup, absent) => match self.try_find(lookup)? {
+                    Some(true) => {}
+                    Some(false) => self.next = absent,
+                    None => return Ok(Some(step)),
+                },
                 _ => return Ok(Some(step)),
             }
         }
@@ -257,10 +293,7 @@ impl<'m> Machine<'m, '_> {
                 self.leave_call(entered);
                 value.map(|value| self.frame.slots[to].set(value))
             }
-            Step::Repeat(target) => {
-                self.executor.note_copied((self.next - target) * STEP_BYTES);
-                self.tick().await.map(|()| self.next = target)
-            }
+            Step::Repeat(target) => self.tick().await.map(|()| self.next = target),
             Step::MeetObstacle(ref conflict, is_free) => {
                 let RowChange { ref table, old: Some(old), new: Some(new), is_returned } =
                     conflict.change
@@ -276,9 +309,27 @@ impl<'m> Machine<'m, '_> {
                 Ok(())
             }
             Step::Fetch(row, ended) => self.fetch(row, ended).await,
-            Step::Interpret | Step::ExpectShape(..) => Box::pin(self.interpret()).await,
+            Step::ExpectShape(..) => Box::pin(self.interpret(None)).await,
             _ => unreachable!("its caller knows the others"),
         }
+    }
+
+    /// [`Self::find`], if that takes no wait and no index.
+    #[inline]
+    fn try_find(&mut self, lookup: &Lookup) -> Flow<Option<bool>> {
+        let (table, row) = (&lookup.table, &mut self.frame.slots[lookup.row..]);
+        let Work { transaction, key, .. } = &mut *self.executor.work;
+        let is_simple = lookup.path == Path::Primary
+            && !self.executor.is_loading
+            && table.encode_sought(Path::Primary, row, key)
+            && key.len() <= KEY_LENGTH_MAX;
+        let as_of = lookup.as_of.map(|it| self.points[it]);
+        let found =
+            if is_simple { transaction.try_get(table.tree_for(key), key, as_of) } else { None };
+        if let Some(Some(value)) = found {
+            table.decode_wanted(key, value, &lookup.wanted, row)?;
+        }
+        Ok(found.map(|it| it.is_some()))
     }
 
     #[inline]

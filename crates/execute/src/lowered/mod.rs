@@ -18,7 +18,7 @@
 //!
 //! - **L1. It answers, writes and locks just as the plain way does.** A step says only *when* something is done. It is
 //!   done by the function that the plain way calls, and no step words an error.
-//! - **L2. Any instruction can be left to the interpreter,** which then gets a copy of its call's variables, and the
+//! - **L2. Any instruction can be left to the interpreter,** which then gets the variables that it uses, and the
 //!   rights, path and snapshot that the call would have had. So does an error, for the call's handlers.
 //! - **L3. What was decided ahead still holds.** Nothing is lowered that is seen to change the schema or the session.
 //!   If an interpreted instruction does so all the same, the transaction runs again in the plain way.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{RoutineId, Trigger};
 use conclave_plan::lowered::{
-    InlinedCall, Label, Origin, Place, Point, PossibleRow, Register, Step,
+    Exchange, InlinedCall, Label, Origin, Place, Point, PossibleRow, Register, Step,
 };
 use conclave_plan::plan::{Body, Expression, Operation, Plan, Slot, Uses};
 use conclave_plan::routine::{Instruction, Program, Target, Targets};
@@ -291,18 +291,28 @@ impl Lowering<'_, '_> {
         if self.executor.reach().may_change_surroundings(&routines) {
             return Err(Unfit::Everything);
         }
-        let may_read = |&slot: &Slot| match instruction {
-            Instruction::Raise(raise) => {
-                raise.parts().any(|it| it.has_task() || it.reads(|it| it == slot))
-            }
-            _ => !matches!(instruction, Instruction::Fail(_)),
-        };
-        scope.read.extend(scope.variables.keys().copied().filter(may_read));
-        let assigned =
-            if let Instruction::Assign(slot, _) = instruction { Some(slot) } else { None };
-        for slot in instruction.targets().iter().map(|it| &it.slot).chain(assigned) {
-            self.code.written.extend(scope.variables[slot].registers());
+        let (mut reads, mut writes) =
+            (instruction.reads(), Vec::from_iter(instruction.targets().iter().map(|it| it.slot)));
+        reads
+            .iter_mut()
+            .for_each(|all| all.extend(program.records[position].iter().map(|it| it.0)));
+        if let Instruction::Assign(slot, _) = instruction {
+            writes.push(*slot);
         }
+        if matches!(instruction, Instruction::Run { .. }) || program.uses[position].is_some() {
+            writes.extend([program.found, program.found + 1]);
+        }
+        let is_read = |slot| reads.as_ref().is_none_or(|it| it.contains(&slot));
+        let given = scope
+            .variables
+            .clone()
+            .into_iter()
+            .filter(|it| is_read(it.0) || writes.contains(&it.0));
+        let (written, only_read): (Vec<_>, _) =
+            given.partition(|it| reads.is_none() || writes.contains(&it.0));
+        scope.read.extend(written.iter().chain(&only_read).map(|it| it.0));
+        self.code.written.extend(written.iter().flat_map(|it| it.1.registers()));
+        self.code.parts += written.len() + only_read.len();
         if let Instruction::Emit(_) = instruction {
             let call =
                 &self.code.lowered.calls[usize::from(self.code.origin.call.expect("it is in one"))];
@@ -311,7 +321,7 @@ impl Lowering<'_, '_> {
         let opens = matches!(instruction, Instruction::Open { .. });
         scope.has_rows_at_hand &= !opens;
         scope.has_activation |= opens || program.moments.contains_key(&position);
-        self.code.push(Step::Interpret);
+        self.code.push(Step::Interpret(Box::new(Exchange { only_read, written })));
         Ok(())
     }
 
@@ -339,9 +349,14 @@ impl Lowering<'_, '_> {
             }
             &Instruction::Jump(target) => self.code.push(Step::Repeat(starts[target])),
             Instruction::JumpUnless(condition, target) if *target > position => {
-                let truth =
-                    self.with_expressions(program, position, |this| this.register(condition))?;
-                self.code.jump_unless(truth, starts[*target]);
+                let is_negated = matches!(condition.operation, Operation::Not);
+                let tested = if is_negated { &condition.operands[0] } else { condition };
+                match self.with_expressions(program, position, |this| this.register(tested))? {
+                    truth if is_negated => {
+                        self.code.push(Step::JumpUnlessFalse(truth, starts[*target]))
+                    }
+                    truth => self.code.jump_unless(truth, starts[*target]),
+                }
             }
             Instruction::Emit(values) => {
                 let results = self.current_call().expect("it is in one").results.clone();

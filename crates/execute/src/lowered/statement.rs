@@ -107,6 +107,7 @@ impl<'e, 'a> Lowering<'e, 'a> {
             Step::SortKeys { .. }
             | Step::BeginLocking(_)
             | Step::Find(..)
+            | Step::LockRow { .. }
             | Step::JumpUnless(..) => false,
             _ => true,
         })

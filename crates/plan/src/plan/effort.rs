@@ -147,6 +147,7 @@ pub fn is_long(value: &Value) -> bool {
     match value {
         Value::Bool(_) | Value::Int(_) => false,
         Value::Text(text) => text.len() >= LONG_BYTES,
+        Value::Numeric(number) if number.is_compact() => false,
         _ => length(value) >= LONG_BYTES,
     }
 }

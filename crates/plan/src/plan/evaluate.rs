@@ -7,7 +7,7 @@
 //! Arithmetic on integers and comparisons have a shortcut, which copies no [`Value`] and counts no effort. It only
 //! calls the bodies of functions, and leaves nulls, errors and all other operations to the [`Evaluator`].
 
-use conclave_value::{Context, Function, SqlError, Type, Value, fuel};
+use conclave_value::{Cast, Context, Function, SqlError, Type, Value, fuel};
 use smallvec::SmallVec;
 
 use super::effort::{Effort, PART_FUEL, is_long};
@@ -55,7 +55,10 @@ impl Expression {
         match self.operation {
             Operation::Slot(slot) => slots[slot].as_int(),
             Operation::Constant(ref value) => value.as_int(),
-            _ => self.compute_integer(slots, depth),
+            Operation::Function(it) if it.on_integers().is_some() => {
+                self.compute_integer(slots, depth)
+            }
+            _ => None,
         }
     }
 
@@ -86,7 +89,7 @@ impl Expression {
         let Operation::Function(function) = self.operation else { return None };
         match function.comparison() {
             Some(_) => self.truth(slots).map(Value::Bool),
-            None => self.compute_integer(slots, SHORTCUT_DEPTH).map(Value::Int),
+            None => self.integer(slots).map(Value::Int),
         }
     }
 
@@ -133,25 +136,54 @@ impl Evaluator<'_> {
         Ok(value.clone())
     }
 
+    /// The same, for a condition.
+    #[inline]
+    fn test<'e>(&self, condition: &'e Expression) -> Result<Option<bool>, Halt<'e>> {
+        match condition.truth(self.slots) {
+            None => self.evaluate(condition).map(|it| it.as_bool()),
+            truth => Ok(truth),
+        }
+    }
+
+    /// The common operations have functions of their own, which save few registers and need little stack.
+    #[inline(never)]
     fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
-        fuel::burn(PART_FUEL * expression.operands.len())?;
-        let value = match expression.operation {
-            Operation::Function(function) => {
-                if function.on_integers().is_some()
-                    && let Some(integer) = expression.integer(self.slots)
-                {
-                    return Ok(Value::Int(integer));
-                } else if function.comparison().is_some()
-                    && let Some(truth) = expression.truth(self.slots)
-                {
-                    return Ok(Value::Bool(truth));
-                }
-                self.call(function, &expression.operands)?
-            }
-            _ => self.operate(expression)?,
-        };
+        match &expression.operation {
+            Operation::Function(function) => self.compute_call(function, expression),
+            Operation::Cast(cast) => self.convert(cast, &expression.operands[0]),
+            _ => self.compute_other(expression),
+        }
+    }
+
+    #[inline(always)]
+    fn counted<'e>(&self, value: Value) -> Result<Value, Halt<'e>> {
         self.effort.count(&value)?;
         Ok(value)
+    }
+
+    #[inline(never)]
+    fn compute_call<'e>(
+        &self,
+        function: &Function,
+        call: &'e Expression,
+    ) -> Result<Value, Halt<'e>> {
+        fuel::burn(PART_FUEL * call.operands.len())?;
+        match call.shortcut(self.slots) {
+            Some(value) => Ok(value),
+            None => self.counted(self.call(function, &call.operands)?),
+        }
+    }
+
+    #[inline(never)]
+    fn convert<'e>(&self, cast: &Cast, operand: &'e Expression) -> Result<Value, Halt<'e>> {
+        fuel::burn(PART_FUEL)?;
+        self.counted(cast.apply(self.evaluate(operand)?, self.context)?)
+    }
+
+    #[inline(never)]
+    fn compute_other<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        fuel::burn(PART_FUEL * expression.operands.len())?;
+        self.counted(self.operate(expression)?)
     }
 
     #[inline(always)]
@@ -178,22 +210,24 @@ impl Evaluator<'_> {
         })
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn operate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
         let operands = expression.operands.as_slice();
         let operand = |position: usize| self.evaluate(&operands[position]);
         Ok(match &expression.operation {
-            Operation::Slot(_) | Operation::Constant(_) | Operation::Function(_) => {
+            Operation::Slot(_)
+            | Operation::Constant(_)
+            | Operation::Function(_)
+            | Operation::Cast(_) => {
                 unreachable!("its caller knows these")
             }
             Operation::Field(position) if let Some(row) = operands[0].peek(self.slots) => {
                 field_of(row, *position)
             }
-            Operation::Cast(cast) => cast.apply(operand(0)?, self.context)?,
             Operation::And => self.connect(operands, false)?,
             Operation::Or => self.connect(operands, true)?,
             Operation::Not => {
-                operand(0)?.as_bool().map_or(Value::Null, |truth| Value::Bool(!truth))
+                self.test(&operands[0])?.map_or(Value::Null, |truth| Value::Bool(!truth))
             }
             Operation::IsNull => Value::Bool(operand(0)?.is_null()),
             Operation::IsTruth(truth) => Value::Bool(operand(0)?.as_bool() == *truth),
@@ -202,7 +236,7 @@ impl Evaluator<'_> {
             Operation::Case => {
                 let (branches, otherwise) = operands.as_chunks();
                 for [condition, result] in branches {
-                    if self.evaluate(condition)?.is_true() {
+                    if self.test(condition)? == Some(true) {
                         return self.evaluate(result);
                     }
                 }
@@ -278,7 +312,7 @@ impl Evaluator<'_> {
     fn connect<'e>(&self, operands: &'e [Expression], decisive: bool) -> Result<Value, Halt<'e>> {
         let mut result = Value::Bool(!decisive);
         for operand in operands {
-            match self.evaluate(operand)?.as_bool() {
+            match self.test(operand)? {
                 Some(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
                 Some(_) => {}
                 None => result = Value::Null,

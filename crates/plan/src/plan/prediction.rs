@@ -68,6 +68,15 @@ impl Indexed for Table {
     }
 }
 
+impl Touch {
+    /// Whether it writes the row whenever the other, such as a foreign key's, reads it.
+    fn covers(&self, other: &Self) -> bool {
+        (self.intent, other.intent) == (Intent::Write, Intent::Read)
+            && (self.tree, &self.manner, &self.key) == (other.tree, &other.manner, &other.key)
+            && other.guards.starts_with(&self.guards)
+    }
+}
+
 /// What is done at a touch's key.
 #[derive(Clone, PartialEq)]
 enum Manner {
@@ -93,6 +102,8 @@ impl Plan {
         let mut walk =
             Walk { catalog, touches, conditions, guards, needs, is_lent: false, calls: 0 };
         walk.plan(self, &mut known);
+        let all = walk.touches.clone();
+        walk.touches.retain(|touch| !all.iter().any(|other| other.covers(touch)));
         let keys = walk.touches.iter_mut().flat_map(|touch| &mut touch.key);
         let mut all = Vec::from_iter(keys.chain(&mut walk.conditions));
         Prediction {

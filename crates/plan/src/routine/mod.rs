@@ -8,6 +8,7 @@
 pub mod compile;
 mod control;
 mod readings;
+mod reads;
 mod trigger;
 pub mod variables;
 

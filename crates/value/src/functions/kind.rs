@@ -4,6 +4,24 @@ use super::{checked_size, mismatch};
 use crate::cast::checked_integer;
 use crate::{Blob, Result, Type, Value};
 
+pub trait IntoText: AsRef<str> + Sized {
+    #[inline]
+    fn into_text(self) -> crate::Text {
+        crate::value::copy_text(self.as_ref())
+    }
+}
+
+impl<T: AsRef<str> + ?Sized> IntoText for &T {}
+impl IntoText for String {}
+impl IntoText for std::borrow::Cow<'_, str> {}
+
+impl IntoText for crate::Text {
+    #[inline]
+    fn into_text(self) -> Self {
+        self
+    }
+}
+
 macro_rules! kinds {
     ($($kind:ident: $variant:ident($inner:ident) => $unpacked:ty = $unpack:expr, $packed:ty => $pack:expr;)*) => {$(
         pub struct $kind;
@@ -35,7 +53,7 @@ kinds! {
     Json: Json(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Json, text.as_ref());
     Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());
     AnyArray: Array(array) => &crate::Array = array, crate::Array => array.checked();
-    Text: Text(text) => &str = text, impl AsRef<str> + Into<crate::Text> => checked_size(text.as_ref().len()).map(|_| Value::text(text));
+    Text: Text(text) => &str = text, impl IntoText => checked_size(text.as_ref().len()).map(|_| Value::Text(text.into_text()));
     Bytea: Bytes(bytes) => &[u8] = bytes, impl AsRef<[u8]> => checked_size(bytes.as_ref().len()).map(|_| Value::Bytes(Blob::from(bytes.as_ref())));
     Date: Date(date) => i32 = *date, i32 => Ok(Value::Date(date));
     Timestamp: Timestamp(at) => i64 = *at, i64 => Ok(Value::Timestamp(at));

@@ -50,7 +50,7 @@ static TEXT: &[Function] = overloads! {
     "starts_with" | "^@"(text: Text, prefix: Text) -> Bool = text.starts_with(prefix);
     "ascii"(text: Text) -> Int4 = text.chars().next().map_or(0, u32::from);
     "chr"(code: Int4) -> Text = character(code)?.to_string();
-    "md5"(text: Text) -> Text = hex(&md5::Md5::digest(text));
+    "md5"(text: Text) -> Text = md5(text.as_bytes());
 };
 
 /// As under the collation "C", where only the letters of ASCII have a case.
@@ -221,8 +221,17 @@ fn pad(text: &str, length: i64, fill: &str, on_left: bool) -> Result<crate::Text
     let kept = if text.len() <= length { text } else { characters(text, 0..length) };
     let (missing, period) = (length - kept.chars().count(), fill.chars().count().max(1));
     checked_size(missing / period * fill.len())?;
-    let padding = fill.repeat(missing / period) + characters(fill, 0..missing % period);
+    let mut padding = fill.repeat(missing / period);
+    if missing % period > 0 {
+        padding += characters(fill, 0..missing % period);
+    }
     Ok(if on_left { concatenate(&padding, kept) } else { concatenate(kept, &padding) })
+}
+
+fn md5(bytes: &[u8]) -> crate::Text {
+    let mut digits = [0; 32];
+    crate::format::fill_with_hex(&md5::Md5::digest(bytes), &mut digits);
+    crate::value::copy_text(str::from_utf8(&digits).expect("digits are ASCII"))
 }
 
 fn concatenate(a: &str, b: &str) -> crate::Text {

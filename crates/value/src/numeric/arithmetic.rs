@@ -108,8 +108,12 @@ impl Numeric {
             return Err(SqlError::division_by_zero());
         }
         let common = self.scale().max(divisor.scale());
+        let at = |number: &Self, scale: u32| {
+            let factor = 10i128.checked_pow(scale - number.scale())?;
+            factor.checked_mul(number.small_coefficient()?.into())
+        };
         if let (Some(a), Some(b), ..=SCALE_MAX) =
-            (self.small_at(common + scale), divisor.small_at(common), scale)
+            (at(self, common + scale), at(divisor, common), scale)
         {
             return Ok(Self::new(divide(&a, &b, rounding), scale as u16));
         }
@@ -259,6 +263,14 @@ impl Numeric {
     /// The weight and the value of the first group of four digits: PostgreSQL stores numbers in
     /// such groups, and it shows in the scales that it chooses.
     fn leading_group(&self) -> (i64, u16) {
+        if let Some(magnitude @ 1..) = self.small_coefficient().map(i64::unsigned_abs) {
+            let place = i64::from(magnitude.ilog10()) - i64::from(self.scale());
+            let group = match i64::from(magnitude.ilog10()) - place.rem_euclid(4) {
+                excess @ 0.. => magnitude / 10u64.pow(excess as u32),
+                lack => magnitude * 10u64.pow(-lack as u32),
+            };
+            return (place.div_euclid(4), group as u16);
+        }
         let (weight, groups) = self.groups();
         (weight, groups.first().copied().unwrap_or(0))
     }
@@ -267,4 +279,20 @@ impl Numeric {
 pub(super) fn chosen_scale(magnitude_digits: i64, operand_scale: u32) -> u32 {
     (SIGNIFICANT_DIGITS_MIN - magnitude_digits).max(operand_scale.into()).min(CHOSEN_SCALE_MAX)
         as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_leading_group_of_a_small_number_is_the_first_of_its_groups() {
+        let coefficients = (0..19).flat_map(|it| [10i64.pow(it), i64::MIN / 10i64.pow(it)]);
+        for coefficient in coefficients {
+            for number in (0..30).map(|scale| Numeric::new(coefficient.into(), scale)) {
+                let (weight, groups) = number.groups();
+                assert_eq!(number.leading_group(), (weight, groups[0]), "{number}");
+            }
+        }
+    }
 }

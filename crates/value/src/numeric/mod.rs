@@ -97,6 +97,12 @@ impl Numeric {
         }
     }
 
+    /// Whether it surely takes little room, even when it is printed.
+    #[inline]
+    pub fn is_compact(&self) -> bool {
+        matches!(self.0, Form::Small(_, ..=64))
+    }
+
     #[inline]
     pub(crate) fn heap_size(&self) -> usize {
         if let Form::Wide(coefficient, _) = &self.0 {
