@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """What homes gain and cost, on fresh clusters of this machine. The books are verified after each run.
 
-    scripts/homes.py scaling BINARY    eight ledgers flat out, on 2 and on 8 instances, in turn
-    scripts/homes.py start BINARY      the same from a sudden start, with homes and with one hub
-    scripts/homes.py kill BINARY       each ledger's waits when the home of one is killed,
+    scripts/homes.py scaling BINARY    flat out, on 2 and on 8 instances, in turn
+    scripts/homes.py start BINARY      the same from a sudden start, with one hub and with homes
+    scripts/homes.py once BINARY       one run, and its rate in each second
+    scripts/homes.py kill BINARY       the waits of each ledger, or of each eight tenants, when a home is killed,
     scripts/homes.py pause BINARY      or is paused for 5 s,
     scripts/homes.py overload BINARY   or while one is driven flat out
     scripts/homes.py idle BINARY --instances 32 --cores 0    how soon a cluster forms, and what it takes while idle
 
+The load is eight ledgers, or with `--case tenants --traffic '--crossing 3'` tenants in shared tables.
 Each instance is pinned to cores of its own. The disk servers and the clients have the rest.
 """
 
@@ -25,6 +27,7 @@ from pathlib import Path
 from typing import Any
 
 LEDGERS = 8
+TENANTS = 64
 SETTLING_SECONDS_MAX = 30
 
 
@@ -56,9 +59,8 @@ class Cluster:
     def start(self, instances: int, has_homes: bool) -> float:
         """Returns how long the instances took to serve."""
         self.ask(f"init --instances {instances} --disks {self.flags.disks} --port {self.flags.port} {self.flags.init}")
-        if not has_homes:
-            with (self.scratch / "cluster/cluster.toml").open("a") as config:
-                config.write("\n[tuning]\nsplit_rate = 0\n")
+        with (self.scratch / "cluster/cluster.toml").open("a") as config:
+            print("\n[tuning]", self.flags.tuning, "" if has_homes else "split_rate = 0", sep="\n", file=config)
         for disk in range(1, self.flags.disks + 1):
             self.spawn(f"disk{disk}", f"disk {disk}")
         wait_until("the disks answer", 30, lambda: not any(it["unreachable"] for it in self.status()["disks"]))
@@ -73,7 +75,7 @@ class Cluster:
     def bench(self, name: str, words: str) -> Callable[[], Any]:
         """Starts a bench, and returns what waits for its results."""
         results = self.scratch / f"{name}.json"
-        child = self.spawn(name, f"bench --case ledgers --accounts {self.flags.accounts} --json {results} {words}")
+        child = self.spawn(name, f"bench --case {self.flags.case} --accounts {self.flags.accounts} --json {results} {words}")
 
         def finish() -> Any:
             if child.wait() != 0:
@@ -86,7 +88,7 @@ class Cluster:
         return self.bench(name, f"--steps run --warmup {warmup}s --duration {self.flags.seconds}s {self.flags.traffic} {words}")
 
     def await_map(self) -> float:
-        count = min(LEDGERS, len(self.instances))
+        count = min(LEDGERS if self.flags.case == "ledgers" else TENANTS, len(self.instances))
         return wait_until("the map settles", SETTLING_SECONDS_MAX, lambda: len(self.status()["homes"]) == count)
 
     def url_without(self, instance: int) -> str:
@@ -164,16 +166,28 @@ def start(flags: argparse.Namespace) -> None:
     show_ratio(rates)
 
 
-def disturb(flags: argparse.Namespace) -> None:
-    """Each ledger has connections of its own, and none leads to the instance that is disturbed."""
+def once(flags: argparse.Namespace) -> None:
     with loaded(flags, flags.instances) as cluster:
-        cluster.bench("warm", f"--steps run --rate {flags.rate * LEDGERS} --connections 800 --duration 20s")()
+        run = cluster.flat_out("run", flags.warmup)()
+        quarters = [it["settled"] for it in run["timeline"]]
+        seconds = " ".join(f"{sum(quarters[first : first + 4]) / 1000:.0f}" for first in range(0, len(quarters) - 3, 4))
+        homes = cluster.status()["homes"]
+        reasons = {group["restraint"] for home in homes for group in home["groups"]} - {None}
+        show(f"{len(homes)} of {flags.instances} homes", run, f"; in thousands {seconds} {' '.join(reasons)}")
+
+
+def disturb(flags: argparse.Namespace) -> None:
+    """Each ledger, or each eight tenants, has connections of its own, and none leads to the instance that is disturbed."""
+    with loaded(flags, flags.instances) as cluster:
+        evenly = f"--only 1-{LEDGERS if flags.case == 'ledgers' else TENANTS}"
+        cluster.bench("warm", f"--steps run --rate {flags.rate * LEDGERS} --connections 800 --duration 20s {evenly}")()
         cluster.await_map()
         home = cluster.status()["homes"][1]
-        ledger = int(home["groups"][0]["relations"][0].rsplit("_", 1)[1])
+        each = 1 if flags.case == "ledgers" else TENANTS // LEDGERS
+        ledger = int(home["groups"][0]["relations"][0].partition("_")[2] or 1)
         victim, url = cluster.instances[home["instance"]], cluster.url_without(home["instance"])
         steady = f"--url {url} --steps run --rate {flags.rate} --connections 210 --threads 1 --duration {flags.seconds}s"
-        runs = {n: cluster.bench(f"ledger{n}", f"{steady} --only {n}") for n in range(1, LEDGERS + 1)}
+        runs = {n: cluster.bench(f"ledger{n}", f"{steady} --only {(n - 1) * each + 1}-{n * each}") for n in range(1, LEDGERS + 1)}
         time.sleep(6)
         if flags.experiment == "overload":
             show("overload", cluster.flat_out("overload", 0, f"--url {url} --only {ledger}")())
@@ -185,7 +199,7 @@ def disturb(flags: argparse.Namespace) -> None:
             victim.send_signal(signal.SIGCONT)
         for n, finish in runs.items():
             is_there = any(f"accounts_{n}" in group["relations"] for group in home["groups"])
-            show(f"ledger {n}", finish(), " (its home)" if is_there else "")
+            show(f"ledger {n}" if each == 1 else f"tenants to {n * each}", finish(), " (its home)" if is_there else "")
 
 
 def idle(flags: argparse.Namespace) -> None:
@@ -200,10 +214,14 @@ def idle(flags: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    experiments = {"scaling": scaling, "start": start, "kill": disturb, "pause": disturb, "overload": disturb, "idle": idle}
+    experiments = {"scaling": scaling, "start": start, "once": once, "idle": idle}
+    experiments |= {"kill": disturb, "pause": disturb, "overload": disturb}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("experiment", choices=experiments)
     parser.add_argument("binary")
+    parser.add_argument("--case", default="ledgers", help="of conclave bench, with any flags that go with all its steps")
+    parser.add_argument("--tuning", default="", help="a line for the tuning, such as 'shed_rate = 10000'")
+    parser.add_argument("--warmup", type=int, default=15, help="seconds, for one run")
     parser.add_argument("--instances", type=int, default=8)
     parser.add_argument("--cores", type=int, default=2, help="of each instance; with 0 nothing is pinned")
     parser.add_argument("--disks", type=int, default=24)

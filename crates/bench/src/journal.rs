@@ -34,11 +34,14 @@ pub(crate) struct Traffic {
     pub crossing_per_million: u32,
     /// The first and the last tenant that pay, from 1.
     pub only: Option<(u32, u32)>,
+    /// Or the rank of the one tenant that pays, and after how many transfers the next has that rank.
+    #[serde(default)]
+    pub rank: Option<(u8, u64)>,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { popular_sets: 1, drift: None, crossing_per_million: 0, only: None }
+        Self { popular_sets: 1, drift: None, crossing_per_million: 0, only: None, rank: None }
     }
 }
 

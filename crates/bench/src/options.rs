@@ -67,8 +67,8 @@ pub struct Options {
     /// Send only the transfers of these ledgers or tenants, as in 3 or 2-8
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_span, help_heading = "Workload")]
     pub only: Option<(u32, u32)>,
-    /// With --case ledgers: each connection sends for one ledger only, and each thread too
-    #[arg(long, conflicts_with_all = ["only", "threads"], help_heading = "Workload")]
+    /// With --case ledgers or tenants: each connection sends for only one at a time
+    #[arg(long, conflicts_with = "only", help_heading = "Workload")]
     pub apart: bool,
     /// Past transfers to load with the accounts
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
@@ -195,8 +195,13 @@ impl Options {
         );
         let count = self.case.tenants();
         ensure!(
-            !self.apart || self.case == Case::Ledgers && self.connections >= count,
-            "--apart needs --case ledgers, and a connection for each"
+            !self.apart
+                || count > 1
+                    && self
+                        .case
+                        .connections_of_each(self.connections as usize)
+                        .all(|it| !it.is_empty()),
+            "--apart needs --case ledgers and 8 connections, or --case tenants and 128"
         );
         ensure!(
             self.only.is_none_or(|(first, last)| 1 <= first && first <= last && last <= count),
@@ -211,7 +216,13 @@ impl Options {
 
     pub(crate) fn traffic(&self) -> Traffic {
         let Self { popular_sets, drift, crossing, only, .. } = *self;
-        Traffic { popular_sets, drift, crossing_per_million: (crossing * 1e4).round() as u32, only }
+        Traffic {
+            popular_sets,
+            drift,
+            crossing_per_million: (crossing * 1e4).round() as u32,
+            only,
+            rank: None,
+        }
     }
 
     /// Prints a line of progress.

@@ -34,7 +34,7 @@ const FIRST_SEARCH_RATE: u32 = 10_000;
 /// A search ends when it knows the highest rate to within this share.
 const SEARCH_PRECISION: f64 = 0.05;
 
-/// A thread with its connections open, before the run's times are known.
+/// A worker's thread and its open connections, before the run's times are known.
 struct Crew {
     runtime: Runtime,
     hosts: Hosts,
@@ -86,8 +86,11 @@ impl Bench {
         let series = self.runtime.random_in(1..SERIES_COUNT);
         let workers: Vec<_> = (crews.into_iter().zip(0..))
             .map(|(crew, worker)| {
-                let (mut traffic, ledger) = (self.options.traffic(), u32::from(worker) + 1);
-                traffic.only = traffic.only.or(self.options.apart.then_some((ledger, ledger)));
+                let mut traffic = self.options.traffic();
+                if self.options.apart {
+                    let share = crew.seats.len() as f64 / f64::from(self.options.connections);
+                    traffic = self.options.case.traffic_apart(traffic, worker, share);
+                }
                 self.start(
                     crew,
                     Journal { series, worker, traffic, fates: Vec::new() },
@@ -120,9 +123,6 @@ impl Bench {
     }
 
     fn threads(&self, rate: Option<u32>) -> usize {
-        if self.options.apart {
-            return self.options.case.tenants() as usize;
-        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let is_single = (self.options.pipeline, self.options.batch) == (1, 1);
         let each = if is_single { SINGLE_CALLS_PER_THREAD } else { 5 * SINGLE_CALLS_PER_THREAD };
@@ -138,9 +138,16 @@ impl Bench {
         let total = self.options.connections as usize;
         let (threads, dialect) = (self.threads(rate).min(total), self.dialect());
         let host_count = self.dialer.target.hosts.len();
-        let crews = (0..threads).map(|thread| {
-            let (runtime, dialer) = (runtime.dedicated("bench"), self.dialer.clone());
-            let numbers = total * thread / threads..total * (thread + 1) / threads;
+        let runtimes = Vec::from_iter((0..threads).map(|_| runtime.dedicated("bench")));
+        let of_each: Vec<_> = match self.options.apart {
+            true => self.options.case.connections_of_each(total).collect(),
+            false => {
+                (0..threads).map(|it| total * it / threads..total * (it + 1) / threads).collect()
+            }
+        };
+        let crews = of_each.into_iter().map(|numbers| {
+            let thread = numbers.start.midpoint(numbers.end) * threads / total;
+            let (runtime, dialer) = (runtimes[thread].clone(), self.dialer.clone());
             runtime.clone().spawn_owned(async move {
                 let seats = stream::iter(numbers.enumerate()).map(|(index, number)| {
                     let (seat, runtime, dialer) =

@@ -23,6 +23,8 @@ const SKEW: f64 = 1.001;
 
 /// Over so many of a thread's transfers, each tenant grows or shrinks to the size of another.
 const TENANT_DRIFT: u64 = 200_000;
+/// The same of all transfers, where each connection keeps to a tenant.
+const TENANT_DRIFT_APART: f64 = 4e6;
 /// Scatters the large tenants among the small ones. It is coprime to their number.
 const TENANT_STRIDE: u64 = 27;
 
@@ -106,6 +108,29 @@ impl Case {
             Self::Tenants => 64,
         }
     }
+
+    /// Deals connections out to the tenants by their sizes, from the largest on.
+    pub(crate) fn connections_of_each(
+        self,
+        total: usize,
+    ) -> impl Iterator<Item = std::ops::Range<usize>> {
+        let count = self.tenants() as usize;
+        let before = move |rank: usize| match self {
+            Self::Tenants => (total as f64 * (rank as f64 / count as f64).sqrt()) as usize,
+            _ => total * rank / count,
+        };
+        (0..count).map(move |rank| before(rank)..before(rank + 1))
+    }
+
+    /// That of the connections of one tenant, which are this `share` of all.
+    pub(crate) fn traffic_apart(self, all: Traffic, rank: u8, share: f64) -> Traffic {
+        match self {
+            Self::Tenants => {
+                Traffic { rank: Some((rank, (share * TENANT_DRIFT_APART) as u64)), ..all }
+            }
+            _ => Traffic { only: Some((u32::from(rank) + 1, u32::from(rank) + 1)), ..all },
+        }
+    }
 }
 
 impl Workload {
@@ -180,13 +205,17 @@ impl Workload {
     /// From zero.
     fn tenant(&self, traffic: Traffic, sequence: u64, random: &mut SmallRng) -> i64 {
         let count = self.case.tenants();
+        let of_rank = |rank: u64| (rank * TENANT_STRIDE % u64::from(count)) as i64;
+        if let Some((rank, period)) = traffic.rank {
+            return of_rank(u64::from(rank) + sequence / period.max(1));
+        }
         match (self.case, traffic.only) {
             (_, Some((first, last))) => random.random_range(first - 1..last).into(),
             (Case::Tenants, None) => {
                 // The largest sends an eighth of the transfers, 16 times as many as the smallest.
                 let rank = (random.random::<f64>().powi(2) * f64::from(count)) as u64;
                 let drift = (sequence + random.random_range(0..TENANT_DRIFT)) / TENANT_DRIFT;
-                ((rank + drift) * TENANT_STRIDE % u64::from(count)) as i64
+                of_rank(rank + drift)
             }
             (_, None) => random.random_range(0..count).into(),
         }

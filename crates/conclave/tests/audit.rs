@@ -46,6 +46,15 @@ fn every_promise_holds_on_several_homes() {
 }
 
 #[test]
+fn every_promise_holds_for_tenants_on_several_homes() {
+    use Fault::{BackUp, DrainHome, KillHome, KillSeveral, KillWhileFlushing, PauseHome};
+    let faults = [KillHome, BackUp, KillWhileFlushing, PauseHome, DrainHome, KillSeveral];
+    let verdict = run(&Round { placement: Placement::Ranges, ..Round::new(&faults) });
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn every_promise_holds_while_runs_are_written_and_freed() {
     let verdict = run(&Round::new(&[Fault::KillWhileFlushing, Fault::PauseReadingRuns]));
     println!("{verdict}");

@@ -64,6 +64,7 @@ fn the_books_of_several_ledgers_and_of_tenants_verify() {
         "ledgers --apart --batch 2",
         "ledgers --form message --only 2-3",
         "tenants --crossing 10 --full-mix",
+        "tenants --crossing 3 --apart --pipeline 4 --connections 128",
     ] {
         bench(
             &testbed,

@@ -20,13 +20,17 @@ pub struct HomeStatus {
     pub groups: Vec<GroupStatus>,
 }
 
-/// Tables, indexes and sequences that too many transactions use together for them to have separate homes.
+/// Tables, indexes and sequences that too many transactions use together for them to have separate homes,
+/// or one home's ranges of their keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub home: NodeId,
-    /// Those in most of its transactions come first.
+    /// Those in most of its transactions come first, after any that its restraint is about.
     pub relations: Vec<String>,
     pub relation_count: usize,
+    /// If its keys are divided: how many of the ranges this home has, and how many there are.
+    #[serde(default)]
+    pub ranges: Option<(usize, usize)>,
     pub transactions_per_second: f64,
     pub restraint: Option<Restraint>,
 }
@@ -35,12 +39,13 @@ impl GroupStatus {
     /// Only the hub knows any.
     pub(crate) fn all(stack: &Stack) -> Vec<Self> {
         let names = std::cell::LazyCell::new(|| stack.engine.names_of_trees());
-        let describe = |PlacedGroup { home, trees, transactions_per_second, restraint }| {
+        let describe = |PlacedGroup { home, trees, parts, transactions_per_second, restraint }| {
             let named = || trees.iter().filter_map(|tree| names.get(tree));
             Self {
                 home: home.node,
                 relations: named().take(RELATIONS_NAMED).cloned().collect(),
                 relation_count: named().count(),
+                ranges: parts,
                 transactions_per_second,
                 restraint,
             }

@@ -202,6 +202,7 @@ impl Instance {
                 tracing::info!("joining anew, as a member of a standby");
                 return membership.leave().await;
             }
+            self.sql.set_shedding(stack.router.sheds_clients());
             let has_contact = membership.in_contact();
             if has_contact != std::mem::replace(&mut had_contact, has_contact) {
                 tracing::warn!(has_contact, "contact with the vote disks changed");

@@ -25,6 +25,9 @@ const TICK: Duration = Duration::from_millis(50);
 const TICKS_PER_REVIEW: u32 = 20;
 /// A domain that nobody has used for so long is vacated, which spares commits elsewhere their passes.
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
+/// The same once other members have asked for so many passes since, as the homes of a table's ranges do.
+const COSTLY_IDLE_LIMIT: Duration = Duration::from_millis(500);
+const COSTLY_PASSES: u32 = 256;
 
 type BlockadeHandler = Box<dyn Fn(SessionId, Blockade) + Send + Sync>;
 
@@ -65,6 +68,8 @@ pub(crate) struct Master {
     /// It is this member, which has called the roll and is not vacating the domain.
     pub serves_here: bool,
     used_at: Instant,
+    /// How often other members have asked for passes since then.
+    passes: u32,
 }
 
 impl State {
@@ -150,7 +155,9 @@ impl Shared {
             let domain = claim.domain();
             let Some(master) = state.masters.get_mut(&domain) else { return false };
             if !claim.modes.has_passes() {
-                master.used_at = now;
+                (master.used_at, master.passes) = (now, 0);
+            } else if owner.keeper != self.me {
+                master.passes = master.passes.saturating_add(1);
             }
             master.serves_here && terms.contains(&(domain, master.term))
         };
@@ -265,7 +272,8 @@ impl Shared {
             if is_used {
                 master.used_at = now;
             }
-            if !is_used && (is_hasty || now - master.used_at >= IDLE_LIMIT) {
+            let limit = if master.passes < COSTLY_PASSES { IDLE_LIMIT } else { COSTLY_IDLE_LIMIT };
+            if !is_used && (is_hasty || now - master.used_at >= limit) {
                 self.runtime.probe("locks: vacated an idle domain");
                 master.serves_here = false;
                 self.masters.vacate(domain, master.term);
@@ -296,7 +304,13 @@ impl Service for Shared {
             let slots = &mut *self.digest.slots_mut();
             slots.adopt(domain, master.is_some());
             if let Some(member) = master {
-                let new = Master { member, term, serves_here: false, used_at: self.runtime.now() };
+                let new = Master {
+                    member,
+                    term,
+                    serves_here: false,
+                    used_at: self.runtime.now(),
+                    passes: 0,
+                };
                 if state.masters.insert(domain, new).is_none() {
                     self.digest.taken.add(domain);
                 }

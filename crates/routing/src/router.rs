@@ -133,9 +133,9 @@ impl Router {
         self.placement.other_home_of(access_set)
     }
 
-    /// Counts calls that wait behind each other in a long pipeline. Their trees had better have one home.
-    pub fn count_pipelined(&self, calls: &[AccessSet]) {
-        self.placement.count_pipelined(calls);
+    /// Counts calls that wait behind each other in a long pipeline. Their rows had better have one home.
+    pub fn count_pipelined(&self, connection: u32, calls: &[AccessSet]) {
+        self.placement.count_pipelined(connection, calls);
     }
 
     /// The busy groups of trees, from the busiest on. Only the hub knows them.
@@ -146,6 +146,11 @@ impl Router {
     /// The other instance that has taken over the rows of `member`.
     pub fn heir_of(&self, member: Member) -> Option<Member> {
         self.placement.heir_of(member).filter(|&heir| heir != member && heir != self.database.me())
+    }
+
+    /// Whether this instance's clients had better use others. See [`Settings::shed_rate`].
+    pub fn sheds_clients(&self) -> bool {
+        self.placement.sheds_clients()
     }
 
     /// Whether `member` is about to leave, so that work which it began had better go on elsewhere.

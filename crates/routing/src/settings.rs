@@ -8,6 +8,8 @@ pub struct Settings {
     pub forwarding: bool,
     /// On only in tests: work without a hot leaf stays at its origin, so that pages move.
     pub always_spread: bool,
+    /// On only in tests: ranges that have been found keep their homes, however badly they fare there.
+    pub always_divide: bool,
     pub standby: StandbyPolicy,
     /// The most commits a second at which the hub names a second standby.
     pub second_standby_rate_max: Option<u32>,
@@ -20,8 +22,17 @@ pub struct Settings {
     pub queued_report_interval: Duration,
     /// A tree, or a leaf, that is written less often than this is cold.
     pub hot_writes_per_second: u32,
-    /// The transactions a second from which a home passes groups of trees on. Without it the hub keeps all.
+    /// The transactions a second from which a home passes groups of trees, or ranges of them, on. Without it the hub keeps all.
     pub split_rate: Option<u32>,
+    /// The fewest sampled transactions from which a range of keys is drawn. About two lie beyond its borders.
+    pub part_samples: usize,
+    /// From so many long pipelines for each of the hub's threads, they tie nothing together. With one call
+    /// of each in flight, several homes then settle more than one could in chains.
+    pub spread_pipelines: u32,
+    /// The transactions a second from which one of few homes sends its clients to other instances, which leaves it
+    /// more time for their payments. It is off because the protocol can only do that by an error: turn it on if
+    /// all clients fail over. See journal/decisions/493.
+    pub shed_rate: Option<u32>,
 }
 
 /// When a home has a standby.
@@ -38,6 +49,7 @@ impl Default for Settings {
         Self {
             forwarding: true,
             always_spread: false,
+            always_divide: false,
             standby: StandbyPolicy::UnderLoad,
             second_standby_rate_max: None,
             placement_interval: Duration::from_millis(250),
@@ -45,6 +57,9 @@ impl Default for Settings {
             queued_report_interval: Duration::from_secs(2),
             hot_writes_per_second: 25,
             split_rate: Some(2000),
+            part_samples: 48,
+            spread_pipelines: 256,
+            shed_rate: None,
         }
     }
 }

@@ -113,7 +113,7 @@ pub use database::{Counts, Database, Meters};
 pub use dirt::{Dirt, DirtMeter};
 pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};
-pub use footprints::{Footprint, FootprintMeter};
+pub use footprints::{Footprint, FootprintMeter, RowSample, SampledRow};
 pub use fresh::FreshTree;
 pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;

@@ -85,6 +85,8 @@ pub struct Latched<'a> {
     /// For each want, its leaf as it is now.
     leaves: Vec<Seen>,
     is_as_seen: bool,
+    /// The entry before which the leaf that is changed is to be split in any case.
+    pub(crate) cut: Option<usize>,
 }
 
 /// The state in which a leaf was seen to be the right one, and the mode in which it is to be latched.
@@ -148,7 +150,7 @@ impl Forest {
             Some(Seen { source, .. }) => Some(self.pages().try_keep(source.page, source.version)?),
             None => None,
         };
-        Some(Latched { forest: self, kept, latches, leaves, is_as_seen })
+        Some(Latched { forest: self, kept, latches, leaves, is_as_seen, cut: None })
     }
 
     /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
@@ -300,7 +302,8 @@ impl<'a> Latched<'a> {
             let is_contended = edits.len() == 1
                 && (self.latches.take_contention(latch)
                     || is_whimsical && forest.0.runtime.random_in(0..16) == 0);
-            let cut = if is_contended { forest.cut_for_contention(node, &edits[0]) } else { None };
+            let cut =
+                if is_contended { forest.cut_for_contention(node, &edits[0]) } else { self.cut };
             if cut.is_none()
                 && let Some(plan) = edit::plan(node, edits, rows)
             {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `node`, `key`, `change`, `row` | the bytes of a page, and of its redo |
 //! | `find`, `inner_cache`, `dense`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
-//! | `latches`, `latched`, `leaf`, `edit`, `split` | reading and changing leaves |
+//! | `latches`, `latched`, `leaf`, `edit`, `split`, `border` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
@@ -41,6 +41,7 @@
 //! [`Forest::check_all`] verifies 1, 3 and 6.
 
 mod announce;
+mod border;
 mod borrow;
 mod builder;
 mod change;

@@ -229,7 +229,12 @@ impl Connection {
             )
             .with_hint("Nothing that is unanswered has been run. Connect again.")),
             Welcome::All => Ok(()),
-            Welcome::InTransaction if self.session.holds_engine() => Ok(()),
+            Welcome::Shed | Welcome::InTransaction if self.session.holds_engine() => Ok(()),
+            Welcome::Shed => Err(SqlError::new(
+                SqlState::ADMIN_SHUTDOWN,
+                "terminating connection because this instance is a busy home",
+            )
+            .with_hint("Nothing that is unanswered has been run. Use another instance.")),
             _ => Err(SqlError::new(
                 SqlState::ADMIN_SHUTDOWN,
                 "terminating connection due to administrator command",

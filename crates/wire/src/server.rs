@@ -39,6 +39,8 @@ const RESERVE_DIVISOR: usize = 8;
 pub(crate) enum Welcome {
     #[default]
     All,
+    /// The same as the next, but only for a while.
+    Shed,
     InTransaction,
     Nobody,
 }
@@ -184,6 +186,16 @@ impl Server {
         state.sessions.values().for_each(|(signal, _)| signal.notify_one());
     }
 
+    /// Sends clients to other instances, between their transactions, or lets them in again.
+    pub fn set_shedding(&self, sheds: bool) {
+        let mut state = self.shared.state.lock();
+        let welcome = if sheds { Welcome::Shed } else { Welcome::All };
+        if state.welcome <= Welcome::Shed && state.welcome != welcome {
+            state.welcome = Welcome::All;
+            state.narrow(welcome);
+        }
+    }
+
     /// Lets nobody else in, for good, and closes each connection as soon as it has no transaction
     /// open. Those that still have one after `grace` lose it. Returns how many clients are left,
     /// which is none unless a failure blocks them or they read nothing.
@@ -213,6 +225,10 @@ impl Gauges {
     /// Whether it has an engine.
     pub fn takes_work(&self) -> bool {
         self.0.state.lock().engine.is_some()
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.0.state.lock().welcome == Welcome::Shed
     }
 
     /// How many clients are logged in.

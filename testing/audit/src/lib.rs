@@ -76,6 +76,8 @@ pub enum Placement {
     OnHub,
     /// The hot tables have several homes, and move among them
     Homes,
+    /// The ledger has tenants, whose ranges of keys have several homes
+    Ranges,
 }
 
 /// Some faults, one after another, on a new cluster of this machine.
@@ -140,6 +142,11 @@ impl Round {
             if !paths.contains("sql: a hub went on with a chain") {
                 stage.crowd.object(Claim::Exercised, "no calls of a pipeline were chained");
             }
+            if load.has_tenants
+                && !paths.contains("transaction: a flush followed one of other keys")
+            {
+                stage.crowd.object(Claim::Exercised, "no homes flushed a table side by side");
+            }
             let cut_chains =
                 stage.cluster.trail().iter().filter(|it| it.starts_with("sql: a hub died")).count();
             stage.remarks.push(format!(
@@ -159,7 +166,12 @@ impl Round {
         let mut trades = BTreeSet::from_iter(self.load.trades.iter().copied());
         trades.extend(MIGRATING.into_iter().filter(|_| self.has_any(Fault::OF_MIGRATIONS)));
         let back_office = self.load.back_office || self.has_any(Fault::OF_THE_OFFICE);
-        Load { back_office, trades: Vec::from_iter(trades).leak(), ..self.load }
+        Load {
+            back_office,
+            has_tenants: self.placement == Placement::Ranges,
+            trades: Vec::from_iter(trades).leak(),
+            ..self.load
+        }
     }
 
     /// The seed of a round of storms also chooses how few the disks are, and how soon the logs are cut.
@@ -211,7 +223,10 @@ impl Round {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
                 always_spread: Some(self.placement == Placement::Spread),
-                split_rate: Some((self.placement == Placement::Homes).into()),
+                split_rate: Some(
+                    matches!(self.placement, Placement::Homes | Placement::Ranges).into(),
+                ),
+                always_divide: (self.placement == Placement::Ranges).then_some(true),
                 delta: Some(ByteSize(MIB / 4)),
                 move_copies_after_seconds: has(Fault::LoseDisksInTurn).then_some(12),
                 checkpoint_interval_seconds: self

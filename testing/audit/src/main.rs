@@ -227,6 +227,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         (&of_the_office, Placement::OnHub),
         (&of_homes, Placement::Homes),
         (&storms, Placement::Homes),
+        (&of_homes, Placement::Ranges),
     ];
     let is_chosen = |it: &(&[Fault], Placement)| chosen.is_none_or(|chosen| chosen == it.1);
     let out_of_contact = [PauseVoteMajority, CutFromVoteDisks];

@@ -367,7 +367,7 @@ impl Stage<'_> {
         match placement {
             Placement::Spread => {}
             Placement::OnHub => drop(self.standby()),
-            Placement::Homes => drop(self.other_home()),
+            Placement::Homes | Placement::Ranges => drop(self.other_home()),
         }
     }
 
@@ -416,10 +416,19 @@ impl Stage<'_> {
 
     /// A home other than the hub, or any such instance in a round without those.
     pub fn other_home(&self) -> u16 {
-        if self.placement != Placement::Homes {
+        if !matches!(self.placement, Placement::Homes | Placement::Ranges) {
             return self.any_but(&[self.hub()]);
         }
-        let other = |status: Status| Some(status.homes.get(1)?.instance.0);
+        let other = |status: Status| {
+            let mut others = status.homes.into_iter().skip(1);
+            let home = others.find(|home| {
+                let mut divided =
+                    home.groups.iter().filter(|it| it.ranges.is_some_and(|(own, all)| own < all));
+                self.placement == Placement::Homes
+                    || divided.any(|it| it.relations.iter().any(|it| it == "audit_entries"))
+            });
+            Some(home?.instance.0)
+        };
         self.cluster.await_until("there are several homes", || other(self.cluster.status()))
     }
 

@@ -19,12 +19,14 @@ pub fn describe(homes: &[HomeStatus]) -> Option<String> {
                 once(format!("{load:.0}")),
                 once(home.groups.len().to_string()),
                 relations(group),
+                group.ranges.map_or("all".into(), |(own, all)| format!("{own} of {all}")),
                 format!("{:.0}", group.transactions_per_second),
                 reason(group).into(),
             ]
         })
     });
-    let headings = ["HOME", "STANDBY", "TX/S", "GROUPS", "GROUP", "ITS TX/S", "NOT SPLIT BECAUSE"];
+    let headings =
+        ["HOME", "STANDBY", "TX/S", "GROUPS", "GROUP", "RANGES", "ITS TX/S", "NOT SPLIT BECAUSE"];
     homes.iter().any(|home| !home.groups.is_empty()).then(|| table(headings, rows))
 }
 
@@ -42,7 +44,12 @@ fn reason(group: &GroupStatus) -> &'static str {
         Some(Restraint::AdvisoryLocks) => "it takes advisory locks, which the hub keeps",
         Some(Restraint::FoughtOver) => "away from the hub its pages kept moving",
         Some(Restraint::Light) => "it has too little work to move",
+        Some(Restraint::Crossing) => "too many transactions cross its ranges",
+        Some(Restraint::Scattered) => "all its ranges use the first of these alike",
+        Some(Restraint::RowLocks) => "it locks rows, and one home keeps a table's locks",
+        Some(Restraint::Pipelines) => "a few pipelines mix its ranges",
+        None if group.ranges.is_some() => "-",
         None if group.relation_count > 1 => "transactions or pipelines use these together",
-        None => "a table has one home",
+        None => "no ranges have been found in it",
     }
 }

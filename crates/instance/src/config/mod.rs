@@ -69,8 +69,12 @@ pub struct Tuning {
     pub always_spread: Option<bool>,
     /// Whether another instance keeps copies of the hub's pages, to take over at once.
     pub standby: Option<bool>,
-    /// The transactions a second from which a home passes groups of tables on. With zero the hub keeps all.
+    /// The transactions a second from which a home passes groups of tables, or ranges of them, on. With zero the hub keeps all.
     pub split_rate: Option<u32>,
+    /// The same from which one of few homes sends its clients to the other instances. By default none does.
+    pub shed_rate: Option<u32>,
+    /// For tests: ranges of keys keep their homes, however badly they fare there.
+    pub always_divide: Option<bool>,
     /// An instance whose heartbeats take this long, and five times the others', is evicted. With zero,
     /// nobody is evicted for any kind of slowness.
     pub slow_instance_ms: Option<u32>,

@@ -24,6 +24,7 @@ pub(crate) fn serve_instance(address: &Address, vitals: Vitals) -> io::Result<()
 impl Subject for Vitals {
     fn is_ready(&self) -> Result<(), String> {
         match self.readiness() {
+            Readiness::Ready if self.clients.is_shedding() => Err("shedding its clients".into()),
             Readiness::Ready => Ok(()),
             other => Err(other.to_string()),
         }

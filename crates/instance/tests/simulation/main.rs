@@ -58,6 +58,7 @@ mod stalls;
 mod standbys;
 mod status;
 mod switchovers;
+mod tenants;
 mod tickets;
 mod upkeep;
 mod votes;

@@ -144,7 +144,11 @@ async fn verify(run: &Run) {
 }
 
 async fn the_office_is_struck(world: World) {
-    let mut shape = Shape::draw(&world);
+    let shape = Shape::draw(&world);
+    the_office_is_struck_in(world, shape).await;
+}
+
+async fn the_office_is_struck_in(world: World, mut shape: Shape) {
     shape.layout.instances = shape.layout.instances.min(3);
     shape.accounts = 12;
     shape.settings.transaction.long_read_leaves = 1;
@@ -186,6 +190,14 @@ fn large_work_has_a_serial_order_beside_small() {
         "sql: an index that is being built caught up",
         "transaction: patches were listed",
     ]);
+}
+
+#[test]
+fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
+    simulate(0..8, |world| {
+        the_office_is_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world))
+    })
+    .assert_reached(&["transaction: patches were listed", crate::tenants::SIDE_BY_SIDE]);
 }
 
 #[test]

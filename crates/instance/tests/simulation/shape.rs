@@ -76,6 +76,18 @@ impl Shape {
         }
     }
 
+    /// Trees keep being divided at any rows, among any instances, and in half of the seeds stay so whatever it costs.
+    pub fn with_ranges(mut self, world: &World) -> Self {
+        world.force_buggify("placement: divide trees for no reason", 0.05);
+        self.layout.instances = self.layout.instances.clamp(3, 5);
+        let routing = &mut self.settings.routing;
+        (routing.forwarding, routing.split_rate, routing.hot_writes_per_second) =
+            (true, Some(1), 1);
+        (routing.always_divide, routing.part_samples) = (world.chance(0.5), 16);
+        routing.placement_interval = Duration::from_millis(50);
+        self
+    }
+
     /// The fewest disks, and the largest logs and extents.
     pub fn with_scarce_extents(mut self, instances: u16) -> Self {
         (self.layout.instances, self.layout.disks) = (instances, 3);

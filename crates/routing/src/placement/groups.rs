@@ -9,8 +9,9 @@
 
 use std::collections::BTreeMap;
 
-use conclave_transaction::{Footprint, Intent, TreeId};
+use conclave_transaction::{Footprint, Intent, RowSample, SampledRow, TreeId};
 
+use super::divider::Grain;
 use super::hot::READS_PER_WRITE_MAX;
 
 /// The share of a group's transactions that may use another's trees. Each takes leaves from that one's home.
@@ -37,17 +38,30 @@ pub(super) struct Ties {
 #[derive(Default)]
 pub(super) struct Averages(BTreeMap<Footprint, f64>);
 
-/// Trees that must have one home. Loads are transactions in an interval.
+/// Trees that must have one home, unless their keys can be divided. Loads are transactions in an interval.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Group {
     /// From the busiest on.
     pub trees: Vec<(TreeId, f64)>,
     pub load: f64,
+    /// Those of them to which reading ties nothing.
+    mostly_read: Vec<TreeId>,
+    pub grain: Grain,
 }
 
 impl Group {
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
         self.trees.iter().map(|&(tree, _)| tree)
+    }
+
+    /// The rows that tie a transaction to the group, if any do.
+    pub fn rows_of(&self, sample: &RowSample) -> Option<RowSample> {
+        let ties = |row: &&SampledRow| {
+            self.trees().any(|tree| tree == row.tree)
+                && (row.intent == Intent::Write || !self.mostly_read.contains(&row.tree))
+        };
+        let rows = Vec::from_iter(sample.rows.iter().filter(ties).cloned());
+        (!rows.is_empty()).then_some(RowSample { rows, ..*sample })
     }
 }
 
@@ -114,7 +128,10 @@ fn groups_of(
         forest.of_all(tied).into_iter().for_each(|it| groups.entry(it).or_default().load += load);
     }
     for (index, &(tree, (reads, writes))) in trees.iter().enumerate() {
-        groups.entry(forest.of(index)).and_modify(|it| it.trees.push((tree, reads + writes)));
+        if let Some(group) = groups.get_mut(&forest.of(index)) {
+            group.trees.push((tree, reads + writes));
+            group.mostly_read.extend(if_it_ties(&(tree, Intent::Read)).is_none().then_some(tree));
+        }
     }
     let mut groups = Vec::from_iter(groups.into_values());
     groups.iter_mut().for_each(|group| group.trees.sort_by(|a, b| b.1.total_cmp(&a.1)));

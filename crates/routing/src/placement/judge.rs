@@ -8,6 +8,7 @@ use conclave_transaction::{Database, Footprint, TreeId};
 use conclave_types::{Epoch, Member};
 use serde::{Deserialize, Serialize};
 
+use super::divider::{Divider, Samples, Survey};
 use super::groups::Ties;
 use super::hot::HeatMap;
 use super::planner::{Planner, Scene};
@@ -21,6 +22,9 @@ const REPORTS_OF_A_NEWCOMER: u32 = 8;
 
 /// One that has made none for so many intervals is silent.
 const INTERVALS_OF_SILENCE: u32 = 3;
+
+/// A call that goes by itself costs all members together about three times as much as one of a chain. Fewer gain nothing by that.
+const MEMBERS_FOR_SINGLE_CALLS: usize = 5;
 
 /// What one instance saw in one interval.
 #[derive(Serialize, Deserialize)]
@@ -86,6 +90,8 @@ pub(super) struct Heard {
     pub standing: Standing,
     reports: u32,
     intervals_ago: u32,
+    /// Its connections that have long pipelines.
+    pipelines: u32,
 }
 
 /// What only the hub knows.
@@ -95,6 +101,9 @@ pub(super) struct Judge {
     hub: Option<Hub>,
     heat_map: HeatMap,
     ties: Ties,
+    /// Whether pipelines are so many that they tie nothing.
+    has_many_pipelines: bool,
+    pub divider: Divider,
     pub planner: Planner,
     members: BTreeMap<Member, Heard>,
     members_since: Epoch,
@@ -103,27 +112,51 @@ pub(super) struct Judge {
 
 impl Judge {
     /// A new hub goes on from the `routes` of the last.
-    pub fn hear(&mut self, from: Member, report: Report, routes: &Routes) {
+    pub fn hear(
+        &mut self,
+        from: Member,
+        (report, mut samples): (Report, Samples),
+        routes: &Routes,
+    ) {
         if self.hub != routes.hub {
             let heat_map = HeatMap::inheriting(&routes.trees.hot);
             *self = Self { hub: routes.hub, heat_map, ..Self::default() };
         }
         self.heat_map.count(from.node, &report.trees);
         self.ties.transactions.count(report.footprints);
-        self.ties.pipelines.count(report.pipelined);
+        if self.has_many_pipelines {
+            samples.sequels.clear();
+        } else {
+            self.ties.pipelines.count(report.pipelined);
+        }
+        let pipelines = samples.pipelines;
+        self.divider.hear(samples);
         let heard = self.members.entry(from).or_default();
         let reports = heard.reports.saturating_add(1);
-        *heard = Heard { standing: report.standing, reports, intervals_ago: 0 };
+        *heard = Heard { standing: report.standing, reports, intervals_ago: 0, pipelines };
     }
 
-    /// The routes that follow `last`. The hub must have heard itself.
+    fn count_pipelines(&mut self, runtime: &Runtime, settings: &Settings) {
+        let count: usize = self.members.values().map(|it| it.pipelines as usize).sum();
+        let many = settings.spread_pipelines as usize * runtime.parallelism();
+        // They stay many down to half, and without one member.
+        let leeway = usize::from(self.has_many_pipelines);
+        self.has_many_pipelines =
+            count >= many >> leeway && self.members.len() + leeway >= MEMBERS_FOR_SINGLE_CALLS;
+        if self.has_many_pipelines {
+            runtime.probe("placement: pipelines were too many to tie anything");
+            self.ties.pipelines = Default::default();
+        }
+    }
+
+    /// The routes that follow `last`, and any survey that is due. The hub must have heard itself.
     pub fn close_interval(
         &mut self,
         last: &Routes,
         view: &View,
         runtime: &Runtime,
         settings: &Settings,
-    ) -> Routes {
+    ) -> (Routes, Option<Survey>) {
         let hub = last.hub.expect("only the hub judges");
         self.members.retain(|&member, _| view.contains(member));
         let mut loads =
@@ -132,7 +165,7 @@ impl Judge {
         if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
             runtime.probe("placement: the hub handed its role on");
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
-            return Routes { hub: Some(heir), map: last.map.clone(), ..Routes::default() };
+            return (Routes { hub: Some(heir), map: last.map.clone(), ..Routes::default() }, None);
         }
         if runtime.buggify("placement: forget the hot trees for no reason") {
             self.heat_map = HeatMap::default();
@@ -166,12 +199,17 @@ impl Judge {
             loads: &loads,
             is_calm,
         };
-        self.planner.close_interval(&mut routes.map, self.ties.close_interval(), &scene);
+        self.count_pipelines(runtime, settings);
+        let mut groups = self.ties.close_interval();
+        groups.retain(|group| group.trees().any(|tree| scene.trees.is_hot(tree)));
+        let survey = self.divider.close_interval(&mut groups, &routes.map, &scene);
+        self.planner.close_interval(&mut routes.map, &groups, &scene);
+        self.divider.divide_on_a_whim(&mut routes.map, &scene);
         routes.backings = self.succession.close_interval(&routes, &self.members, view, settings);
         self.members
             .values_mut()
             .for_each(|it| it.intervals_ago = it.intervals_ago.saturating_add(1));
-        routes
+        (routes, survey)
     }
 }
 

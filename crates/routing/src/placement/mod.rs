@@ -17,12 +17,15 @@
 //! |---|---|---|
 //! | `rule`, `traffic`, `leaf_heat` | origins | count a transaction, and say where it goes |
 //! | `routes`, `map` | every member | what is announced, and who inherits a home |
-//! | `judge` | the hub | from reports to routes, by the four below |
+//! | `shed` | homes | whether to send its clients to the others |
+//! | `judge` | the hub | from reports to routes, by those below |
 //! | `hot` | the hub | which trees several instances would fight over |
 //! | `groups` | the hub | which trees must have one home |
-//! | `planner` | the hub | which home that is |
+//! | `divider`, `survey` | the hub | which of those groups fall into ranges of keys that few transactions cross |
+//! | `planner` | the hub | which home each group or part has |
 //! | `succession` | the hub | who stands by for it |
 
+mod divider;
 mod groups;
 mod hot;
 mod judge;
@@ -31,7 +34,11 @@ mod map;
 mod planner;
 mod routes;
 mod rule;
+mod shed;
 mod succession;
+mod survey;
+#[cfg(test)]
+mod tenants;
 mod traffic;
 
 use std::sync::Arc;
@@ -42,17 +49,21 @@ use arc_swap::{ArcSwap, Guard};
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_pages::Lsn;
-use conclave_runtime::Runtime;
-use conclave_transaction::{AccessSet, Database, Hooks};
+use conclave_runtime::{Runtime, Task};
+use conclave_transaction::{AccessSet, Database, Hooks, RowSample};
 use conclave_tree::{Forest, Side, TreeId};
-use conclave_types::{KeyRange, Member, codec};
+use conclave_types::{KeyRange, Level, Member, codec};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::divider::Samples;
 use self::judge::{Judge, Load, Report, Standing};
 use self::leaf_heat::LeafHeat;
+use self::map::DividedTrees;
 pub use self::planner::{PlacedGroup, Restraint};
 use self::routes::{Hub, Routes};
+use self::shed::Shedding;
 use self::succession::Standbys;
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
@@ -60,6 +71,9 @@ use crate::forward::Forwarder;
 
 /// A new member listens for this many intervals before it supposes that there is no hub.
 const INTERVALS_OF_LISTENING: u64 = 3;
+
+/// All homes together send the hub the rows of about so many transactions in an interval.
+const SAMPLES_PER_INTERVAL: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -72,6 +86,13 @@ enum Message {
     Referral(Hub),
     /// The sender's log has come this far, and may be cut here.
     Reached(Lsn),
+    /// These two are sent only from [`Level::V0_4`] on.
+    SampledReport(Report, Samples),
+    DividedAnnouncement {
+        durable: Lsn,
+        routes: Routes,
+        divided: DividedTrees,
+    },
 }
 
 /// The database keeps this as its hooks, so only tasks may keep the database.
@@ -90,6 +111,7 @@ pub(crate) struct Placement {
     changing: Mutex<()>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
+    sheds_clients: AtomicBool,
 }
 
 impl Placement {
@@ -109,6 +131,7 @@ impl Placement {
             changing: Mutex::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
+            sheds_clients: AtomicBool::new(false),
         });
         let weak = Arc::downgrade(&placement);
         membership.mesh().serve(Channel::Placement, move |from, message| {
@@ -232,17 +255,11 @@ impl Placement {
     fn receive(&self, from: Member, message: Message) {
         match message {
             Message::Reached(position) => self.forwarder.note_log_position(from, position),
-            Message::Report(report) => {
-                let routes = self.routes();
-                match routes.hub {
-                    Some(hub) if hub.member == self.me => {
-                        self.judge.lock().hear(from, report, &routes)
-                    }
-                    // Members that start together guess from different views. An early guess outranks the
-                    // real hub's announcements, so only the one who was guessed can put it right.
-                    Some(hub) => self.send(from, &codec::encode(&Message::Referral(hub))),
-                    None => {}
-                }
+            Message::Report(report) => self.hear(from, (report, Samples::default())),
+            Message::SampledReport(report, samples) => self.hear(from, (report, samples)),
+            Message::DividedAnnouncement { durable, mut routes, divided } => {
+                routes.map.divided = divided;
+                self.receive(from, Message::Announcement { durable, routes });
             }
             Message::Referral(referred) => self.change_routes(|routes| {
                 let is_misled = routes.hub.is_some_and(|hub| hub.member == from);
@@ -258,6 +275,17 @@ impl Placement {
         }
     }
 
+    fn hear(&self, from: Member, report: (Report, Samples)) {
+        let routes = self.routes();
+        match routes.hub {
+            Some(hub) if hub.member == self.me => self.judge.lock().hear(from, report, &routes),
+            // Members that start together guess from different views. An early guess outranks the
+            // real hub's announcements, so only the one who was guessed can put it right.
+            Some(hub) => self.send(from, &codec::encode(&Message::Referral(hub))),
+            None => {}
+        }
+    }
+
     fn adopt(&self, from: Member, announced: Routes) {
         let view = self.membership.view();
         let is_alive = announced.hub.is_some_and(|hub| view.is_on_duty(hub.member));
@@ -270,7 +298,8 @@ impl Placement {
     }
 
     async fn exchange(self: Arc<Self>, database: Database) {
-        let mut total = Load::total(&database);
+        let (mut total, mut patrol) = (Load::total(&database), None::<Task<()>>);
+        let mut shedding = Shedding::default();
         for intervals in 1_u64.. {
             self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
@@ -292,20 +321,77 @@ impl Placement {
                 is_leaving: self.is_leaving.load(Relaxed),
                 is_recovering: self.forest.pages().statistics().is_recovering,
             };
-            let report = Report {
-                standing,
-                trees,
-                pipelined: self.traffic.take_pipelined(),
-                footprints: database.meters().footprints.take(),
-            };
+            self.review_shedding(&mut shedding, standing.load, &routes);
+            let (footprints, transactions) = database.meters().footprints.take();
+            let report =
+                Report { standing, trees, pipelined: self.traffic.take_pipelined(), footprints };
+            let samples = self.samples(transactions, &report, &routes);
             match routes.hub {
-                Some(hub) if hub.member == self.me => self.announce(report, &routes),
-                Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
+                Some(hub) if hub.member == self.me => {
+                    self.announce((report, samples.unwrap_or_default()), &routes);
+                }
+                Some(hub) => {
+                    let message = match samples {
+                        Some(samples) => Message::SampledReport(report, samples),
+                        None => Message::Report(report),
+                    };
+                    self.send(hub.member, &codec::encode(&message));
+                }
                 None => {}
             }
             let busy_homes = routes.backings.values().filter(|it| it.is_busy).count();
             self.forest.pages().set_busy_logs(busy_homes.max(1));
             self.membership.set_pivotal(self.routes().backing(self.me).is_busy);
+            patrol.take_if(|task| task.now_or_never().is_some());
+            if patrol.is_none() && !routes.map.divided.is_empty() {
+                patrol = Some(self.runtime.spawn_owned(self.clone().part_leaves(routes)));
+            }
+        }
+    }
+
+    pub fn sheds_clients(&self) -> bool {
+        self.sheds_clients.load(Relaxed)
+    }
+
+    fn review_shedding(&self, shedding: &mut Shedding, load: Load, routes: &Routes) {
+        let (homes, members) = (routes.homes(), self.membership.view().on_duty().count());
+        // Without a hot tree, clients may know no other instance.
+        let is_home = homes.contains(&self.me) && !routes.trees.hot.is_empty();
+        let counts = (if is_home { homes.len() } else { 0 }, members);
+        let sheds = shedding.close_interval(load.commits + load.readers, counts, &self.settings);
+        if self.sheds_clients.swap(sheds, Relaxed) != sheds {
+            tracing::info!(sheds, "whether clients are sent to other instances has changed");
+        }
+    }
+
+    /// What the hub is to hear of rows, if anything.
+    fn samples(
+        &self,
+        mut transactions: Vec<RowSample>,
+        report: &Report,
+        routes: &Routes,
+    ) -> Option<Samples> {
+        let ((sequels, pipelines), homes) = (self.traffic.take_sequels(), routes.homes());
+        transactions.truncate(if homes.contains(&self.me) {
+            SAMPLES_PER_INTERVAL / homes.len()
+        } else {
+            0
+        });
+        let is_wanted = self.settings.split_rate.is_some()
+            && self.membership.view().level >= Level::V0_4
+            && (pipelines > 0 || !transactions.is_empty());
+        let transaction_count = report.footprints.iter().map(|it| it.1).sum();
+        is_wanted.then_some(Samples { transactions, transaction_count, sequels, pipelines })
+    }
+
+    /// Two homes would keep taking a leaf from each other. One that a merge has joined is split again.
+    async fn part_leaves(self: Arc<Self>, routes: Arc<Routes>) {
+        for &tree in routes.map.divided.keys() {
+            for keys in self.own_ranges(tree).iter().filter(|keys| !keys.low.is_empty()) {
+                if let Err(error) = self.forest.split_at(tree, &keys.low).await {
+                    tracing::debug!(%tree, %error, "a leaf at a border was left whole");
+                }
+            }
         }
     }
 
@@ -318,15 +404,26 @@ impl Placement {
             || !is_hub && (!routes.trees.hot.is_empty() || demands.iter().any(is_urgent))
     }
 
-    fn announce(&self, own: Report, last: &Routes) {
+    fn announce(self: &Arc<Self>, own: (Report, Samples), last: &Routes) {
         let mut judge = self.judge.lock();
         judge.hear(self.me, own, last);
-        let routes =
+        let (mut routes, survey) =
             judge.close_interval(last, &self.membership.view(), &self.runtime, &self.settings);
         drop(judge);
         self.adopt(self.me, routes.clone());
         let durable = self.forest.pages().durable_position();
-        self.tell_others(&Message::Announcement { durable, routes });
+        self.tell_others(&match std::mem::take(&mut routes.map.divided) {
+            divided if divided.is_empty() => Message::Announcement { durable, routes },
+            divided => Message::DividedAnnouncement { durable, routes, divided },
+        });
+        if let Some(survey) = survey {
+            let placement = self.clone();
+            self.runtime.spawn(async move {
+                let runtime = &placement.runtime;
+                let grain = runtime.aside(async { survey.run(runtime) }).await;
+                placement.judge.lock().divider.adopt(&survey, grain);
+            });
+        }
     }
 
     fn tell_others(&self, message: &Message) {

@@ -1,9 +1,9 @@
 //! Which group has which home: **begin gathered, split slowly, and gather again at once.**
 //!
-//! A group is at the hub until it is moved. One move is made at a time, from a busy home to the least
+//! A group, or each part of a divided one, is at the hub until it is moved. One move is made at a time, from a busy home to the least
 //! busy member, and the next waits until that one has its pages. Groups that come to be used together
 //! get one home in the same interval. A home whose pages keep coming and going loses its groups to the hub,
-//! whatever the cause, and those stay there for longer each time.
+//! unless as many moved while all was gathered, and those stay there for longer each time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,6 +14,7 @@ use conclave_tree::Side;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
+use super::divider::Grain;
 use super::groups::Group;
 use super::hot::Verdict;
 use super::judge::Load;
@@ -30,8 +31,13 @@ const REST_DOUBLINGS: u32 = 5;
 
 /// With more, moving pages costs about as much as the transactions do.
 const PAGES_PER_TRANSACTION_MAX: f64 = 0.25;
+/// The same for a home of ranges, which more transactions may cross.
+const PAGES_PER_TRANSACTION_OF_RANGES: f64 = 1.0;
 /// In an interval. Fewer are moved by any work.
 const FEW_PAGES: u64 = 16;
+/// Homes are to blame only if all members together move so many times their usual number.
+const UNUSUAL_CHURN: f64 = 2.0;
+const CHURN_FADING: f64 = 0.8;
 
 /// A member takes groups only from a home beside which it has less than this share of the load,
 const LIGHTER: f64 = 0.7;
@@ -42,17 +48,19 @@ const LEAST_SHARE: f64 = 0.05;
 
 const GROUPS_SHOWN: usize = 128;
 
-/// A busy group of trees, for operators.
+/// A busy group of trees, or what one home has of it, for operators.
 #[derive(Clone, Debug)]
 pub struct PlacedGroup {
     pub home: Member,
-    /// From the busiest on.
+    /// From the busiest on, but one that is to blame for its restraint comes first.
     pub trees: Vec<TreeId>,
+    /// If it is divided: how many of its parts this home has, and how many there are.
+    pub parts: Option<(usize, usize)>,
     pub transactions_per_second: f64,
     pub restraint: Option<Restraint>,
 }
 
-/// Why a group is not moved.
+/// Why a group is not moved, or not divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Restraint {
@@ -61,6 +69,26 @@ pub enum Restraint {
     /// It has lately had another home, whose pages kept coming and going.
     FoughtOver,
     Light,
+    /// Its keys fall into ranges, but too many transactions cross those.
+    Crossing,
+    /// They do in most trees, but not in one, or all draw from one sequence.
+    Scattered,
+    /// Its transactions ask for locks, and one member keeps all those of a table.
+    RowLocks,
+    /// A few long pipelines mix its ranges.
+    Pipelines,
+}
+
+/// A group, or a part of one.
+struct Lot {
+    home: Member,
+    load: f64,
+    may_move: bool,
+}
+
+/// For how many intervals something is left alone after one more failure.
+pub(super) fn rest_after(failures: &mut u32) -> u64 {
+    INTERVALS_OF_REST << std::mem::replace(failures, REST_DOUBLINGS.min(*failures + 1))
 }
 
 /// What the planner goes by in one interval.
@@ -86,6 +114,8 @@ pub(super) struct Planner {
     /// For how many intervals each home's pages have been coming and going.
     fighting: BTreeMap<Member, u32>,
     rests: BTreeMap<TreeId, Rest>,
+    /// The pages that came and went in an interval, on all members, while the hub was the only home. A running average.
+    usual_churn: f64,
     pub shown: Vec<PlacedGroup>,
 }
 
@@ -97,16 +127,15 @@ struct Rest {
 
 impl Scene<'_> {
     /// The load from which a home is split.
-    fn split_load(&self) -> f64 {
+    pub fn split_load(&self) -> f64 {
         let Settings { split_rate, placement_interval, .. } = self.settings;
         split_rate.map_or(f64::INFINITY, |rate| f64::from(rate) * placement_interval.as_secs_f64())
     }
 }
 
 impl Planner {
-    pub fn close_interval(&mut self, map: &mut Map, mut groups: Vec<Group>, scene: &Scene) {
+    pub fn close_interval(&mut self, map: &mut Map, groups: &[Group], scene: &Scene) {
         self.intervals += 1;
-        groups.retain(|group| group.trees().any(|tree| scene.trees.is_hot(tree)));
         let is_busy = groups.iter().map(|group| group.load).sum::<f64>() >= scene.split_load();
         if !is_busy || !scene.is_calm {
             self.busy_since = self.intervals;
@@ -116,30 +145,71 @@ impl Planner {
             let grouped = BTreeSet::from_iter(groups.iter().flat_map(Group::trees));
             map.retain(|tree| scene.trees.is_hot(tree) || grouped.contains(&tree));
         }
-        self.end_fights(map, scene);
-        let mut placed =
-            Vec::from_iter(groups.into_iter().map(|it| (self.unite(&it, map, scene), it)));
-        if self.may_move(scene) {
-            self.relieve_a_home(&mut placed, scene);
+        if !scene.settings.always_divide {
+            self.end_fights(map, scene);
         }
-        placed.iter().for_each(|(home, group)| map.assign(group.trees(), *home));
+        let mut lots = Vec::from_iter(groups.iter().map(|it| self.lots_of(it, map, scene)));
+        if self.may_move(scene) {
+            self.relieve_a_home(&mut Vec::from_iter(lots.iter_mut().flatten()), scene);
+        }
+        self.shown.clear();
+        for (group, lots) in groups.iter().zip(&lots) {
+            for tree in group.trees() {
+                match &group.grain {
+                    Grain::Divided(division, _)
+                        if lots.len() > 1 && division.trees.contains_key(&tree) =>
+                    {
+                        map.assign_ranges(tree, division.trees[&tree].map(|part| lots[part].home));
+                    }
+                    _ => map.assign([tree], lots[0].home),
+                }
+            }
+            if self.shown.len() < GROUPS_SHOWN {
+                self.show(group, lots, scene);
+            }
+        }
         if is_busy {
-            stray_on_a_whim(map, &placed, scene);
+            stray_on_a_whim(map, groups, scene);
         }
         map.leave_out(scene.hub);
-        let show = |(home, group): &(Member, Group)| PlacedGroup {
-            home: *home,
-            trees: group.trees().collect(),
-            transactions_per_second: group.load / scene.settings.placement_interval.as_secs_f64(),
-            restraint: self.restraint(group, scene),
-        };
-        self.shown = placed.iter().take(GROUPS_SHOWN).map(show).collect();
+    }
+
+    fn show(&mut self, group: &Group, lots: &[Lot], scene: &Scene) {
+        let (mut trees, mut restraint) =
+            (Vec::from_iter(group.trees()), self.restraint(group, scene));
+        if let (None, &Grain::Restrained(reason, to_blame)) = (restraint, &group.grain) {
+            trees.sort_by_key(|&tree| Some(tree) != to_blame);
+            restraint = Some(reason);
+        }
+        for home in BTreeSet::from_iter(lots.iter().map(|lot| lot.home)) {
+            let loads = || lots.iter().filter(|lot| lot.home == home).map(|lot| lot.load);
+            self.shown.push(PlacedGroup {
+                home,
+                trees: trees.clone(),
+                parts: (lots.len() > 1).then(|| (loads().count(), lots.len())),
+                transactions_per_second: loads().sum::<f64>()
+                    / scene.settings.placement_interval.as_secs_f64(),
+                restraint,
+            });
+        }
     }
 
     /// In a move pages go only one way.
     fn end_fights(&mut self, map: &mut Map, scene: &Scene) {
+        let churn = |load: &Load| load.pages_in.min(load.pages_out);
+        let total = scene.loads.values().map(churn).sum::<u64>() as f64;
+        if map.is_empty() && scene.is_calm {
+            self.usual_churn += (1.0 - CHURN_FADING) * (total - self.usual_churn);
+        }
+        let is_unusual = total > self.usual_churn * UNUSUAL_CHURN;
         let fights = |home: &Member| {
-            scene.loads.get(home).is_some_and(|it| is_much(it.pages_in.min(it.pages_out), it))
+            let has_ranges = map.divided.values().any(|it| it.values().any(|it| it == *home));
+            let most = if has_ranges {
+                PAGES_PER_TRANSACTION_OF_RANGES
+            } else {
+                PAGES_PER_TRANSACTION_MAX
+            };
+            scene.loads.get(home).is_some_and(|it| is_much(churn(it), it, most) && is_unusual)
         };
         let longer = |home| (home, self.fighting.get(&home).map_or(1, |intervals| intervals + 1));
         self.fighting = map.homes().into_iter().filter(fights).map(longer).collect();
@@ -147,12 +217,11 @@ impl Planner {
         self.rests.retain(|_, rest| now < rest.until + longest);
         for (&home, _) in self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING) {
             scene.runtime.probe("placement: a home that was fought over was given up");
-            tracing::info!(%home, "gathering its tables, as their pages keep moving");
+            tracing::info!(%home, pages = total, usual = self.usual_churn, "gathering its tables, as their pages keep moving");
             let trees = map.trees_of(home);
             for &tree in trees.iter().filter(|&&it| scene.trees.is_hot(it)) {
                 let rest = self.rests.entry(tree).or_default();
-                rest.until = now + (INTERVALS_OF_REST << rest.count);
-                rest.count = REST_DOUBLINGS.min(rest.count + 1);
+                rest.until = now + rest_after(&mut rest.count);
             }
             map.retain(|tree| !trees.contains(&tree));
         }
@@ -171,25 +240,49 @@ impl Planner {
         }
     }
 
-    /// The home of all the group's trees: where most of its work is now.
+    /// Each of the group's parts where it is now, or else the whole.
+    fn lots_of(&self, group: &Group, map: &Map, scene: &Scene) -> Vec<Lot> {
+        let restraint = self.restraint(group, scene);
+        let lot = |home, share: f64| Lot {
+            home,
+            load: share * group.load,
+            may_move: restraint.is_none(),
+        };
+        match (restraint, &group.grain) {
+            (Some(Restraint::AdvisoryLocks | Restraint::FoughtOver), _) => {
+                vec![lot(scene.hub, 1.0)]
+            }
+            (_, Grain::Divided(division, shares)) => {
+                let homes =
+                    division.landmarks.iter().map(|it| map.home_of(it.tree, &it.key, Side::At));
+                homes
+                    .zip(shares)
+                    .map(|(home, &share)| lot(home.unwrap_or(scene.hub), share))
+                    .collect()
+            }
+            _ => vec![lot(self.unite(group, map, scene), 1.0)],
+        }
+    }
+
+    /// The home of all the group's trees: where most of its work is now. Ranges go back to the hub.
     fn unite(&self, group: &Group, map: &Map, scene: &Scene) -> Member {
         let mut shares = BTreeMap::<Member, f64>::new();
         for &(tree, load) in &group.trees {
-            *shares.entry(map.home_of(tree, &[], Side::At).unwrap_or(scene.hub)).or_default() +=
-                load;
+            let home =
+                map.home_of(tree, &[], Side::At).filter(|_| !map.divided.contains_key(&tree));
+            *shares.entry(home.unwrap_or(scene.hub)).or_default() += load;
         }
         if shares.len() > 1 {
             scene.runtime.probe("placement: a group was gathered");
         }
-        match self.restraint(group, scene) {
-            Some(Restraint::AdvisoryLocks | Restraint::FoughtOver) => scene.hub,
-            _ => shares.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(scene.hub, |it| it.0),
-        }
+        shares.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(scene.hub, |it| it.0)
     }
 
     fn may_move(&self, scene: &Scene) -> bool {
         let has_ended = |(began, home): (u64, Member)| {
-            let is_fetching = scene.loads.get(&home).is_some_and(|it| is_much(it.pages_in, it));
+            let is_fetching = scene.loads.get(&home).is_some_and(|it| {
+                is_much(it.pages_in.saturating_sub(it.pages_out), it, PAGES_PER_TRANSACTION_MAX)
+            });
             let Range { start, end } = INTERVALS_OF_A_MOVE;
             self.intervals >= began + if is_fetching { end } else { start }
         };
@@ -198,9 +291,9 @@ impl Planner {
             && self.last_move.is_none_or(has_ended)
     }
 
-    /// Gives the least busy member its share of the groups of the busiest home that can spare any.
-    fn relieve_a_home(&mut self, placed: &mut [(Member, Group)], scene: &Scene) {
-        let load_of = |member| placed.iter().filter(|it| it.0 == member).map(|it| it.1.load).sum();
+    /// Gives the least busy member its share of the load of the busiest home that can spare any.
+    fn relieve_a_home(&mut self, lots: &mut [&mut Lot], scene: &Scene) {
+        let load_of = |member| lots.iter().filter(|it| it.home == member).map(|it| it.load).sum();
         let mut loads: Vec<(Member, f64)> =
             scene.loads.keys().map(|&it| (it, load_of(it))).collect();
         // Of equals the first member comes last, as it is usually the control node.
@@ -210,21 +303,23 @@ impl Planner {
             if load < scene.split_load() || least >= load * LIGHTER {
                 return;
             }
-            let takers = loads.iter().filter(|it| it.1 < load * LIGHTER).count();
-            let own = Vec::from_iter(placed.iter_mut().filter(|it| it.0 == from));
-            let (share, mut gap, mut moved) = ((own.len() / (1 + takers)).max(1), load - least, 0);
-            // Its busiest stays.
-            for (home, group) in own.into_iter().skip(1) {
-                if moved < share
-                    && group.load < gap * NARROWING
-                    && self.restraint(group, scene).is_none()
+            let takers = || loads.iter().map(|it| it.1).filter(|&it| it < load * LIGHTER);
+            let even = (load + takers().sum::<f64>()) / (1 + takers().count()) as f64;
+            let mut own = Vec::from_iter(lots.iter_mut().filter(|it| it.home == from));
+            // Its busiest stays. The others go in the order of their keys, so that ranges stay few.
+            let busiest = (0..own.len()).rev().max_by(|&a, &b| own[a].load.total_cmp(&own[b].load));
+            busiest.into_iter().for_each(|place| _ = own.remove(place));
+            let (mut given, mut moved) = (0.0, 0);
+            for lot in own.into_iter().filter(|it| it.may_move && it.load > 0.0) {
+                if (moved == 0 || least + given + lot.load / 2.0 <= even)
+                    && lot.load < (load - least - 2.0 * given) * NARROWING
                 {
-                    (*home, gap, moved) = (to, gap - 2.0 * group.load, moved + 1);
+                    (lot.home, given, moved) = (to, given + lot.load, moved + 1);
                 }
             }
             if moved > 0 {
                 scene.runtime.probe("placement: a group was moved");
-                tracing::info!(%from, %to, groups = moved, "moving tables to another home");
+                tracing::info!(%from, %to, count = moved, share = given / load, "moving tables or ranges to another home");
                 self.last_move = Some((self.intervals, to));
                 return;
             }
@@ -232,16 +327,15 @@ impl Planner {
     }
 }
 
-fn is_much(pages: u64, load: &Load) -> bool {
-    pages > FEW_PAGES
-        && pages as f64 > (load.commits + load.readers) as f64 * PAGES_PER_TRANSACTION_MAX
+fn is_much(pages: u64, load: &Load, per_transaction: f64) -> bool {
+    pages > FEW_PAGES && pages as f64 > (load.commits + load.readers) as f64 * per_transaction
 }
 
 /// No answer rests on the map, so in tests any group, or a part of one, may go anywhere.
-fn stray_on_a_whim(map: &mut Map, placed: &[(Member, Group)], scene: &Scene) {
+fn stray_on_a_whim(map: &mut Map, groups: &[Group], scene: &Scene) {
     let any = |count: usize| scene.runtime.random_in(0..count.max(1) as u64) as usize;
     if scene.runtime.buggify("placement: move trees for no reason")
-        && let Some((_, group)) = placed.get(any(placed.len()))
+        && let Some(group) = groups.get(any(groups.len()))
         && let Some(&home) = scene.loads.keys().nth(any(scene.loads.len()))
     {
         let count = 1 + any(2 * group.trees.len());
@@ -295,7 +389,7 @@ mod tests {
                 };
                 self.ties.transactions.count((0..).zip(traffic).map(waver).collect());
                 let before = self.map.clone();
-                self.planner.close_interval(&mut self.map, self.ties.close_interval(), &scene);
+                self.planner.close_interval(&mut self.map, &self.ties.close_interval(), &scene);
                 self.map != before
             };
             (0..4 * seconds).filter(changes).count()
@@ -375,6 +469,15 @@ mod tests {
                 assert_eq!(rig.run(rest - 2, &traffic), 0);
                 assert_eq!(rig.planner.shown[1].restraint, Some(Restraint::FoughtOver));
             }
+        });
+    }
+
+    #[test]
+    fn pages_that_moved_as_much_beside_one_hub_are_not_held_against_a_home() {
+        with_members(2, |rig| {
+            let cold_work = Load { commits: 100, pages_in: 200, pages_out: 200, ..Load::default() };
+            rig.loads.insert(member(2), cold_work);
+            assert_eq!(rig.run(30, &ledgers(&[2000, 1000])), 1);
         });
     }
 

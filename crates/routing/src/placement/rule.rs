@@ -29,8 +29,8 @@ impl Placement {
         self.destination(&routes, access_set, &missed)
     }
 
-    pub fn count_pipelined(&self, calls: &[AccessSet]) {
-        self.traffic.count_pipelined(calls);
+    pub fn count_pipelined(&self, connection: u32, calls: &[AccessSet]) {
+        self.traffic.count_pipelined(connection, calls);
     }
 
     /// For a transaction that is waiting for its leaves. Returns its home once it had better go there.
@@ -119,8 +119,11 @@ impl Routes {
 }
 
 /// Of equals, the first to have had that many. It stops once one has most of the `voters`.
-fn commonest(votes: impl Iterator<Item = Member>, voters: usize) -> Option<Member> {
-    let (mut cast, mut leader) = (SmallVec::<[Member; VOTERS_MAX]>::new(), (0, None));
+pub(super) fn commonest<T: Copy + PartialEq>(
+    votes: impl Iterator<Item = T>,
+    voters: usize,
+) -> Option<T> {
+    let (mut cast, mut leader) = (SmallVec::<[T; VOTERS_MAX]>::new(), (0, None));
     for vote in votes {
         cast.push(vote);
         let count = cast.iter().filter(|&&it| it == vote).count();

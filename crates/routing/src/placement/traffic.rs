@@ -8,11 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use conclave_pages::Mode;
-use conclave_transaction::{AccessSet, Footprint, Intent};
+use conclave_transaction::{AccessSet, Footprint, Intent, SampledRow};
 use conclave_tree::{TreeId, Want};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use super::divider::Sequel;
 
 /// A transaction costs less to forward than one leaf does to fetch, and touches several.
 const TOUCHES_PER_MISS_MAX: u64 = 8;
@@ -28,6 +30,9 @@ const COUNTED_IN_FULL: u64 = 256;
 const SAMPLING: u64 = 61;
 
 const MIXTURES_MAX: usize = 256;
+const SEQUELS_MAX: u64 = 32;
+/// Connections share bits, of which there are 64 times as many.
+const CONNECTION_WORDS: usize = 32;
 const TREES_COUNTED_MAX: usize = 4096;
 
 /// Of one instance's clients, on one tree, in one interval.
@@ -58,6 +63,9 @@ pub(super) struct Traffic {
     /// In this interval.
     arrivals: AtomicU64,
     intervals: Mutex<Intervals>,
+    /// The chains of long pipelines in this interval, and a bit for each of their connections.
+    chains: AtomicU64,
+    connections: [AtomicU64; CONNECTION_WORDS],
 }
 
 #[derive(Default)]
@@ -67,6 +75,8 @@ struct Intervals {
     urgent: Vec<TreeId>,
     /// How many calls have waited in pipelines that mixed each of these sets of trees.
     pipelined: HashMap<Footprint, u64>,
+    /// Of the interval's first chains.
+    sequels: Vec<Sequel>,
 }
 
 impl Traffic {
@@ -93,8 +103,22 @@ impl Traffic {
         }
     }
 
-    /// Each call is known by its first tree.
-    pub fn count_pipelined(&self, calls: &[AccessSet]) {
+    /// Each call is known by its first row.
+    pub fn count_pipelined(&self, connection: u32, calls: &[AccessSet]) {
+        let place = (connection.wrapping_mul(0x9E37_79B9) >> 16) as usize;
+        let (word, bit) = (&self.connections[place / 64 % CONNECTION_WORDS], 1 << (place % 64));
+        if word.load(Relaxed) & bit == 0 {
+            word.fetch_or(bit, Relaxed);
+        }
+        let row = |call: &AccessSet| {
+            call.first_row().map(|(tree, key)| SampledRow::new(tree, key, Intent::Read))
+        };
+        if self.chains.fetch_add(1, Relaxed) < SEQUELS_MAX
+            && let [one, next, ..] = &calls[calls.len().saturating_sub(2) / 2..]
+            && let Some(rows) = row(one).zip(row(next))
+        {
+            self.intervals.lock().sequels.push(Sequel(rows.into(), calls.len() as u64));
+        }
         let trees = || calls.iter().filter_map(|it| Some((it.first_row()?.0, Intent::Read)));
         let first = trees().next();
         if trees().all(|it| Some(it) == first) {
@@ -112,6 +136,17 @@ impl Traffic {
 
     pub fn take_pipelined(&self) -> Vec<(Footprint, u64)> {
         self.intervals.lock().pipelined.drain().collect()
+    }
+
+    /// Also returns about how many connections have had long pipelines.
+    pub fn take_sequels(&self) -> (Vec<Sequel>, u32) {
+        let mut sequels = std::mem::take(&mut self.intervals.lock().sequels);
+        let chains = self.chains.swap(0, Relaxed).max(SEQUELS_MAX);
+        sequels.iter_mut().for_each(|Sequel(_, calls)| *calls = *calls * chains / SEQUELS_MAX);
+        let free: u32 =
+            self.connections.iter().map(|word| word.swap(0, Relaxed).count_zeros()).sum();
+        let bits = 64.0 * CONNECTION_WORDS as f64;
+        (sequels, (bits * (bits / f64::from(free.max(1))).ln()) as u32)
     }
 
     pub fn count_wait(&self, missed: &[TreeId], waited: Duration) {

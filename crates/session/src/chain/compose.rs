@@ -196,7 +196,8 @@ impl Session {
         if routed >= LONG_PIPELINE
             || chain.is_cut_short && rest.nth(LONG_PIPELINE - routed - 1).is_some()
         {
-            engine.router().count_pipelined(&buffers.access_sets[..routed]);
+            let connection = self.identity.pid().0.cast_unsigned();
+            engine.router().count_pipelined(connection, &buffers.access_sets[..routed]);
         }
         if chain.call_count == 0 {
             buffers.give_back();

@@ -12,6 +12,7 @@ use crate::session::{Request, Rows, Statement};
 
 pub const ACCOUNTS: i64 = 40_000;
 pub const HOT_ACCOUNTS: i64 = 8;
+const TENANTS: i64 = 8;
 
 /// It is seldom used, but lies beside the hot ones, so its payments go to the hub.
 const QUIET_ACCOUNT: i64 = HOT_ACCOUNTS;
@@ -47,11 +48,18 @@ pub fn draw_payment(
     reference: i64,
     is_hot: bool,
 ) -> Option<impl Fn() -> Transfer + use<>> {
-    let account =
-        || random_range(0..if is_hot && random_bool(0.6) { HOT_ACCOUNTS } else { ACCOUNTS });
-    let contested = contested_key(client.crowd.now());
-    let key = if is_hot && random_bool(0.1) { contested } else { (client.id.into(), reference) };
-    let (payer, payee) = (account(), account());
+    let is_contested = is_hot && random_bool(0.1);
+    let any_tenant = || if client.crowd.load.has_tenants { random_range(0..TENANTS) } else { 0 };
+    let own = if is_contested { 0 } else { any_tenant() };
+    let account = |tenant| {
+        let each = if client.crowd.load.has_tenants { ACCOUNTS / TENANTS } else { ACCOUNTS };
+        tenant * each
+            + random_range(0..if is_hot && random_bool(0.6) { HOT_ACCOUNTS } else { each })
+    };
+    let bank = (own << 32) + i64::from(client.id);
+    let key = if is_contested { contested_key(client.crowd.now()) } else { (bank, reference) };
+    let (payer, payee) =
+        (account(own), account(if random_bool(0.03) { any_tenant() } else { own }));
     let excess = if random_bool(0.03) { 2 * OPENING_BALANCE } else { 0 };
     let attempt =
         move || Transfer { key, payer, payee, amount: excess + random_range(1..1_000_000) };

@@ -64,6 +64,8 @@ pub struct Load {
     pub changes_schema: bool,
     /// Adds large jobs, triggers and advisory locks, and payments that wait before they commit.
     pub back_office: bool,
+    /// Most payments stay within one of several ranges of accounts and banks.
+    pub has_tenants: bool,
     /// So many payments are in the ledger at the start.
     pub history: u64,
     /// Other applications that run beside the ledger.
@@ -82,6 +84,7 @@ impl Default for Load {
             patience: Duration::from_secs(45),
             changes_schema: true,
             back_office: false,
+            has_tenants: false,
             history: 0,
             trades: &[],
             is_strict: false,

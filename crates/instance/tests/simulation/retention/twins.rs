@@ -109,7 +109,11 @@ async fn keep_retiring(run: Run) {
 }
 
 async fn twins_are_struck(world: World) {
-    let mut shape = Shape::draw(&world);
+    let shape = Shape::draw(&world);
+    twins_are_struck_in(world, shape).await;
+}
+
+async fn twins_are_struck_in(world: World, mut shape: Shape) {
     shape.layout.instances = shape.layout.instances.min(4);
     shape.settings.compaction.delta_bytes = 2 << 10;
     (shape.accounts, shape.banks, shape.shelves, shape.players) = (12, 2, 0, 0);
@@ -140,4 +144,12 @@ fn a_horizon_is_as_good_as_a_delete() {
         KEY_WAS_RETIRED,
         "runs: a merge met an expired row",
     ]);
+}
+
+#[test]
+fn a_horizon_is_as_good_as_a_delete_on_the_homes_of_ranges() {
+    simulate(0..6, |world| {
+        twins_are_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world))
+    })
+    .assert_reached(&[KEY_WAS_RETIRED, crate::tenants::SIDE_BY_SIDE]);
 }

@@ -1,0 +1,339 @@
+//! Tenants in shared tables, on homes of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_instance::admin::Session;
+use conclave_instance::homes::{HomeStatus, Restraint};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_instance::{Settings, Stop};
+use conclave_routing::StandbyPolicy;
+use conclave_runtime::{Task, Watched};
+use conclave_simulator::{World, simulate};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::connection::{Connection, DRAINED, Statement};
+use crate::drains::{ask, code, connect};
+use crate::faults::Faults;
+use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
+use crate::shape::Shape;
+
+pub const SIDE_BY_SIDE: &str = "transaction: a flush followed one of other keys";
+
+#[test]
+fn any_instances_may_die_while_ranges_move_and_are_flushed() {
+    simulate(0..18, |world| async move {
+        let mut shape = Shape::draw(&world).with_ranges(&world);
+        (shape.backs_up, shape.archives) = (world.seed() % 3 == 1, world.seed() % 3 == 2);
+        scenario_with(world, shape, Faults::strike_homes).await;
+    })
+    .assert_reached(&[
+        SIDE_BY_SIDE,
+        "tree: a part of a leaf was trimmed",
+        "tree: a leaf was split at a border",
+        "placement: a division was inherited",
+        "placement: another home died",
+        "archive: it led through a whole run",
+    ]);
+}
+
+const INSTANCES: u16 = 5;
+const TENANTS: i64 = 10;
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (tenant int, id int, paid bigint, got bigint, PRIMARY KEY (tenant, id));
+    CREATE TABLE entries (tenant int, account int, number bigint, PRIMARY KEY (tenant, account, number));
+    CREATE INDEX ON entries (tenant, number);
+    INSERT INTO accounts SELECT i / 50, i % 50, 0, 0 FROM generate_series(0, 499) i;
+    CREATE PROCEDURE pay(own bigint, payer bigint, other bigint, payee bigint) LANGUAGE plpgsql AS $$
+    DECLARE n bigint;
+    BEGIN
+        UPDATE accounts SET paid = paid + 1 WHERE tenant = own AND id = payer RETURNING paid INTO n;
+        INSERT INTO entries VALUES (own, payer, n);
+        UPDATE accounts SET got = got + 1 WHERE tenant = other AND id = payee;
+    END $$";
+
+#[derive(Clone, Copy, Default)]
+struct Habits {
+    crossing: f64,
+    /// Whether each client sends eight calls at once, for any tenants.
+    mixes: bool,
+    is_closed: bool,
+}
+
+/// A client for each tenant on each instance. Each pays from its own fifth of the accounts.
+#[derive(Clone)]
+struct Bank {
+    cluster: SimulatedCluster,
+    habits: Watched<Habits>,
+    /// For the clients of each instance, the payments that were committed, and those of unknown outcome.
+    tallies: Arc<Mutex<[(i64, i64); INSTANCES as usize]>>,
+    /// Each payment's instance, tenant and wait.
+    waits: Arc<Mutex<Vec<(u16, i64, Duration)>>>,
+}
+
+impl Bank {
+    async fn open(
+        world: &World,
+        vary: fn(&mut conclave_routing::Settings),
+    ) -> (Self, Vec<Task<()>>) {
+        world.configure(|settings| settings.buggify = false);
+        let mut settings = Settings::varied(world, 2048);
+        settings.pages = conclave_pages::testing::Setup::small(2048).pages;
+        // No log is cut while a member is paused, and here each commit takes a block of its own.
+        settings.pages.redo.capacity_bytes = 8 << 20;
+        (settings.routing.split_rate, settings.routing.standby) = (Some(50), StandbyPolicy::Always);
+        (settings.tree.spare_pages, settings.tree.batch_pages) = (32, 16);
+        settings.compaction.delta_bytes = 16 << 10;
+        vary(&mut settings.routing);
+        let cluster = SimulatedCluster::start(world, INSTANCES, 4, settings).await;
+        assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), SCHEMA).await.error, None);
+        let (habits, tallies, waits) = Default::default();
+        let bank = Self { cluster, habits, tallies, waits };
+        let seats = (1..=INSTANCES).flat_map(|it| (0..TENANTS).map(move |tenant| (it, tenant)));
+        let clients = seats.map(|seat| world.runtime().spawn_owned(bank.clone().keep_paying(seat)));
+        (bank.clone(), clients.collect())
+    }
+
+    /// Through its own instance, or else the next.
+    async fn keep_paying(self, seat @ (own, _): (u16, i64)) {
+        let world = &self.cluster.world;
+        for instance in [own, own % INSTANCES + 1].into_iter().cycle() {
+            world.sleep(100 * MILLISECOND).await;
+            if self.habits.get().is_closed {
+                return;
+            }
+            let Ok(mut connection) = connect(&self.cluster, instance).await else { continue };
+            while !self.habits.get().is_closed && self.pay(&mut connection, instance, seat).await {}
+        }
+    }
+
+    /// Returns whether the connection is of further use.
+    async fn pay(
+        &self,
+        connection: &mut Connection,
+        instance: u16,
+        (own, tenant): (u16, i64),
+    ) -> bool {
+        let (world, habits) = (&self.cluster.world, self.habits.get());
+        let any = |count: i64| world.random_in(0..count as u64) as i64;
+        let (count, sent, fifth) = (if habits.mixes { 8 } else { 1 }, world.elapsed(), own - 1);
+        for _ in 0..count {
+            let tenant = if habits.mixes { any(TENANTS) } else { tenant };
+            let other = if world.chance(habits.crossing) { any(TENANTS) } else { tenant };
+            let arguments = [tenant, 5 * any(10) + i64::from(fifth), other, any(50)];
+            connection.queue(&[Statement::new("CALL pay($1, $2, $3, $4)", &arguments)]);
+        }
+        for later in (0..count).rev() {
+            let reply = connection.reply().await;
+            let (committed, unknown) = &mut self.tallies.lock()[usize::from(fifth)];
+            *unknown += match reply.as_ref().map(code) {
+                Ok(None) => {
+                    *committed += 1;
+                    continue;
+                }
+                Ok(Some(DRAINED)) => 0,
+                Ok(Some("57P03")) => later,
+                Ok(Some("08007")) | Err(_) => later + 1,
+                Ok(Some(code)) => panic!("a payment failed with {code}"),
+            };
+            return false;
+        }
+        self.waits.lock().push((instance, tenant, world.elapsed() - sent));
+        world.sleep(world.random_duration(Duration::ZERO..120 * MILLISECOND) * count as u32).await;
+        true
+    }
+
+    async fn homes_when(
+        &self,
+        limit: u32,
+        will_do: impl Fn(&[HomeStatus]) -> bool,
+    ) -> Vec<HomeStatus> {
+        let world = &self.cluster.world;
+        let end = world.elapsed() + limit * SECOND;
+        loop {
+            let homes = self.cluster.status().await.homes;
+            if will_do(&homes) {
+                return homes;
+            }
+            assert!(world.elapsed() < end, "{homes:?}");
+            world.sleep(200 * MILLISECOND).await;
+        }
+    }
+
+    /// Waits until each instance has some of the ranges, and a standby.
+    async fn spread(&self) -> Vec<HomeStatus> {
+        let is_ready = |it: &&HomeStatus| {
+            it.standby.is_some() && it.groups.iter().any(|it| it.ranges.is_some())
+        };
+        self.homes_when(30, |homes| homes.iter().filter(is_ready).count() == usize::from(INSTANCES))
+            .await
+    }
+
+    /// Checks the books, and returns how many outcomes were unknown.
+    async fn close(&self, clients: Vec<Task<()>>) -> i64 {
+        let world = &self.cluster.world;
+        world.heal_and_demand(PATIENCE, self.cluster.whole()).await;
+        self.habits.update(|it| it.is_closed = true);
+        join_all(clients).await;
+        world.sleep(3 * SECOND).await;
+        let (mut connection, tallies) =
+            (connect(&self.cluster, 1).await.unwrap(), *self.tallies.lock());
+        for (fifth, (committed, unknown)) in tallies.into_iter().enumerate() {
+            let books = format!(
+                "SELECT sum(paid) FROM accounts WHERE id % 5 = {fifth};
+                 SELECT count(*) FROM entries WHERE account % 5 = {fifth};
+                 SELECT sum(paid - got) FROM accounts"
+            );
+            let found = ask(&mut connection, &books).await.results.concat().concat();
+            let told = committed..=committed + unknown;
+            let is_right =
+                matches!(found[..], [paid, entries, 0] if paid == entries && told.contains(&paid));
+            assert!(is_right, "the books are wrong: {found:?}, {told:?}");
+        }
+        let session = Session::attach(&world.runtime(), &self.cluster.deployment, None).await;
+        assert!(session.unwrap().check(false).await.unwrap().sound);
+        tallies.iter().map(|it| it.1).sum()
+    }
+}
+
+#[test]
+fn tenants_get_homes_that_commit_and_flush_their_ranges_until_they_pay_each_other() {
+    simulate(0..2, |world| async move {
+        let (bank, clients) = Bank::open(&world, |_| ()).await;
+        bank.habits.update(|it| it.crossing = 0.03);
+        bank.spread().await;
+        world.sleep(2 * SECOND).await;
+        let counts = |id| {
+            let it = bank.cluster.stack(id).unwrap();
+            [
+                it.router.statistics().commits,
+                it.pages.statistics().transfers_in,
+                it.compactor.statistics().flushes,
+            ]
+        };
+        let before = Vec::from_iter((1..=INSTANCES).map(counts));
+        world.sleep(8 * SECOND).await;
+        for (new, old) in (1..=INSTANCES).map(counts).zip(before) {
+            let rise @ [commits, pages, flushes] = std::array::from_fn(|it| new[it] - old[it]);
+            assert!(commits > 500 && pages < commits / 3 && flushes > 0, "{rise:?}");
+        }
+        bank.habits.update(|it| it.crossing = 1.0);
+        bank.homes_when(2, |homes| homes.len() == 1).await;
+        assert_eq!(bank.close(clients).await, 0);
+    })
+    .assert_reached(&[
+        "placement: a group's keys were divided",
+        "tree: a leaf was split at a border",
+    ]);
+}
+
+#[test]
+fn a_home_of_ranges_that_fails_holds_up_only_its_own_tenants() {
+    simulate(0..6, |world| async move {
+        let (bank, clients) = Bank::open(&world, |_| ()).await;
+        bank.spread().await;
+        world.sleep(4 * SECOND).await;
+        let home = bank.spread().await.remove(world.seed() as usize % 2);
+        let (victim, (own, all)) = (home.instance.0, home.groups[0].ranges.unwrap());
+        // A range may have two tenants.
+        let own = own + TENANTS as usize - all;
+        assert!(own <= 4, "{home:?}");
+        bank.waits.lock().clear();
+        match world.seed() % 3 {
+            0 => bank.cluster.node(victim).kill(),
+            1 => bank.cluster.node(victim).pause(),
+            _ => bank.cluster.stop(victim, Stop::Drain).await,
+        }
+        world.sleep(4 * SECOND).await;
+        let waits = bank.waits.lock().clone();
+        let was_held_up = |&tenant: &i64| {
+            waits.iter().any(|it| it.0 != victim && it.1 == tenant && it.2 >= 100 * MILLISECOND)
+        };
+        let held_up = Vec::from_iter((0..TENANTS).filter(was_held_up));
+        assert!(held_up.len() <= own, "{held_up:?} waited for {home:?}");
+        bank.homes_when(0, |homes| homes.len() == usize::from(INSTANCES) - 1).await;
+        bank.cluster.node(victim).restart();
+        world.heal_and_demand(PATIENCE, bank.spread()).await;
+        bank.close(clients).await;
+    })
+    .assert_reached(&["placement: a division was inherited", "placement: another home drained"]);
+}
+
+#[test]
+fn a_row_lock_holds_at_every_home_and_only_constant_locking_gathers_the_tenants() {
+    simulate([0], |world| async move {
+        let (bank, clients) = Bank::open(&world, |_| ()).await;
+        bank.spread().await;
+        let mut clerk = connect(&bank.cluster, 1).await.unwrap();
+        let mut hold = async |tenant: i64| {
+            let rows = format!("FROM accounts WHERE tenant = {tenant}");
+            let read = format!("SELECT sum(paid) {rows}");
+            assert_eq!(
+                ask(&mut clerk, &format!("BEGIN; SELECT id {rows} FOR UPDATE")).await.error,
+                None
+            );
+            let before = ask(&mut clerk, &read).await.results;
+            world.sleep(50 * MILLISECOND).await;
+            assert_eq!(
+                ask(&mut connect(&bank.cluster, 2).await.unwrap(), &read).await.results,
+                before
+            );
+            assert_eq!(ask(&mut clerk, "COMMIT").await.error, None);
+        };
+        for tenant in [0, TENANTS - 1] {
+            hold(tenant).await;
+            world.sleep(6 * SECOND).await;
+        }
+        assert_eq!(world.probe_count("placement: a division was given up"), 0);
+        for tenant in (0..TENANTS).cycle().take(30) {
+            hold(tenant).await;
+            world.sleep(150 * MILLISECOND).await;
+        }
+        let homes = bank.homes_when(0, |homes| homes.len() == 1).await;
+        assert_eq!(homes[0].groups[0].restraint, Some(Restraint::RowLocks));
+        assert_eq!(bank.close(clients).await, 0);
+    });
+}
+
+#[test]
+fn a_few_pipelines_that_mix_tenants_gather_them() {
+    simulate([0], |world| async move {
+        let (bank, clients) = Bank::open(&world, |_| ()).await;
+        bank.spread().await;
+        bank.habits.update(|it| it.mixes = true);
+        let homes = bank.homes_when(3, |homes| homes.len() == 1).await;
+        assert_eq!(homes[0].groups[0].restraint, Some(Restraint::Pipelines));
+        assert_eq!(bank.close(clients).await, 0);
+    });
+}
+
+#[test]
+fn many_pipelines_that_mix_tenants_are_served_by_all_homes() {
+    simulate([0], |world| async move {
+        let (bank, clients) = Bank::open(&world, |it| it.spread_pipelines = 0).await;
+        bank.habits.update(|it| it.mixes = true);
+        bank.spread().await;
+        assert_eq!(bank.close(clients).await, 0);
+    })
+    .assert_reached(&["sql: another home ended a chain"]);
+}
+
+#[test]
+fn a_lone_busy_home_sheds_its_clients_and_takes_them_again_once_it_is_idle() {
+    simulate(0..2, |world| async move {
+        let (bank, clients) =
+            Bank::open(&world, |it| (it.split_rate, it.shed_rate) = (None, Some(200))).await;
+        bank.habits.update(|it| it.mixes = world.seed() == 1);
+        world.sleep(5 * SECOND).await;
+        let hub = bank.cluster.status().await.homes[0].instance.0;
+        bank.waits.lock().clear();
+        world.sleep(SECOND).await;
+        let waits = bank.waits.lock().clone();
+        assert!(waits.len() > 50 && waits.iter().all(|it| it.0 != hub));
+        assert!(connect(&bank.cluster, hub).await.is_err());
+        assert_eq!(bank.close(clients).await, 0);
+        assert!(connect(&bank.cluster, hub).await.is_ok());
+    });
+}
