@@ -130,6 +130,7 @@ test-tools:
 	@scripts/require.sh python3-venv /usr/bin/python3 -c 'import ensurepip'
 	@test -e target/python/bin/django-admin || { /usr/bin/python3 -m venv --system-site-packages target/python && \
 		target/python/bin/pip install --quiet 'psycopg>=3.1.8' 'sqlalchemy==2.*' alembic asyncpg 'django==5.*'; }
+	@scripts/debezium.sh target/python/bin/python target/tools/debezium
 	@scripts/require.sh systemd systemd-analyze --version
 	@scripts/promtool.sh target/tools
 	@scripts/weed.sh target/tools

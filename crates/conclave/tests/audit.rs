@@ -71,6 +71,23 @@ fn every_promise_holds_while_rows_are_retired() {
 }
 
 #[test]
+fn the_feed_gives_the_ledger_of_several_homes_through_kills() {
+    let faults = [Fault::KillHome, Fault::PauseControl, Fault::KillEverything];
+    let mut round = Round { placement: Placement::Homes, ..Round::new(&faults) };
+    round.load.trades = &[Trade::Followers];
+    let verdict = run(&round);
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
+fn a_slot_that_begins_after_its_snapshot_is_caught() {
+    let mut round = Round::new(&[Fault::KillHub]);
+    round.load.trades = &[Trade::Followers];
+    assert_caught_in(&round, Bug::SlotBeginsLate, Claim::Feed);
+}
+
+#[test]
 fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized() {
     let verdict = run(&Round::new(&[Fault::UpgradeBackAndFinalize]));
     println!("{verdict}");

@@ -53,6 +53,7 @@ claims! {
     OneSide: "Only the rightful side serves, and the other refuses everything (promise 3)",
     Files: "A change to a file is whole or absent, and no extent has two owners (promise 4)",
     Backup: "A restored backup is the database at one instant, after the backup began (promise 6)",
+    Feed: "A slot gives each transaction after its snapshot once, whole and in order",
     Planned: "An operator's command leaves no outcome unknown, and only what it stops refuses",
     Mended: "A scrub mends every damaged copy, and a disk that is swapped under its server stops it",
     Answered: "Every request is answered, and with no error that it did not earn",

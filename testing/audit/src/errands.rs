@@ -53,6 +53,8 @@ pub enum Trade {
     Strays,
     /// Rows are retired by a horizon, while their keys are sent again
     Retirements,
+    /// A slot is read through one instance after another, and its copy of the ledger compared
+    Followers,
 }
 
 impl Trade {
@@ -63,6 +65,7 @@ impl Trade {
             Self::Balances | Self::Sequences | Self::Renumbering | Self::Reservations => {
                 Claim::Numbers
             }
+            Self::Followers => Claim::Feed,
             Self::Sweeps => Claim::Books,
             Self::Migrations | Self::Scratchpads => Claim::Schema,
             Self::Uploads => Claim::LargeWork,

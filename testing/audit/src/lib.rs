@@ -320,7 +320,7 @@ impl Verdict {
             let strict = [Claim::Settled, Claim::Earned, Claim::Prompt, Claim::Spared];
             strict.into_iter().for_each(|claim| findings.note_untried(claim));
         }
-        for claim in [Claim::Moves, Claim::Numbers, Claim::Named, Claim::Rights] {
+        for claim in [Claim::Moves, Claim::Numbers, Claim::Named, Claim::Rights, Claim::Feed] {
             if !load.trades.iter().any(|trade| trade.claim() == claim) {
                 findings.note_untried(claim);
             }

@@ -11,8 +11,8 @@ use bytes::Buf;
 use conclave_bench::{Connection, Dialer, Failure};
 use conclave_runtime::Runtime;
 
-pub use crate::replica::Replica;
-use crate::replica::{Row, take_text};
+use crate::replica::take_text;
+pub use crate::replica::{Replica, Row};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,6 +7,7 @@
 mod clients;
 mod databases;
 mod expressions;
+mod feed;
 mod hostile;
 mod oracle;
 mod peer;

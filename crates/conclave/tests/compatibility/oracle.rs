@@ -41,16 +41,26 @@ impl Oracle {
             chown(&directory, Some(NOBODY), Some(NOBODY)).unwrap();
         }
         let oracle = Self { directory, is_root };
-        let settings = format!(
-            "-k {} -c listen_addresses= -c fsync=off -c timezone=UTC -c jit=off",
-            oracle.directory.path().display()
-        );
         assert!(oracle.run(
             "initdb",
             &["--no-sync", "--auth=trust", "--username=oracle", "--locale=C.UTF-8"]
         ));
-        assert!(oracle.run("pg_ctl", &["start", "--log=log", "-o", &settings]));
+        oracle.launch();
         oracle
+    }
+
+    fn launch(&self) {
+        let settings = format!(
+            "-k {} -c listen_addresses= -c fsync=off -c timezone=UTC -c jit=off -c wal_level=logical -c wal_retrieve_retry_interval=200",
+            self.directory.path().display()
+        );
+        assert!(self.run("pg_ctl", &["start", "--log=log", "-o", &settings]));
+    }
+
+    /// It ends without warning, and then recovers.
+    pub fn crash(&self) {
+        assert!(self.run("pg_ctl", &["stop", "--mode=immediate"]));
+        self.launch();
     }
 
     fn run(&self, name: &str, arguments: &[&str]) -> bool {
@@ -80,6 +90,11 @@ impl Oracle {
 
 impl Drop for Oracle {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            let log =
+                std::fs::read_to_string(self.directory.path().join("log")).unwrap_or_default();
+            eprint!("{}", &log[log.floor_char_boundary(log.len().saturating_sub(2000))..]);
+        }
         self.run("pg_ctl", &["stop", "--mode=immediate"]);
     }
 }

@@ -182,7 +182,7 @@ impl Peer {
         _ = self.stream.get_mut().write_all(bytes);
     }
 
-    fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
+    pub fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
         let mut header = [0; 5];
         match self.stream.read_exact(&mut header) {
             Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {

@@ -46,6 +46,11 @@ fn tables() {
 }
 
 #[test]
+fn publications() {
+    compare(include_str!("cases/publications.sql"));
+}
+
+#[test]
 fn reports() {
     compare(include_str!("cases/reports.sql"));
 }

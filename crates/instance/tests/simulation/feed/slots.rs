@@ -70,7 +70,7 @@ async fn a_slot_outlives_all_instances(world: World) {
     assert!(is_kept, "what was not confirmed is not kept");
     run(&cluster, 2, &increment(2)).await;
     compare(&cluster, &mut follower).await;
-    run(&cluster, 2, "SELECT * FROM pg_replication_slot_advance('f', 'FFFF/0')").await;
+    run(&cluster, 2, "SELECT count(*) FROM pg_replication_slot_advance('f', 'FFFF/0')").await;
     assert_eq!(count_slots(&cluster, "confirmed_flush_lsn = pg_current_wal_lsn()").await, 1);
 }
 

@@ -3,6 +3,7 @@
 
 mod closings;
 mod cursors;
+mod followers;
 mod intruders;
 mod migrations;
 mod moves;
@@ -66,6 +67,7 @@ fn charter(trade: Trade) -> Charter {
         Trade::Archives => closings::ARCHIVES,
         Trade::Registers => closings::REGISTERS,
         Trade::Retirements => retirements::RETIREMENTS,
+        Trade::Followers => followers::FOLLOWERS,
         Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",

@@ -1,0 +1,347 @@
+//! The feed with its real clients. Each is killed within a transaction, as are the instances, and must end with the ledger.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use bytes::Buf;
+use conclave_follower::{Replica, Row};
+use conclave_testbed::{Process, Testbed};
+
+use crate::oracle::Oracle;
+use crate::peer::{Peer, connect, message, query, variable};
+use crate::start_cluster;
+
+const DEBEZIUM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/debezium/*");
+const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/drivers/Feed.java");
+/// With the columns of their keys.
+const TABLES: [(&str, &str); 3] =
+    [("accounts", "id"), ("transfers", "bank reference"), ("entries", "account number")];
+/// It takes far more than a pipe holds.
+const LARGE: &str = "UPDATE accounts SET holder = 'renamed' || repeat('.', 100) || md5(holder)";
+
+/// It is killed when dropped.
+struct Running(Child, BufReader<ChildStdout>);
+
+impl Running {
+    fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().expect("run `make test-tools`");
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Self(child, output)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+fn run(mut psql: Command, sql: &str) -> String {
+    let output = psql.args(["-XAtq", "--command", sql]).output().unwrap();
+    assert!(output.status.success(), "{sql}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+fn ask(cluster: &Testbed, sql: &str) -> String {
+    run(cluster.client("psql", 1), sql)
+}
+
+fn bench(cluster: &Testbed, steps: &str) -> Command {
+    cluster.command(format!("bench --quiet --accounts=10000 --connections=4 --rate=500 --warmup=0s --duration=2s --steps={steps}").split(' '))
+}
+
+/// Runs `meanwhile` beside some payments.
+fn pay<T>(cluster: &Testbed, meanwhile: impl FnOnce() -> T) -> T {
+    let mut paying = Running::start(&mut bench(cluster, "run"));
+    let outcome = meanwhile();
+    assert!(paying.0.wait().unwrap().success());
+    outcome
+}
+
+fn start_ledger() -> Testbed {
+    let cluster = start_cluster(false);
+    assert!(bench(&cluster, "load,run").output().unwrap().status.success());
+    cluster
+}
+
+fn kill_instances(cluster: &Testbed) {
+    cluster.kill_all(&cluster.instances());
+    cluster.instances().into_iter().for_each(|instance: Process| cluster.restart(instance));
+    cluster.await_all_serving();
+}
+
+fn rows_of(cluster: &Testbed, table: &str) -> Vec<Row> {
+    let text = ask(cluster, &format!("COPY {table} TO STDOUT (FORMAT csv, HEADER)"));
+    let names = || text.lines().next().unwrap().split(',').map(Into::into);
+    text.lines()
+        .skip(1)
+        .map(|line| names().zip(line.split(',').map(|it| Some(it.into()))).collect())
+        .collect()
+}
+
+#[test]
+fn a_postgresql_subscriber_ends_with_the_ledger() {
+    let (cluster, oracle) = (&start_ledger(), Oracle::start());
+    let theirs = |sql: &str| {
+        let mut psql = Command::new("psql");
+        psql.args(["--dbname", &oracle.address()]);
+        run(psql, sql)
+    };
+    ask(cluster, "CREATE PUBLICATION books FOR TABLE accounts, transfers, entries;
+        CREATE USER copier REPLICATION PASSWORD 'secret'; GRANT SELECT ON accounts, transfers, entries TO copier");
+    let dump = cluster
+        .client("pg_dump", 1)
+        .args(["--schema-only", "--no-owner", "--no-privileges"])
+        .output()
+        .unwrap();
+    let dump = String::from_utf8(dump.stdout).unwrap();
+    assert!(dump.contains("ALTER PUBLICATION books ADD TABLE ONLY public.entries"), "{dump}");
+    theirs(&Vec::from_iter(dump.lines().filter(|line| !line.starts_with('\\'))).join("\n"));
+    let [one, two] = [1, 2].map(|instance| cluster.sql_address(instance));
+    let source =
+        format!("postgres://copier:secret@{one},{two}/{}", variable(cluster, "PGDATABASE"));
+    pay(cluster, || {
+        theirs(&format!("CREATE SUBSCRIPTION books CONNECTION '{source}' PUBLICATION books"))
+    });
+    let holds = |sql: &str| (theirs(sql) == "t").then_some(());
+    cluster.await_until("the tables are copied", || {
+        holds("SELECT count(*) = 3 FROM pg_subscription_rel WHERE srsubstate = 'r'")
+    });
+
+    let digests = TABLES
+        .map(|(table, _)| {
+            format!("SELECT count(*), md5(string_agg(t::text, '' ORDER BY t::text)) FROM {table} t")
+        })
+        .join(";");
+    let agree = || {
+        cluster.await_until("both have the same rows", || {
+            (theirs(&digests) == ask(cluster, &digests)).then_some(())
+        })
+    };
+    for kills_client in [true, false] {
+        agree();
+        let mut blocker = oracle.connect();
+        blocker.query("BEGIN; SELECT FROM accounts WHERE id = 5000 FOR UPDATE");
+        ask(cluster, LARGE);
+        pay(cluster, || {
+            cluster
+                .await_until("it is halfway", || holds("SELECT bool_or(NOT granted) FROM pg_locks"))
+        });
+        if kills_client { oracle.crash() } else { kill_instances(cluster) }
+    }
+    pay(cluster, || ());
+    agree();
+    assert!(cluster.succeed(["status"]).contains("The replication slot books is"));
+    theirs("DROP SUBSCRIPTION books");
+    assert_eq!(ask(cluster, "SELECT count(*) FROM pg_replication_slots"), "0");
+}
+
+/// pg_recvlogical writes a line feed after each message, and no length.
+fn read_message(input: &mut impl BufRead) -> Option<Vec<u8>> {
+    fn read(input: &mut impl BufRead, layout: &str, message: &mut Vec<u8>) -> Option<u64> {
+        let mut number = 0;
+        for field in layout.chars() {
+            let start = message.len();
+            match field.to_digit(10) {
+                None => _ = input.read_until(0, message).ok()?,
+                Some(size) => {
+                    input.take(size.into()).read_to_end(message).ok()?;
+                    number = (&message[start..]).try_get_uint(size as usize).ok()?;
+                }
+            }
+        }
+        Some(number)
+    }
+    let mut message = Vec::new();
+    let tag = read(input, "1", &mut message)? as u8;
+    let layout =
+        [(b'B', "884"), (b'C', "1888"), (b'R', "4ss12")].into_iter().find(|it| it.0 == tag);
+    let columns = read(input, layout.map_or("412", |it| it.1), &mut message)?;
+    for _ in (0..columns).take_while(|_| !b"BC".contains(&tag)) {
+        let length = read(input, if tag == b'R' { "1s44" } else { "14" }, &mut message)?;
+        input.take(if tag == b'R' { 0 } else { length }).read_to_end(&mut message).ok()?;
+    }
+    read(input, "1", &mut Vec::new()).map(|_| message)
+}
+
+#[test]
+fn pg_recvlogical_ends_with_the_ledger() {
+    let cluster = &start_ledger();
+    ask(cluster, "CREATE PUBLICATION books FOR TABLE accounts, transfers, entries");
+    let client = |instance, action: &str| {
+        let mut command = cluster.client("pg_recvlogical", instance);
+        command
+            .args(["--dbname", &variable(cluster, "PGDATABASE"), "--slot=books"])
+            .args(action.split(' '));
+        command
+    };
+    let copy = || {
+        let mut replica = Replica::at(0);
+        for (table, _) in TABLES {
+            replica.load(
+                ask(cluster, &format!("SELECT '{table}'::regclass::oid")).parse().unwrap(),
+                table,
+                rows_of(cluster, table),
+            );
+        }
+        replica
+    };
+    assert!(client(1, "--create-slot --plugin=pgoutput").status().unwrap().success());
+    let mut replica = copy();
+    let start = "--start --no-loop --file=- --fsync-interval=1 --status-interval=1 --option=proto_version=1 --option=publication_names=books";
+    for (round, instance) in [1, 2, 1].into_iter().enumerate() {
+        pay(cluster, || ask(cluster, LARGE));
+        let end = ask(cluster, "SELECT pg_current_wal_lsn()");
+        let mut running = Running::start(&mut client(instance, &format!("{start} --endpos={end}")));
+        replica.reconnect();
+        // It shows the positions of commits alone.
+        let mut ordinal = 0;
+        while let Some(message) = read_message(&mut running.1) {
+            ordinal = if message[0] == b'B' { 0 } else { ordinal + 1 };
+            replica
+                .take(
+                    if message[0] == b'C' { (&message[10..]).get_u64() } else { ordinal },
+                    &message,
+                )
+                .unwrap();
+            match (round, ordinal) {
+                (0, 3000) => running.0.kill().unwrap(),
+                (1, 3000) => kill_instances(cluster),
+                _ => {}
+            }
+        }
+        assert!(round < 2 || running.0.wait().unwrap().success());
+    }
+    replica.agrees_with(&copy()).unwrap();
+    assert!(client(2, "--drop-slot").status().unwrap().success());
+}
+
+/// Debezium may repeat events, so its consumers keep the last of each key.
+#[test]
+fn debezium_ends_with_the_ledger() {
+    let cluster = &start_ledger();
+    let mut seen = BTreeMap::new();
+    let mut read_until = |running: &mut Running, marker: &str, mut count: usize| {
+        let mut line = String::new();
+        while count > 0 && running.1.read_line(&mut line).is_ok() && line.ends_with('\n') {
+            let event: serde_json::Value =
+                serde_json::from_str(&line).unwrap_or_else(|_| panic!("{line}"));
+            if let Some((table, key)) = TABLES.iter().find(|it| event["source"]["table"] == it.0) {
+                let row = &event["after"];
+                seen.insert(
+                    (*table, Vec::from_iter(key.split(' ').map(|it| row[it].to_string()))),
+                    row.clone(),
+                );
+            }
+            count -= usize::from(std::mem::take(&mut line).contains(marker));
+        }
+        count == 0
+    };
+    let start = |instance| {
+        Running::start(
+            cluster
+                .client("java", instance)
+                .args(["-cp", DEBEZIUM, DRIVER])
+                .arg(cluster.scratch_path("offsets")),
+        )
+    };
+    let mut running = start(1);
+    assert!(read_until(&mut running, r#""op":"r""#, 1));
+    assert!(pay(cluster, || read_until(&mut running, r#""op":"c""#, 100)));
+    for (marker, next) in [("first", 2), ("second", 1)] {
+        pay(cluster, || ask(cluster, &LARGE.replace("renamed", marker)));
+        assert!(read_until(&mut running, &format!("{marker}..."), 6000));
+        if next == 1 {
+            kill_instances(cluster);
+        }
+        running.0.kill().unwrap();
+        read_until(&mut running, "", usize::MAX);
+        running = start(next);
+    }
+    ask(cluster, "UPDATE accounts SET holder = 'the end' WHERE id = 1");
+    assert!(read_until(&mut running, "the end", 1));
+    for (table, key) in TABLES {
+        for row in rows_of(cluster, table) {
+            let key = key.split(' ').map(|it| row[it].clone().unwrap()).collect();
+            let theirs = seen.remove(&(table, key)).unwrap_or_else(|| panic!("{row:?} is missing"));
+            for (name, value) in row {
+                let text = theirs[&*name].as_str().map_or(theirs[&*name].to_string(), String::from);
+                // It writes a time in another way.
+                let digits = |text: &str| {
+                    text.replace(|it: char| !it.is_ascii_digit(), "")
+                        .trim_end_matches('0')
+                        .to_owned()
+                };
+                let value = value.unwrap();
+                assert!(
+                    text == value || (&*name == "booked_at" && digits(&text) == digits(&value)),
+                    "{theirs}: {value}"
+                );
+            }
+        }
+    }
+    assert_eq!(seen, BTreeMap::new());
+}
+
+/// The changes of the next transaction, without positions, times and oids of tables.
+fn next_transaction(peer: &mut Peer) -> Vec<String> {
+    let mut lines = Vec::new();
+    loop {
+        let (tag, body) = peer.receive().unwrap();
+        assert_ne!(tag, b'E', "{}", body.escape_ascii());
+        match body.strip_prefix(b"w").map(|rest| &rest[24..]) {
+            Some([b'C', ..]) => return lines,
+            Some([b'T', rest @ ..]) => lines.push(format!("T {}", rest[..5].escape_ascii())),
+            Some([tag @ (b'I' | b'U' | b'D' | b'R'), rest @ ..]) => {
+                lines.push(format!("{} {}", char::from(*tag), rest[4..].escape_ascii()))
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn the_messages_are_those_of_postgresql() {
+    compare_messages(false);
+    compare_messages(true);
+}
+
+fn compare_messages(binary: bool) {
+    const REPLICATING: &str = "\0replication\0database";
+    let (cluster, oracle) = (start_cluster(false), Oracle::start());
+    let [user, database, password] =
+        ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(&cluster, name));
+    let socket =
+        format!("{}/.s.PGSQL.5432", &oracle.address().split(' ').next().unwrap()["host=".len()..]);
+    let (mut ours, mut theirs) =
+        (connect(&cluster, 2), Peer::over(UnixStream::connect(socket).unwrap()));
+    ours.start(&user, &(database + REPLICATING), &password);
+    theirs.start("oracle", &format!("postgres{REPLICATING}"), "");
+    let [ours, theirs] = [(ours, Peer::log_in(&cluster, 1)), (theirs, oracle.connect())].map(|(mut reader, mut writer)| {
+        let mut lines = writer.query(
+            "CREATE TABLE t (note text, id numeric(5, 2), c char(3), at timestamptz, day date, span interval, f float8, b bytea,
+                j jsonb, list int[], u uuid, ok bool, twice int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (c, id));
+            CREATE TABLE whole (n int, m int); ALTER TABLE whole REPLICA IDENTITY FULL; CREATE TABLE other (n int);
+            CREATE TABLE added (n int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t, whole;
+            CREATE PUBLICATION q FOR TABLE added WITH (publish = 'insert')",
+        ).lines;
+        assert!(!reader.query("CREATE_REPLICATION_SLOT s TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT").is_error());
+        let script = [
+            r#"INSERT INTO t VALUES ('é', 1.5, 'a', '2027-01-08 12:00:00.25+01', '2027-01-08', '1 mon 2 s', 0.1, '\x00ff', '{"a": [1]}', '{1,NULL}',
+                'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', true); INSERT INTO t (id, c) VALUES (2, 'b'); INSERT INTO other VALUES (1)"#,
+            "UPDATE t SET note = 'x' WHERE id = 2; UPDATE t SET id = 3 WHERE id = 2; DELETE FROM t WHERE c = 'a'",
+            "INSERT INTO whole VALUES (1, NULL); UPDATE whole SET m = 2; DELETE FROM whole",
+            "INSERT INTO added VALUES (1); UPDATE added SET n = 2; DELETE FROM added",
+            "ALTER TABLE whole ADD more text DEFAULT 'd', DROP n; INSERT INTO whole VALUES (5)",
+            "TRUNCATE t, whole, added RESTART IDENTITY",
+        ];
+        script.iter().for_each(|sql| lines.extend(writer.query(sql).lines));
+            reader.send(&query(&format!("START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p,q', binary '{binary}')")));
+            script.iter().for_each(|_| lines.extend(next_transaction(&mut reader)));
+            lines.extend(reader.exchange(&[message(b'c', &[])]).lines.into_iter().filter(|it| !it.starts_with("d k")));
+        lines
+    });
+    assert_eq!(ours, theirs);
+}

@@ -1,0 +1,63 @@
+//! A client of the feed, which is killed at any moment. Now and then, and at the end, its copy of the ledger is
+//! compared with a snapshot at the same position.
+
+use std::time::Duration;
+
+use conclave_follower::Follower;
+use futures::FutureExt;
+use rand::random_range;
+
+use super::Charter;
+use crate::Claim;
+use crate::clients::{CHORE_PATIENCE, Client, RETRY_PERIOD};
+
+pub const FOLLOWERS: Charter = Charter {
+    setup: "DROP PUBLICATION IF EXISTS audit;
+        CREATE PUBLICATION audit FOR TABLE audit_accounts, audit_transfers, audit_entries, audit_keyless, audit_moving",
+    tickets: None,
+    flaws: &[],
+    staff: |at| vec![follow(at(1)).boxed()],
+};
+
+const LIFE_MAX: Duration = Duration::from_secs(3);
+const LIVES_PER_COMPARISON: u32 = 8;
+
+async fn follow(mut client: Client) {
+    let (runtime, crowd) = (client.runtime.clone(), client.crowd.clone());
+    let (mut follower, mut deadline) =
+        (Follower::new(&runtime, client.dialer.clone(), "audit"), None);
+    for life in 0.. {
+        let (instance, is_last) = (client.instance, !crowd.is_working());
+        client.move_on();
+        let step = async {
+            if follower.replica.is_none() {
+                follower.begin(instance, client.instance).await.map(|()| false)
+            } else if is_last || life % LIVES_PER_COMPARISON == 0 {
+                follower.compare(instance).await.map(|()| is_last)
+            } else {
+                let following = runtime.timeout(
+                    random_range(Duration::ZERO..LIFE_MAX),
+                    follower.follow(instance, u64::MAX),
+                );
+                following.await.unwrap_or(Ok(())).map(|()| false)
+            }
+        };
+        match runtime.timeout(crowd.load.patience, step).await {
+            Ok(Ok(true)) => break,
+            // The faults that damage or fill disks, or set clocks, may lose a slot. It has then said so.
+            Ok(Err(error)) if error.is("55000") => follower.replica = None,
+            Ok(Err(error)) if !error.may_pass() && !error.is("53100") => {
+                return crowd.object(Claim::Feed, error);
+            }
+            last if is_last
+                && crowd.now() > *deadline.get_or_insert(crowd.now() + CHORE_PATIENCE) =>
+            {
+                return crowd
+                    .object(Claim::Feed, format!("it could not be compared at the end: {last:?}"));
+            }
+            _ => runtime.sleep(RETRY_PERIOD).await,
+        }
+    }
+    // It would keep space that other claims expect back.
+    drop(runtime.timeout(CHORE_PATIENCE, follower.drop_slot(client.instance)).await);
+}
