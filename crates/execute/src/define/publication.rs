@@ -130,12 +130,9 @@ impl Definer<'_, '_> {
     }
 
     fn publishable(&self, names: &[String]) -> Result<Vec<String>> {
-        let find = |name: &String| match self.catalog().table(&self.catalog().resolve(name))? {
-            table if table.is_temporary() => fail!(
-                INVALID_PARAMETER_VALUE,
-                "cannot add temporary relation \"{name}\" to publication"
-            ),
-            table => Ok(table.name.clone()),
+        let find = |name: &String| match self.catalog().relation(&self.catalog().resolve(name))? {
+            Object::Table(table) if !table.is_temporary() => Ok(table.name.clone()),
+            _ => fail!(INVALID_PARAMETER_VALUE, "cannot add relation \"{name}\" to publication"),
         };
         names.iter().map(find).collect()
     }

@@ -19,13 +19,18 @@ use crate::faults::Faults;
 use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
 use crate::shape::Shape;
 
-async fn homes_are_struck(world: World) {
-    let mut shape = Shape::draw(&world);
+pub fn with_homes(world: &World) -> Shape {
+    let mut shape = Shape::draw(world);
     shape.layout.instances = shape.layout.instances.clamp(3, 5);
     (shape.shelves, shape.players, shape.backs_up) = (2, 2, world.seed().is_multiple_of(2));
     let routing = &mut shape.settings.routing;
     (routing.forwarding, routing.split_rate, routing.hot_writes_per_second) = (true, Some(1), 1);
     (routing.standby, routing.placement_interval) = (StandbyPolicy::Always, 50 * MILLISECOND);
+    shape
+}
+
+async fn homes_are_struck(world: World) {
+    let shape = with_homes(&world);
     scenario_with(world, shape, Faults::strike_homes).await;
 }
 

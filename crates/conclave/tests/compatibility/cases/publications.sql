@@ -24,7 +24,7 @@ alter publication missing set table a
 alter publication "Some" drop table s.b; alter publication none set table later, twin; alter publication none rename to two
 alter publication "Some" set (publish = '')
 begin; drop publication two; alter publication "Some" add table twin; rollback
-alter table a rename to c; drop table twin; alter table c alter n type varchar(3); truncate later
+drop view v; alter table a rename to c; drop table twin; alter table c alter n type varchar(3); truncate later
 select pubname, puballtables, pubinsert, pubtruncate from pg_publication
 select * from pg_publication_tables
 alter table c replica identity full

@@ -13,7 +13,8 @@ use crate::archives::Inquest;
 use crate::backups::with_runs;
 use crate::client::Client;
 use crate::connection::Statement;
-use crate::run::{PATIENCE, Run, SECOND, Trouble, scenario_of};
+use crate::faults::Faults;
+use crate::run::{PATIENCE, Run, SECOND, Trouble, scenario_of, scenario_with};
 use crate::shape::Shape;
 
 /// Its slot and its publication are called `f`.
@@ -120,4 +121,13 @@ fn a_slot_gives_the_tables_whatever_fails() {
         "feed: a slot has moved",
         "stream: a collector took over",
     ]);
+}
+
+#[test]
+fn a_slot_gives_the_tables_while_they_move_among_homes() {
+    simulate(0..6, async |world: World| {
+        let shape = Shape { has_feed: true, ..crate::homes::with_homes(&world) };
+        scenario_with(world, shape, Faults::strike_homes).await;
+    })
+    .assert_reached(&["feed: a slot led through a whole run", "placement: a group was moved"]);
 }
