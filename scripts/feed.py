@@ -16,7 +16,9 @@ import sys
 import tempfile
 import time
 
-CONCLAVE, RATE, SECONDS = sys.argv[1:] + ["target/release/conclave", "100000", "10"][len(sys.argv) - 1 :]
+CONCLAVE, RATE, SECONDS = (
+    sys.argv[1:] + ["target/release/conclave", "100000", "10"][len(sys.argv) - 1 :]
+)
 KEEPALIVE = b"d\0\0\0\x16k"
 
 
@@ -26,8 +28,15 @@ def conclave(arguments):
 
 def processor_seconds():
     """Of all instances."""
-    pids = [open(path).read().strip() for path in glob.glob(os.environ["CONCLAVE_DIR"] + "/run/instance-*.pid")]
-    ticks = sum(int(field) for pid in pids for field in open(f"/proc/{pid}/stat").read().split()[13:15])
+    pids = [
+        open(path).read().strip()
+        for path in glob.glob(os.environ["CONCLAVE_DIR"] + "/run/instance-*.pid")
+    ]
+    ticks = sum(
+        int(field)
+        for pid in pids
+        for field in open(f"/proc/{pid}/stat").read().split()[13:15]
+    )
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
@@ -35,8 +44,14 @@ def measure(title, work):
     """`work` returns how many payments it has dealt with."""
     started, used = time.monotonic(), processor_seconds()
     payments = work()
-    rate, cost = payments / (time.monotonic() - started), (processor_seconds() - used) / payments
-    print(f"{title:32} {payments:10,} payments {rate:10,.0f} a second {cost * 1e6:6.1f} µs each", flush=True)
+    rate, cost = (
+        payments / (time.monotonic() - started),
+        (processor_seconds() - used) / payments,
+    )
+    print(
+        f"{title:32} {payments:10,} payments {rate:10,.0f} a second {cost * 1e6:6.1f} µs each",
+        flush=True,
+    )
     return payments
 
 
@@ -55,23 +70,48 @@ def pay():
 def discard(slot, end):
     """Reads the socket itself, since a driver is slower than the feed. A feed that has caught up says where it is."""
     libpq = ctypes.CDLL("libpq.so.5")
-    libpq.PQconnectdb.restype, libpq.PQsocket.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
-    with socket.socket(fileno=libpq.PQsocket(libpq.PQconnectdb(b"replication=database sslmode=disable"))) as raw:
+    libpq.PQconnectdb.restype, libpq.PQsocket.argtypes = (
+        ctypes.c_void_p,
+        [ctypes.c_void_p],
+    )
+    with socket.socket(
+        fileno=libpq.PQsocket(
+            libpq.PQconnectdb(b"replication=database sslmode=disable")
+        )
+    ) as raw:
         raw.settimeout(60)
         command = f"START_REPLICATION SLOT {slot} LOGICAL 0/0 (proto_version '1', publication_names 'ledger')\0"
         raw.sendall(b"Q" + struct.pack("!I", 4 + len(command)) + command.encode())
         tail = b""
-        while not (tail.startswith(KEEPALIVE) and int.from_bytes(tail[6:14], "big") >= end):
-            tail = (tail + (raw.recv(1 << 20) or sys.exit("the feed has ended"))[-23:])[-23:]
+        while not (
+            tail.startswith(KEEPALIVE) and int.from_bytes(tail[6:14], "big") >= end
+        ):
+            tail = (tail + (raw.recv(1 << 20) or sys.exit("the feed has ended"))[-23:])[
+                -23:
+            ]
 
 
 def receive(slot, end):
     options = "--start --no-loop --file=/dev/null --fsync-interval=0 -o proto_version=1 -o publication_names=ledger"
-    subprocess.run(["pg_recvlogical", "-d", os.environ["PGDATABASE"], "-S", slot, "-E", end, *options.split()], check=True)
+    subprocess.run(
+        [
+            "pg_recvlogical",
+            "-d",
+            os.environ["PGDATABASE"],
+            "-S",
+            slot,
+            "-E",
+            end,
+            *options.split(),
+        ],
+        check=True,
+    )
 
 
 def run():
-    os.environ.update(word.split("=", 1) for word in shlex.split(conclave("env")) if "=" in word)
+    os.environ.update(
+        word.split("=", 1) for word in shlex.split(conclave("env")) if "=" in word
+    )
     conclave("bench --accounts 100000 --steps load --quiet")
     pay()
     measure("settled, with no feed", pay)
@@ -87,10 +127,14 @@ def run():
     print(f"A payment moves the position by {(end - start) / payments:.0f} bytes.")
 
 
-with tempfile.TemporaryDirectory(prefix="conclave-feed.", dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
+with tempfile.TemporaryDirectory(
+    prefix="conclave-feed.", dir=os.environ.get("TMPDIR", "/var/tmp")
+) as directory:
     os.environ["CONCLAVE_DIR"] = directory
     try:
-        conclave(f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', 23000)}")
+        conclave(
+            f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', 23000)}"
+        )
         run()
     finally:
         conclave("down")

@@ -7,7 +7,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug_by, simulate};
 use conclave_stream::Kind;
-use conclave_types::Level;
+use conclave_types::{BLOCK_SIZE, Level};
 
 use super::changes::{compare, start};
 use super::{follower, follower_as};
@@ -148,6 +148,32 @@ fn a_slot_that_is_too_far_behind_is_lost_and_holds_up_nobody() {
     });
 }
 
+#[test]
+fn a_slot_does_not_pass_a_damaged_segment() {
+    simulate(0..2, async |world: World| {
+        let (cluster, mut follower) = start(&world, 2).await;
+        run(&cluster, 2, &increment(1)).await;
+        world.sleep(2 * SECOND).await;
+        let group = cluster.stack(1).unwrap().group;
+        let damage =
+            vec![[0, 0xa5][world.seed() as usize % 2]; group.extent_size() as usize - BLOCK_SIZE];
+        let files = group.list_all().await.unwrap();
+        for spool in files.iter().filter(|it| it.name.starts_with("db/stream/spool")) {
+            for copy in spool.extents().next().unwrap() {
+                let start =
+                    conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+                cluster.drive(copy.disk.0).poke(start + BLOCK_SIZE as u64, &damage);
+            }
+        }
+        run(&cluster, 2, &increment(2)).await;
+        let error = world.within(PATIENCE, follower.follow(2, u64::MAX)).await.unwrap_err();
+        assert!(error.is("55000") || error.is("XX001"), "{error}");
+        follower.begin(2, 1).await.unwrap();
+        run(&cluster, 2, &increment(3)).await;
+        compare(&cluster, &mut follower).await;
+    });
+}
+
 async fn roles_try_to_read(world: World) {
     let (cluster, _) = start(&world, 2).await;
     run(&cluster, 1, "CREATE USER r PASSWORD 'password'; GRANT SELECT ON counts TO r").await;
@@ -199,7 +225,7 @@ fn nothing_of_the_feed_is_stored_before_the_upgrade_is_final() {
             "SELECT pg_create_logical_replication_slot('f', 'pgoutput')",
         ] {
             let reply = ask(&mut connection, sql).await;
-            assert!(reply.error.is_some_and(|(_, message)| message.contains("finalize")), "{sql}");
+            assert!(reply.error.is_some_and(|(_, message)| message.contains("be final")), "{sql}");
         }
         assert_eq!(count_slots(&cluster, "true").await, 0);
     });
