@@ -5,7 +5,6 @@ Usage: scripts/feed.py [CONCLAVE [RATE [SECONDS]]]
 """
 
 import ctypes
-import glob
 import json
 import os
 import shlex
@@ -15,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 CONCLAVE, RATE, SECONDS = (
     sys.argv[1:] + ["target/release/conclave", "100000", "10"][len(sys.argv) - 1 :]
@@ -28,15 +28,9 @@ def conclave(arguments):
 
 def processor_seconds():
     """Of all instances."""
-    pids = [
-        open(path).read().strip()
-        for path in glob.glob(os.environ["CONCLAVE_DIR"] + "/run/instance-*.pid")
-    ]
-    ticks = sum(
-        int(field)
-        for pid in pids
-        for field in open(f"/proc/{pid}/stat").read().split()[13:15]
-    )
+    files = Path(os.environ["CONCLAVE_DIR"]).glob("run/instance-*.pid")
+    stats = [Path(f"/proc/{int(it.read_text())}/stat").read_text() for it in files]
+    ticks = sum(int(field) for it in stats for field in it.split()[13:15])
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
@@ -63,7 +57,7 @@ def pay():
     path = os.environ["CONCLAVE_DIR"] + "/run.json"
     traffic = f"--connections 8 --pipeline 500 --rate {RATE} --warmup 0s --duration {SECONDS}s"
     conclave(f"bench --accounts 100000 --steps run {traffic} --json {path} --quiet")
-    run = json.load(open(path))["run"]
+    run = json.loads(Path(path).read_text())["run"]
     return round(run["settled_per_second"] * run["seconds"])
 
 
@@ -133,7 +127,7 @@ with tempfile.TemporaryDirectory(
     os.environ["CONCLAVE_DIR"] = directory
     try:
         conclave(
-            f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', 23000)}"
+            f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', '23000')}"
         )
         run()
     finally:

@@ -160,3 +160,40 @@ fn a_standby_can_be_read_and_dumped_and_is_promoted_only_when_the_loss_is_accept
     first.succeed(["standby", "forget", &second.config().id.to_string()]);
     assert!(!first.succeed(["status"]).contains("The standby cluster"));
 }
+
+#[test]
+fn a_replication_slot_gets_the_last_commits_before_a_switchover_and_is_then_lost() {
+    const CREATE: &str =
+        "SELECT slot_name FROM pg_create_logical_replication_slot('s', 'pgoutput')";
+    const DROP: &str = "SELECT pg_drop_replication_slot('s')";
+    let ((first, second), sql) =
+        (&start_both(), |cluster: &Testbed, sql| answer(cluster.client("psql", 1), sql));
+    sql(first, "CREATE TABLE words (word text); CREATE PUBLICATION p FOR TABLE words").unwrap();
+    sql(first, CREATE).unwrap();
+    let arguments =
+        "-d conclave -S s --start --no-loop -f - -o proto_version=1 -o publication_names=p";
+    let client = first
+        .client("pg_recvlogical", 2)
+        .args(arguments.split(' '))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    first.await_until("the slot is read", || {
+        sql(first, "SELECT active FROM pg_replication_slots").ok().filter(|it| it == "t")
+    });
+    sql(first, "INSERT INTO words VALUES ('farewell')").unwrap();
+    second.standby_command("switchover", first).unwrap();
+    assert!(
+        String::from_utf8_lossy(&client.wait_with_output().unwrap().stdout).contains("farewell")
+    );
+
+    let _relay = first.start_standby_command("follow", second);
+    let is_missed =
+        || String::from_utf8_lossy(&first.run(["status"], &[]).stdout).contains("slot s is lost");
+    first.await_until("the slot is missed", || is_missed().then_some(()));
+    first.await_until("it refuses", || sql(first, DROP).err().filter(|it| it == "ERROR:  25006"));
+    assert_eq!(sql(second, "SELECT wal_status FROM pg_replication_slots").unwrap(), "lost");
+    drop([DROP, CREATE].map(|it| sql(second, it).unwrap()));
+    first.await_until("the slot is forgotten", || (!is_missed()).then_some(()));
+    assert!(second.standby_command("compare", first).unwrap().contains("Differences: 0"));
+}

@@ -219,10 +219,11 @@ impl Sender {
             }
             None => (Progress { confirmed, ..old }, stored.relations.clone()),
         };
-        if progress.restart > old.restart
+        let is_due = progress.restart > old.restart
             || confirmed > old.confirmed
-            || (progress != old && now - stored.since >= IDLE_SAVE_PERIOD)
-        {
+            || (progress != old && now - stored.since >= IDLE_SAVE_PERIOD);
+        // A demoted cluster can store nothing, but still has its last commits to send.
+        if is_due && feed.database.is_primary() {
             let are_new = !Arc::ptr_eq(&relations, &stored.relations)
                 && !feed.runtime().planted(Bug::SlotKeepsOldDefinitions);
             self.tenure

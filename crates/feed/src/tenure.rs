@@ -39,6 +39,15 @@ impl Feed {
         !slot.is_lasting && self.user_of(slot).is_none()
     }
 
+    fn require_primary(&self) -> Result<()> {
+        match self.database.is_primary() {
+            true => Ok(()),
+            false => {
+                fail!(READ_ONLY_SQL_TRANSACTION, "only the primary cluster has replication slots")
+            }
+        }
+    }
+
     /// On the control node, frees the stream of the slots that have been abandoned.
     pub(crate) async fn keep_sweeping(self) {
         loop {
@@ -56,6 +65,16 @@ impl Feed {
             return Ok(());
         };
         let slots = self.all_slots().await?;
+        if !self.database.is_primary() {
+            // The rows are the primary's now. A slot that it has dropped or made anew is no longer missed here.
+            for (name, reader) in status.of_kind(Kind::Slot).filter(|it| it.1.is_broken) {
+                let progress = slots.iter().find(|it| it.0 == name).and_then(|it| it.1.progress);
+                if progress.is_none_or(|it| it.boundary.link.stream != reader.link.stream) {
+                    self.order::<bool>(name, Order::Unsubscribe(Kind::Slot.reader(name))).await?;
+                }
+            }
+            return Ok(());
+        }
         let readers = status.of_kind(Kind::Slot).map(|(name, _)| name);
         let mut names = Vec::from_iter(readers.filter(|name| slots.iter().all(|it| it.0 != *name)));
         names.extend(slots.iter().filter(|it| self.is_abandoned(&it.1)).map(|it| it.0.as_str()));
@@ -98,6 +117,7 @@ impl Tenure {
 
     /// That of a new slot, which has no progress and is not lasting.
     pub async fn reserve(feed: &Feed, name: &str, pid: i32) -> Result<Self> {
+        feed.require_primary()?;
         let is_plain = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_';
         if !(1..=NAME_LENGTH_MAX).contains(&name.len()) || !name.bytes().all(is_plain) {
             return Err(error!(INVALID_NAME, "replication slot name \"{name}\" is not valid")
@@ -115,6 +135,7 @@ impl Tenure {
     }
 
     pub async fn take(feed: &Feed, name: &str, pid: i32) -> Result<Arc<Self>> {
+        feed.require_primary()?;
         let own = feed.temporary_slots.lock().get(name).and_then(Weak::upgrade);
         if let Some(own) = own.filter(|it| it.user.pid == pid) {
             return Ok(own);

@@ -49,7 +49,7 @@ impl Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reader {
     /// It needs nothing up to here any more.
-    pub(crate) link: Link,
+    pub link: Link,
     /// It has all commits up to this time.
     pub through: Time,
     /// Whether it has a copy of the database to which its part of the stream applies.

@@ -150,6 +150,10 @@ static FUNCTIONS: &[SystemFunction] = {
             |it, given| lookup(it).routine(oid(given)).and_then(|own| deparser(it, &[]).result(own));
 
         "pg_size_pretty"(Int8) -> Text => |_, given| size(given[0].as_int().unwrap_or_default());
+        "pg_size_pretty"(Numeric) -> Text => |_, given| match given[0].to_text(&Default::default()).parse() {
+            Ok(bytes) => size(bytes),
+            Err(_) => fail!(FEATURE_NOT_SUPPORTED, "pg_size_pretty of a number that is no bigint is not supported"),
+        };
 
 
         // No object has what these describe.

@@ -49,3 +49,4 @@ begin isolation level repeatable read; select 1; set transaction snapshot '00000
 rollback
 begin isolation level repeatable read; set transaction snapshot '00000001-00000001-FFFF'
 rollback
+select pg_size_pretty('2/10'::pg_lsn - '1/0'::pg_lsn), pg_size_pretty(pg_wal_lsn_diff('0/0', '0/5000'))
