@@ -118,6 +118,9 @@ def run():
     end, position = int(ask(offset)), ask("SELECT pg_current_wal_lsn()::text")
     measure("sent to a client that discards", lambda: discard("a", end) or payments)
     measure("sent to pg_recvlogical", lambda: receive("b", position) or payments)
+    ask("SELECT pg_drop_replication_slot('a'), pg_drop_replication_slot('b')")
+    ask("DROP PUBLICATION ledger")
+    measure("settled, with no feed again", pay)
     print(f"A payment moves the position by {(end - start) / payments:.0f} bytes.")
 
 
