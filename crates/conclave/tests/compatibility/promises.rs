@@ -320,12 +320,12 @@ fn a_change_whose_instance_dies_as_it_commits_is_in_the_audit_log() {
 fn a_process_of_another_protocol_is_told_ours_and_sent_away() {
     let cluster = Testbed::start(PROGRAM, lone());
     for door in doors(&cluster) {
-        for version in [PROTOCOL_VERSION - 2, PROTOCOL_VERSION + 1] {
+        for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
             let (mut stream, mut answer) = (TcpStream::connect(&door.0).unwrap(), Vec::new());
             let hello = [&b"CONCLAVE"[..], &version.to_le_bytes(), &[0; 26]].concat();
             stream.write_all(&hello).unwrap();
             stream.read_to_end(&mut answer).unwrap();
-            assert_eq!(answer[8..10], [PROTOCOL_VERSION.to_le_bytes()[0], 1], "{door:?}");
+            assert_eq!(answer[8..10], PROTOCOL_VERSION.to_le_bytes(), "{door:?}");
             assert_ne!(answer[10], 0, "{door:?} did not refuse");
         }
         knock(&cluster.deployment().credentials, &door).unwrap();
