@@ -18,7 +18,7 @@ use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version, WITNESS_FILE};
 use conclave_runtime::{Bug, Watched};
-use conclave_simulator::{Probe, Simulation, World, catch_bug_by, simulate};
+use conclave_simulator::{DeviceSpeed, Probe, Simulation, World, catch_bug_by, simulate};
 use conclave_storage::Priority;
 use conclave_types::{BLOCK_SIZE, Member};
 use futures::FutureExt;
@@ -562,5 +562,47 @@ fn once_the_redo_has_wrapped_only_the_pages_start_over() {
         take_into(&cluster, &files, &progress).await.unwrap();
         let Progress { restarts, run_blocks, .. } = progress.get();
         assert!(restarts == 1 && run_blocks.total > 0 && run_blocks.found == run_blocks.total);
+    });
+}
+
+/// For how long a restore to so many slow `disks` writes runs.
+async fn time_a_restore(world: World, (store, manifest): Backup, disks: u16) -> Duration {
+    let mut settings = conclave_instance::Settings::varied(&world, 128);
+    settings.backup = Settings { batch_pages: 1, ..Settings::default() };
+    let layout = conclave_instance::config::Layout { instances: 1, disks, ..Default::default() };
+    let cluster = SimulatedCluster::blank(&world, layout, settings.clone());
+    let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());
+    world.heal();
+    let timing = async {
+        progress.wait_until(|it| it.run_blocks.done > 0).await;
+        let (began, slow) =
+            (runtime.now(), DeviceSpeed { service: 5 * MILLISECOND, ..Default::default() });
+        (1..=disks).for_each(|disk| cluster.drive(disk).set_speed(slow.clone()));
+        progress.wait_until(|it| it.run_blocks.done == it.run_blocks.total).await;
+        runtime.now() - began
+    };
+    let backup = (&store, &manifest);
+    let restoring = backup::restore(&runtime, &cluster.deployment, &settings, backup, &progress);
+    tokio::join!(biased; timing, restoring.map(Result::unwrap)).0
+}
+
+#[test]
+fn a_restore_s_rate_grows_with_the_disks() {
+    simulate(0..1, |world| async move {
+        let (cluster, files) = (drains::start(&world, 1).await, Arc::default());
+        world.heal();
+        let mut session = drains::connect(&cluster, 1).await.unwrap();
+        for table in 0..48 {
+            let load = format!(
+                "CREATE TABLE t{table} AS SELECT gen_random_uuid() a, gen_random_uuid() b FROM generate_series(1, 10000)"
+            );
+            assert_eq!(drains::ask(&mut session, &load).await.error, None);
+        }
+        let manifest = take_into(&cluster, &files, &Watched::default()).await.unwrap();
+        let backup: Backup = (files, manifest);
+        let [few, many] =
+            [4, 24].map(|disks| elsewhere(0, |world| time_a_restore(world, backup.clone(), disks)));
+        println!("the runs took {few:?} on 4 disks, and {many:?} on 24");
+        assert!(2 * few > 5 * many);
     });
 }

@@ -377,15 +377,19 @@ async fn make_trees_on_both_sides(world: World) {
     assert_eq!(ask(&mut slow, "INSERT INTO slow VALUES (5); COMMIT").await.error, None);
     for number in 0..30 {
         run(first, 1, &format!("CREATE TABLE t{number} AS SELECT {number} AS n")).await;
-        // At once, since each member comes to list the trees by itself.
-        let (mut reader, sql) =
-            (connect(second, 1 + number % 3).await.unwrap(), format!("TABLE t{number}"));
-        let (mut answer, mut tries) = (ask(&mut reader, &sql).await, 0..300);
-        while code(&answer) == Some("42P01") && tries.next().is_some() {
-            world.sleep(SECOND / 100).await;
-            answer = ask(&mut reader, &sql).await;
-        }
-        assert_eq!(answer.error, None, "{sql}");
+        run(first, 1, &format!("TABLE t{number}")).await;
+        // At once, since each member comes to list the trees by itself, and not by SQL, which may be forwarded.
+        let names = first.stack(1).unwrap().engine.names_of_trees();
+        let (tree, _) = names.into_iter().find(|it| it.1 == format!("t{number}")).unwrap();
+        let stack = second.stack(1 + number % 3).unwrap();
+        let reading = stack.runtime.clone().spawn_owned(async move {
+            while !stack.database.is_kept(tree).await.unwrap() {
+                stack.runtime.sleep(SECOND / 100).await;
+            }
+            let forward = conclave_types::Direction::Forward;
+            stack.forest.borrow_leaves(tree, &[], None, forward, 1).await.is_ok()
+        });
+        assert!(world.within(3 * SECOND, reading).await.unwrap(), "a tree was not found");
     }
     let theirs = BTreeSet::from_iter(first.stack(1).unwrap().engine.names_of_trees().into_keys());
     assert!(
