@@ -151,7 +151,7 @@ groups:
         annotations: {summary: "Some data has no sound copy."}
 
       - alert: ConclaveBackupOverdue
-        expr: time() - max by (job) (conclave_cluster_last_backup_timestamp_seconds) > 2 * 86400
+        expr: time() - max by (job) (conclave_cluster_last_backup_timestamp_seconds) > 2 * 86400 unless max by (job) (conclave_cluster_role{role="standby"}) > 0
         labels: {severity: ticket}
         annotations: {summary: "No backup has finished for two days."}
 
