@@ -3,7 +3,7 @@
 
     scripts/stream.py BINARY [--rate 200000]    without a rate, the payments run flat out
 
-Each round runs the payments alone, and then with both. It ends with a switchover under load, and a comparison.
+Each round runs the payments alone, and then with both. The standby then catches up on a backlog, takes over, and is compared.
 Processor times are for each row: a payment has five. The collector's is what the primary's instances take more.
 """
 
@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import statistics
 import subprocess
 import tempfile
@@ -88,13 +89,25 @@ def measure(flags: argparse.Namespace, primary: Cluster, others: dict[str, list[
     return f"{speed}; µs a row: {', '.join(spent)}{''.join(behind)}"
 
 
+def catch_up(flags: argparse.Namespace, primary: Cluster, standby: Cluster, relay: subprocess.Popen[bytes]) -> str:
+    relay.send_signal(signal.SIGSTOP)
+    commits, pids = primary.commits(), standby.pids("instances")
+    primary.ask(f"bench --steps run --warmup 0s --duration {flags.seconds}s {flags.bench}")
+    rows, before, began = ROWS_PER_PAYMENT * (primary.commits() - commits), processor_seconds(pids), time.time()
+    relay.send_signal(signal.SIGCONT)
+    while readers(primary)["standby"]["through"] / 1e6 < began:
+        time.sleep(0.05)
+    seconds, spent = time.time() - began, processor_seconds(pids) - before
+    return f"It caught up on {rows} rows at {rows / seconds:.0f} a second, with {spent / rows * 1e6:.2f} µs for each."
+
+
 def play(flags: argparse.Namespace, has_readers: bool) -> None:
     with contextlib.ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="conclave-stream.", dir=flags.scratch)))
         primary, standby = (Cluster(flags.binary, scratch / name) for name in ("primary", "standby"))
         primary.ask(f"up --detach --port {flags.port} {flags.primary}")
         stack.callback(primary.ask, "down")
-        primary.ask("bench --steps load")
+        primary.ask(f"bench --steps load {flags.bench}")
         if not has_readers:
             print("alone:", measure(flags, primary, {}), flush=True)
             return
@@ -109,6 +122,7 @@ def play(flags: argparse.Namespace, has_readers: bool) -> None:
             time.sleep(0.2)
         others = {"standby": standby.pids("instances"), "its own disks": standby.pids("disks")}
         print("with both:", measure(flags, primary, others | {"commands": [relay.pid, archiver.pid]}), flush=True)
+        print(" ", catch_up(flags, primary, standby, relay), flush=True)
         with primary.running(f"bench --steps run --duration 10m {f'--rate {flags.rate}' * bool(flags.rate)} {flags.bench}"):
             time.sleep(WARMUP_SECONDS)
             print(" ", standby.ask(f"standby switchover {peer}").partition(". ")[2], end="")

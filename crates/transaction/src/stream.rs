@@ -64,10 +64,10 @@ fn parse(record: &[u8]) -> Option<Vec<LoggedCommit<'_>>> {
                 commit?.attachments.push(codec::decode(bytes).ok()?);
             }
             (Entry::Tagged(Tag::ROWS, bytes), commit) => {
-                commit?.rows.extend(conclave_tree::rows(bytes)?);
+                conclave_tree::append_rows(bytes, &mut commit?.rows)?;
             }
             (Entry::Change(change), Some(commit)) if !change.is_image => {
-                commit.rows.extend(conclave_tree::rows(change.bytes)?);
+                conclave_tree::append_rows(change.bytes, &mut commit.rows)?;
             }
             _ => {}
         }

@@ -54,14 +54,18 @@ fn try_apply(body: &mut Body, mut change: &[u8]) -> Option<()> {
 }
 
 /// The rows among the steps of a change, or `None` if it is malformed.
-pub fn rows(mut change: &[u8]) -> Option<Vec<Row<'_>>> {
+pub fn rows(change: &[u8]) -> Option<Vec<Row<'_>>> {
     let mut rows = Vec::new();
+    append_rows(change, &mut rows).map(|()| rows)
+}
+
+pub fn append_rows<'a>(mut change: &'a [u8], rows: &mut Vec<Row<'a>>) -> Option<()> {
     while !change.is_empty() {
         if let Step::Row(row, _) = Step::take(&mut change)? {
             rows.push(row);
         }
     }
-    Some(rows)
+    Some(())
 }
 
 enum Step<'a> {

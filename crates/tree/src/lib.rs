@@ -75,7 +75,7 @@ use std::time::Duration;
 
 pub use borrow::Fetch;
 pub use builder::Builder;
-pub use change::{apply, rows};
+pub use change::{append_rows, apply, rows};
 pub use check::{ForestReport, TreeReport};
 use conclave_pages::{BODY_SIZE, Claim, PageId, Pages};
 use conclave_runtime::Runtime;
