@@ -32,8 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             );
             servers.push(server);
         }
-        let (nodes, remembered_disks) = Default::default();
-        let config = Config { credentials, nodes, disks, remembered_disks, settings };
+        let (nodes, remembered_disks, zones) = Default::default();
+        let config = Config { credentials, nodes, disks, remembered_disks, zones, settings };
         let member = conclave_cluster::format(&runtime, &config).await?;
         for callers in [1, 16, 128, 1024] {
             let used = processor_time()?;

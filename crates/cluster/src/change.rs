@@ -59,6 +59,8 @@ pub enum Change {
         instances: BTreeSet<NodeId>,
     },
     Role(crate::RoleChange),
+    /// Votes and copies follow by themselves.
+    SetZones(crate::Zones),
 }
 
 /// Why a change cannot be made.
@@ -102,6 +104,10 @@ pub enum Refusal {
     NotFinalized,
     #[error("the cluster's role or timeline has changed meanwhile")]
     RoleChanged,
+    #[error("disk {0} has no site, and the others have; give it one")]
+    NoZone(DiskId),
+    #[error("mirrors need disks with data in at least two sites")]
+    OneDataZone,
 }
 
 impl Change {
@@ -111,7 +117,10 @@ impl Change {
         self.edit(draft, evidence)?;
         let adds = matches!(
             self,
-            Self::AddDisk { .. } | Self::SetMirrorSets(_) | Self::SetStorageRoot { .. }
+            Self::AddDisk { .. }
+                | Self::SetMirrorSets(_)
+                | Self::SetStorageRoot { .. }
+                | Self::SetZones(_)
         );
         let is_too_full = adds && draft.lasting_bytes() > bytes_before && !draft.has_room();
         if is_too_full { Err(Refusal::NoRoom) } else { Ok(()) }
@@ -136,6 +145,7 @@ impl Change {
             Self::RemoveDisk(disk) => remove_disk(draft, disk),
             Self::SetVoteDisks(ref disks) => set_vote_disks(draft, disks),
             Self::Role(ref change) => change.edit(draft),
+            Self::SetZones(ref zones) => draft.set_zones(zones),
             Self::RaiseLevel { level, ref instances } => {
                 raise_level(draft, evidence, level, instances)
             }
@@ -245,6 +255,9 @@ fn add_disk(draft: &mut Record, disk: DiskId, new: Disk) -> Result<(), Refusal> 
     }
     if draft.view.removed_disks.contains(&disk) {
         return Err(Refusal::Removed(disk));
+    }
+    if !draft.view.zones.is_empty() && draft.view.zones.of_group(new.failure_group) == 0 {
+        return Err(Refusal::NoZone(disk));
     }
     draft.view.disks.insert(disk, new);
     draft.note(Event::Disk(disk, DiskEvent::Added));

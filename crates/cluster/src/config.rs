@@ -22,6 +22,8 @@ pub struct Config {
     /// The addresses of other disks that the cluster has had. They are asked if it is slow to be found,
     /// since all of `disks` may have been replaced.
     pub remembered_disks: BTreeMap<DiskId, String>,
+    /// Used only by a format.
+    pub zones: crate::Zones,
     pub settings: Settings,
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct Evidence {
     pub expected_nodes: usize,
     /// The longest silence that may count towards evicting a pivotal member early.
     pub alert_for: Duration,
+    /// Only a planted bug does.
+    pub ignores_zones: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -77,9 +77,10 @@ impl Membership {
 
     /// Forgets what [`resume_format`] kept.
     pub async fn start_format_over(&self) -> Result<(), ProposeError> {
-        let start_over = |draft: &mut Record, _: &_| {
+        let zones = self.agent().config.zones.clone();
+        let start_over = move |draft: &mut Record, _: &_| {
             forget_earlier_attempt(draft);
-            Ok(())
+            if draft.formatted { Ok(()) } else { draft.set_zones(&zones) }
         };
         self.agent().amend(start_over).await.map(drop)
     }

@@ -95,6 +95,9 @@ pub enum Event {
     LevelRaised(Level),
     RoleChanged(Role),
     LivesPassedOver,
+    ZonesChanged,
+    /// See [`crate::Minority`].
+    MinorityOpened,
 }
 
 /// Why a member was evicted.
@@ -159,6 +162,10 @@ impl fmt::Display for Event {
             Self::RoleChanged(Role::Demoted) => write!(formatter, "the cluster was demoted"),
             Self::RoleChanged(Role::Standby) => write!(formatter, "the cluster became a standby"),
             Self::LivesPassedOver => write!(formatter, "the primary's incarnations were set aside"),
+            Self::ZonesChanged => write!(formatter, "the sites changed"),
+            Self::MinorityOpened => {
+                write!(formatter, "a minority of the votes was opened, and commits may be lost")
+            }
             Self::Formatted => write!(formatter, "the disks were formatted"),
         }
     }

@@ -41,6 +41,8 @@
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
 //!
+//! Only an operator can step outside these, by opening a [`Minority`]. That begins another history, to which they apply anew.
+//!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
 //! so a node that has not heard of the move can neither confirm itself nor decide anything. Likewise a
@@ -65,6 +67,8 @@
 //!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
 //!   its mesh to some other is quick. So a machine that is merely full costs nobody a seat. Beside one that
 //!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
+//! - *A zone's members and disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
+//!   and no disk that some side reaches goes before that is settled.
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]).
 //! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
 //!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).
@@ -91,6 +95,7 @@ mod history;
 mod knowledge;
 mod lineage;
 mod membership;
+mod minority;
 #[cfg(test)]
 mod model;
 mod observe;
@@ -104,6 +109,7 @@ mod upgrade;
 mod verdict;
 mod view;
 mod waits;
+mod zones;
 
 use std::io;
 
@@ -117,6 +123,7 @@ pub use format::{format, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use membership::{Membership, Published, join};
+pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
 pub use role::{Lives, Role, RoleChange};
@@ -124,6 +131,7 @@ pub use seats::VoteSeat;
 pub use upgrade::join_to_upgrade;
 pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};
 pub use waits::{DiskWait, Need, Waiting};
+pub use zones::{Indispensable, Zones};
 
 /// This incarnation is no longer a member, and never will be again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -179,4 +187,6 @@ pub enum Error {
     NotAdmitted,
     #[error(transparent)]
     Change(#[from] ProposeError),
+    #[error(transparent)]
+    Unopenable(#[from] Unopenable),
 }

@@ -39,6 +39,17 @@ impl Lineage {
         }
     }
 
+    /// Begins a history that is related to no other, and takes the place of this one. Its fork names the old origin.
+    pub fn break_away(&mut self, epoch: Epoch, origin: Token) {
+        let old = self.origin.replace(origin).expect("a formatted cluster has an origin");
+        self.fork(epoch, old, None);
+    }
+
+    /// Whether this history has broken away from `other`. However many votes that has, it then never prevails.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.origin != other.origin && self.forks.iter().any(|it| Some(it.proposer) == other.origin)
+    }
+
     /// Whether this history went on from before the stamp that some disk has `recorded`. The two have then
     /// parted within an epoch, which their records cannot show.
     pub fn has_given_up(&self, recorded: Stamp) -> bool {
@@ -76,7 +87,10 @@ impl Record {
 
 /// The newest record of the history that has the vote disks, or else of that on the most disks.
 pub(crate) fn prevailing<'a>(held: &[(DiskId, &'a Record)]) -> Option<&'a Record> {
-    let records = || held.iter().map(|&(_, record)| record);
+    let is_superseded =
+        |it: &Record| held.iter().any(|(_, new)| new.lineage.supersedes(&it.lineage));
+    let standing = Vec::from_iter(held.iter().map(|it| it.1).filter(|it| !is_superseded(it)));
+    let records = || standing.iter().copied();
     let relatives = |record: &'a Record| records().filter(move |it| it.is_related_to(record));
     let newest = records().filter(|it| relatives(it).all(|other| other.epoch() <= it.epoch()));
     newest.max_by_key(|it| (it.has_voters_among(held), relatives(it).count(), it.epoch()))

@@ -246,8 +246,14 @@ impl Scenario {
         let others = base.seated().filter(|seat| seat.token != me).cloned().map(fixture::unheard);
         let nodes = others.chain([fixture::healthy(own, BTreeMap::new(), &disks)]).collect();
         let hindsight = || fixture::hindsight(state.nodes[node].recorded);
-        let evidence =
-            Evidence { me, nodes, disks, expected_nodes: 1, alert_for: Default::default() };
+        let evidence = Evidence {
+            me,
+            nodes,
+            disks,
+            expected_nodes: 1,
+            alert_for: Default::default(),
+            ignores_zones: false,
+        };
         let draft = verdict::judge(base, &evidence, &Settings::default(), hindsight)?.record;
         self.propose(state, node, draft, evidence.disks)
     }

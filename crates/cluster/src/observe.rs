@@ -59,23 +59,7 @@ pub enum NodeState {
 
 /// Asks every disk once. One that does not answer costs [`Settings::suspicion`].
 pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, Error> {
-    let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
-    let mut surveys = survey_all(runtime, config, addresses).await;
-    let mut record = newest_record(&surveys)?;
-    if !record.as_ref().is_some_and(|it| it.holds_on_vote_majority(|id| answers(&surveys, id))) {
-        surveys.extend(survey_remembered(runtime, config, record.as_ref()).await);
-        record = newest_record(&surveys)?;
-    }
-    // An outdated configuration leads to an outdated record, and that to the disks added since.
-    while let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
-        let added = disks.iter().filter(|(id, _)| !surveys.contains_key(id));
-        let added = BTreeMap::from_iter(added.map(|(&id, disk)| (id, disk.address.clone())));
-        if added.is_empty() {
-            break;
-        }
-        surveys.extend(survey_all(runtime, config, added).await);
-        record = newest_record(&surveys)?;
-    }
+    let (mut surveys, mut record) = find_disks(runtime, config).await?;
     record.iter().for_each(|record| refuse_strangers(&mut surveys, record));
 
     let answered = |disk| surveys.get(&disk).and_then(|survey| survey.as_ref().ok());
@@ -106,7 +90,32 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
     })
 }
 
-type Surveys = BTreeMap<DiskId, Result<Survey, conclave_disk::Error>>;
+pub(crate) type Surveys = BTreeMap<DiskId, Result<Survey, conclave_disk::Error>>;
+
+/// Asks every disk that is configured, remembered or recorded, and finds the newest record.
+pub(crate) async fn find_disks(
+    runtime: &Runtime,
+    config: &Config,
+) -> Result<(Surveys, Option<Record>), Error> {
+    let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
+    let mut surveys = survey_all(runtime, config, addresses).await;
+    let mut record = newest_record(&surveys)?;
+    if !record.as_ref().is_some_and(|it| it.holds_on_vote_majority(|id| answers(&surveys, id))) {
+        surveys.extend(survey_remembered(runtime, config, record.as_ref()).await);
+        record = newest_record(&surveys)?;
+    }
+    // An outdated configuration leads to an outdated record, and that to the disks added since.
+    while let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
+        let added = disks.iter().filter(|(id, _)| !surveys.contains_key(id));
+        let added = BTreeMap::from_iter(added.map(|(&id, disk)| (id, disk.address.clone())));
+        if added.is_empty() {
+            break;
+        }
+        surveys.extend(survey_all(runtime, config, added).await);
+        record = newest_record(&surveys)?;
+    }
+    Ok((surveys, record))
+}
 
 pub(crate) async fn survey_all(
     runtime: &Runtime,
@@ -122,7 +131,7 @@ pub(crate) async fn survey_all(
     join_all(addresses.into_iter().map(survey)).await.into_iter().collect()
 }
 
-fn blank_or_old(surveys: &Surveys, view: &View) -> BTreeSet<DiskId> {
+pub(crate) fn blank_or_old(surveys: &Surveys, view: &View) -> BTreeSet<DiskId> {
     let headers = || surveys.values().flatten().map(|survey| &survey.header);
     let recorded = headers().map(|header| header.recorded).max().unwrap_or_default();
     let has_gone_back = |header: &&Header| {
@@ -168,7 +177,7 @@ pub(crate) fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> 
 }
 
 /// Takes the disks that hold another history than `record` for absent, as the members do.
-fn refuse_strangers(surveys: &mut Surveys, record: &Record) {
+pub(crate) fn refuse_strangers(surveys: &mut Surveys, record: &Record) {
     let is_related = |fence: &FenceRecord| {
         Record::decode(&fence.payload).is_ok_and(|held| held.is_related_to(record))
     };

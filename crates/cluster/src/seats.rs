@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, View};
+use crate::{Disk, View, Zones};
 
 /// With fewer failure groups than these, no quorum outlasts the loss of each.
 const GROUPS_MIN: usize = 3;
@@ -26,7 +26,7 @@ pub struct VoteSeat {
     /// online is no change, although it raises [`Disk::since`](crate::Disk::since). Nor is it one that the disk
     /// has come to count with its failure group, now that the seats span three.
     pub changed: Epoch,
-    /// The last epoch in which its disk, group or zone changed. What they were before is not known.
+    /// The last epoch in which its disk or group changed, or its zone with those. What they were before is not known.
     /// If that was no change, the disk was a group by itself.
     pub moved: Epoch,
 }
@@ -46,7 +46,7 @@ impl View {
         let is_narrow = self.are_seats_narrow();
         let zone_of = |disk: &Disk| match is_narrow {
             true => disk.failure_group,
-            false => self.zones.get(&disk.failure_group).copied().unwrap_or_default(),
+            false => self.zones.of_group(disk.failure_group),
         };
         let seat = |stored: &StoredSeat| {
             let StoredSeat { disk, online, changed, moved } = *stored;
@@ -130,6 +130,15 @@ impl View {
         }
     }
 
+    /// Zones only add to what a write must reach, so no seat has moved.
+    pub(crate) fn rezone_seats(&mut self, zones: Zones) {
+        let before = self.seats();
+        self.zones = zones;
+        for ((now, then), seat) in self.seats().into_iter().zip(before).zip(&mut self.vote_seats) {
+            seat.changed = if now == then { seat.changed } else { self.epoch };
+        }
+    }
+
     pub(crate) fn each_vote_disk_has_one_seat(&self) -> bool {
         let mut seated = Vec::from_iter(self.vote_seats.iter().map(|seat| seat.disk));
         seated.sort_unstable();
@@ -206,7 +215,7 @@ mod tests {
     #[test]
     fn with_under_three_failure_groups_disks_are_groups_and_hosts_are_zones() {
         let mut record = fixture::first_record(1, 4, &[]);
-        record.view.zones.insert(30, 7);
+        record.view.zones.put_group(30, 7);
         for (disk, group) in record.view.disks.values_mut().zip([10, 20, 30, 10]) {
             disk.failure_group = group;
         }

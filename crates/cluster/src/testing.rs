@@ -96,6 +96,7 @@ impl Shape {
                 .collect(),
             disks: (1..=self.disks).map(|number| (DiskId(number), disk(number))).collect(),
             remembered_disks: BTreeMap::new(),
+            zones: Default::default(),
             settings: self.settings.clone(),
         }
     }

@@ -7,6 +7,7 @@ use conclave_disk::{BootId, Endpoint, Stamp};
 use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::Zones;
 use crate::seats::StoredSeat;
 
 /// Who and what belongs to the cluster in one epoch.
@@ -38,8 +39,7 @@ pub struct View {
     /// It keeps this role for as long as it is a member.
     pub control: Member,
     pub disks: BTreeMap<DiskId, Disk>,
-    /// The zone of each failure group, unless that is zone 0. A zone's groups may all be lost together.
-    pub zones: BTreeMap<u16, u16>,
+    pub zones: Zones,
     /// See [`View::seats`].
     pub(crate) vote_seats: Vec<StoredSeat>,
     /// Their ids are never used again, so an outdated configuration cannot mistake one for another.

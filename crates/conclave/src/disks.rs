@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use conclave_cluster::View;
+use conclave_cluster::{View, Zones};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::config::{ByteSize, ConfigEdit, DiskConfig, Layout};
 use conclave_instance::{Deployment, Directory};
@@ -85,6 +85,9 @@ struct Place {
     /// The default is that of the host's other disks, or a new one if there is only one host.
     #[arg(long, value_name = "N")]
     failure_group: Option<u16>,
+    /// In a cluster with sites. The default is that of its failure group, or of its host.
+    #[arg(long, value_name = "N")]
+    site: Option<u16>,
     /// Give it no data, only a vote with the logs and the metadata. It may be small.
     #[arg(long)]
     vote_only: bool,
@@ -222,6 +225,8 @@ impl Operator<'_> {
         }
         disk.size = place.size.unwrap_or(disk.size);
         disk.failure_group = place.failure_group.unwrap_or(disk.failure_group);
+        let of_group = config.disks.iter().find(|it| it.failure_group == disk.failure_group);
+        disk.site = place.site.or(of_group.and_then(|it| it.site)).or(disk.site);
         if let Some(known) = known.filter(|known| view.disks.contains_key(&id) && **known != disk) {
             bail!("there is already a disk {id}, at {}; choose another id", known.address);
         }
@@ -251,6 +256,10 @@ impl Operator<'_> {
         }
         self.edit(&[ConfigEdit::PutDisk(disk.clone())])?;
         let outcome = async {
+            if let Some(site) = disk.site {
+                let put = |zones: &mut Zones| zones.put_group(disk.failure_group, site);
+                crate::sites::change(self.runtime, &self.deployment, put).await?;
+            }
             request.add = Some(new(self.bring_up(disk).await?));
             self.begin(request).await
         };

@@ -46,6 +46,16 @@ pub struct Shape {
     /// The size of each of those.
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().vote_disk_size)]
     vote_disk_size: ByteSize,
+    /// Stretch the cluster over sites, which count from 1. They are dealt out to the disks in turn,
+    /// as the hosts are. See docs/sites.md.
+    #[arg(long, value_name = "SITES", value_delimiter = ',', requires = "instance_sites")]
+    disk_sites: Vec<u16>,
+    /// The same for the instances.
+    #[arg(long, value_name = "SITES", value_delimiter = ',', requires = "disk_sites")]
+    instance_sites: Vec<u16>,
+    /// The same for --vote-hosts.
+    #[arg(long, value_name = "SITES", value_delimiter = ',', requires_all = ["disk_sites", "vote_hosts"])]
+    vote_sites: Vec<u16>,
     /// Whether all connections, of clients and between processes, use TLS.
     #[arg(long, value_enum, default_value_t = Tls::Auto)]
     tls: Tls,
@@ -73,6 +83,9 @@ impl Shape {
             disk_hosts: self.disk_hosts.clone(),
             vote_hosts: self.vote_hosts.clone(),
             vote_disk_size: self.vote_disk_size,
+            instance_sites: self.instance_sites.clone(),
+            disk_sites: self.disk_sites.clone(),
+            vote_sites: self.vote_sites.clone(),
             tls: match self.tls {
                 Tls::On => Some(true),
                 Tls::Off => Some(false),
@@ -96,6 +109,8 @@ pub fn create(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result
     let config = shape.layout().plan(ClusterId(runtime.random())).map_err(WrongUsage)?;
     directory.create(runtime, &config)?;
     let tolerance = Tolerance::of(&config.disks);
-    tolerance.warning().inspect(|warning| eprintln!("conclave: WARNING: {warning}"));
+    for warning in tolerance.warning().into_iter().chain(crate::sites::warning(&config)) {
+        eprintln!("conclave: WARNING: {warning}");
+    }
     Ok(tolerance)
 }

@@ -45,6 +45,9 @@ pub struct Newcomer {
     /// The machine that runs it.
     #[arg(long)]
     host: Option<String>,
+    /// In a cluster with sites. The default is that of its host.
+    #[arg(long, value_name = "N")]
+    site: Option<u16>,
     /// The size of its cache.
     #[arg(long, value_name = "SIZE")]
     cache: Option<ByteSize>,
@@ -87,6 +90,10 @@ impl Cluster<'_> {
                 instance.redo
             )
         })?;
+        if let Some(site) = instance.site {
+            crate::sites::change(self.runtime, &self.deployment, |it| it.put_node(id, site))
+                .await?;
+        }
         self.deployment.config = self.directory.edit_config(&edit)?;
         let process = Process::instance(self.directory, &instance);
         if self.is_run_by_up() && is_local(&process) {
@@ -113,6 +120,10 @@ impl Cluster<'_> {
         };
         instance.cache = newcomer.cache.unwrap_or(instance.cache);
         instance.redo = newcomer.redo.unwrap_or(instance.redo);
+        instance.site = newcomer.site.or(instance.site).or(config.site_of_host(host));
+        if instance.site.is_none() && !config.zones().is_empty() {
+            bail!(WrongUsage("the cluster has sites, so give the instance one with --site".into()));
+        }
         if model.id == id && instance != *model {
             bail!(
                 "there is already an instance {id}, on {} with other settings; choose another id, \

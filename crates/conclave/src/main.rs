@@ -15,6 +15,7 @@ mod scrub;
 mod secrets;
 mod serve;
 mod service;
+mod sites;
 mod standby;
 mod status;
 mod table;
@@ -82,6 +83,9 @@ enum Command {
     /// Add, remove or restart instances of a running cluster.
     #[command(subcommand)]
     Instances(instances::Command),
+    /// Stretch a running cluster over sites, or open a site that has lost most votes.
+    #[command(subcommand)]
+    Sites(sites::Command),
     /// Show who is in the cluster, and the state of each disk.
     Status {
         /// Print JSON.
@@ -194,6 +198,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
         Command::Top(arguments) => block_on(async |it| top::run(it, directory, arguments).await),
         Command::Instances(it) => block_on(async |runtime| it.run(runtime, directory).await),
+        Command::Sites(command) => block_on(async |it| sites::run(it, directory, command).await),
         Command::Env { instance } => print_environment(directory, instance),
         Command::Check(arguments) => {
             block_on(async |it| check::run(it, directory, arguments).await)

@@ -55,6 +55,13 @@ fn every_promise_holds_for_tenants_on_several_homes() {
 }
 
 #[test]
+fn every_promise_holds_while_sites_are_lost_and_cut_off() {
+    let verdict = run(&Round::new(Fault::OF_A_SITE));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn every_promise_holds_while_runs_are_written_and_freed() {
     let verdict = run(&Round::new(&[Fault::KillWhileFlushing, Fault::PauseReadingRuns]));
     println!("{verdict}");

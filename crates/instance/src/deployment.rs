@@ -75,6 +75,7 @@ impl Deployment {
             nodes: self.config.instances.iter().map(node).collect(),
             disks: disks.collect(),
             remembered_disks: self.remembered_disks.addresses(),
+            zones: self.config.zones(),
             settings: settings.clone(),
         }
     }

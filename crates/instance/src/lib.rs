@@ -38,6 +38,7 @@ mod role;
 mod roll_forward;
 pub mod scrub;
 mod settings;
+pub mod sites;
 mod stack;
 pub mod standby;
 pub mod status;

@@ -24,6 +24,7 @@ use crate::config::{Address, DiskConfig, InstanceConfig, Tolerance};
 use crate::homes::{GroupStatus, HomeStatus};
 use crate::monitor::Progress;
 use crate::scrub::Scrub;
+use crate::sites::SiteStatus;
 use crate::{Deployment, Stack};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +59,9 @@ pub struct Status {
     /// What the disks of the epoch can lose.
     #[serde(default)]
     pub tolerance: Tolerance,
+    /// Empty in a cluster without sites.
+    #[serde(default)]
+    pub sites: Vec<SiteStatus>,
     pub instances: Vec<InstanceStatus>,
     /// Empty unless the hub answered.
     #[serde(default)]
@@ -281,6 +285,7 @@ impl Status {
             stalled: progress_of(&instances).is_stalled(),
             runs: Runs::of(&instances),
             homes: HomeStatus::all(&instances),
+            sites: SiteStatus::all(&seen, &instances),
             ios_per_commit: progress_of(&instances).ios_per_commit(),
             lost_mirror_sets,
             disk_waits: disk_waits.collect(),

@@ -16,8 +16,12 @@ pub(crate) const SEATS_MAX: u8 = 5;
 /// So many copies outlast one group that lies and another that cannot tell.
 const COPIES: u32 = 3;
 
-const SHORTCUTS: [Bug; 3] =
-    [Bug::AnyThreeMakeAQuorum, Bug::SealerTrustsEveryDisk, Bug::SealerForgetsAbsences];
+const SHORTCUTS: [Bug; 4] = [
+    Bug::AnyThreeMakeAQuorum,
+    Bug::SealerTrustsEveryDisk,
+    Bug::SealerForgetsAbsences,
+    Bug::QuorumIgnoresZones,
+];
 
 /// The view by which something was written. Its writer goes by no older one afterwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,7 +80,9 @@ impl Quorum {
         let have = have & online;
         // Otherwise the pages of a zone that outlives the others could hold half of a commit.
         let is_in_its_zone = |seat: VoteSeat| {
-            !seat.zone_holds_data || have & self.those(|it| it.zone == seat.zone) != 0
+            self.shortcut == Some(Bug::QuorumIgnoresZones)
+                || !seat.zone_holds_data
+                || have & self.those(|it| it.zone == seat.zone) != 0
         };
         self.is_met(have, online) && self.online_seats().all(is_in_its_zone)
             || self.shortcut == Some(Bug::AnyThreeMakeAQuorum) && have.count_ones() >= COPIES
@@ -85,6 +91,9 @@ impl Quorum {
     /// Whether a log block may have been durable although these seats `deny` it. The block before it
     /// was written by the seating `since`.
     pub(crate) fn may_have_been_durable(&self, deny: SeatSet, since: Seating) -> bool {
+        if self.is_minority_of(since) {
+            return self.those(|_| true) & !deny != 0;
+        }
         let all_moved = self.those(|seat| seat.moved > since.epoch);
         // Each of these was a group by itself, until the seats came to span three.
         let regrouped = all_moved & self.those(|seat| seat.changed <= since.epoch);
@@ -118,7 +127,16 @@ impl Quorum {
 
     /// The same for a write that waits for every seat that is online.
     pub(crate) fn may_have_reached_all(&self, deny: SeatSet, since: Seating) -> bool {
-        self.in_any_history(deny, since, |have, online| have == online)
+        match self.is_minority_of(since) {
+            true => deny == 0,
+            false => self.in_any_history(deny, since, |have, online| have == online),
+        }
+    }
+
+    /// Whether these seats are a [`Minority`](conclave_cluster::Minority) that has been opened since `then`. The operator
+    /// has given up what only the others had, so each of these is believed.
+    fn is_minority_of(&self, then: Seating) -> bool {
+        self.seats.len() < COPIES as usize && self.seats.len() < then.seats.into()
     }
 
     /// Tries each liar, and each seat that has changed both as online and as offline.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_cluster::{Change, Membership, ProposeError, View};
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_types::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
@@ -32,6 +32,9 @@ pub async fn format(
     }
     let root = Root::new(settings.extent_size, runtime.random() as u32)?;
     let mut geometry = Geometry::of(&view, settings.extent_size);
+    if runtime.planted(Bug::MirrorsIgnoreZones) {
+        geometry.disks.values_mut().for_each(|disk| disk.zone = 0);
+    }
     geometry.pairs = geometry.choose_pairs();
     if geometry.pairs.is_empty() {
         return Err(Error::TooFewFailureGroups(2));

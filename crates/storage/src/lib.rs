@@ -57,6 +57,8 @@
 //!     The old disk keeps its rings until they are whole on the new seats too.
 //! 13. **No timer gives up the last copy of anything.** A disk that stays away loses its vote, and later its copies, but only
 //!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
+//! 14. **If there are zones, every new pair spans two.** Copies never leave a zone that is away as a whole. Its votes do,
+//!     and come back (`reshape::votes`).
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, but lacks a member's receipt (`mirror::receipts`), and the cluster starts cold.

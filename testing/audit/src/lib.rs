@@ -217,6 +217,7 @@ impl Round {
             instances: self.instances,
             disks,
             failure_groups,
+            has_sites: self.has_any(Fault::OF_A_SITE),
             cache: if self.placement == Placement::Spread { 16 * MIB } else { 512 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {
@@ -228,6 +229,9 @@ impl Round {
                 ),
                 always_divide: (self.placement == Placement::Ranges).then_some(true),
                 delta: Some(ByteSize(MIB / 4)),
+                move_votes_after_seconds: self
+                    .has_any(Fault::OF_A_SITE)
+                    .then_some(faults::VOTE_PATIENCE_SECONDS),
                 move_copies_after_seconds: has(Fault::LoseDisksInTurn).then_some(12),
                 checkpoint_interval_seconds: self
                     .has_any(Fault::OF_A_LONE_COPY)

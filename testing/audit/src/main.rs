@@ -186,6 +186,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         Fault::OF_MIGRATIONS,
         Fault::OF_A_GROUP,
         Fault::OF_A_MACHINE,
+        Fault::OF_A_SITE,
         &[OldVoteMajority; 3],
         &[HundredsOfEpochs],
         &[LoseDisksInTurn],

@@ -91,6 +91,8 @@ pub struct Options {
     pub disks: u16,
     /// Each disk has a failure group of its own, but for those beyond this, which share the last.
     pub failure_groups: u16,
+    /// Odd numbers are at site 1, and even ones at site 2. One more disk votes at site 3.
+    pub has_sites: bool,
     /// The files are sparse, so only what is written takes space.
     pub disk_size: u64,
     pub cache: u64,
@@ -118,6 +120,7 @@ impl Default for Options {
             instances: 3,
             disks: 6,
             failure_groups: u16::MAX,
+            has_sites: false,
             disk_size: 4 << 30,
             cache: 64 << 20,
             redo: 64 << 20,
@@ -166,7 +169,7 @@ impl Testbed {
         let root = tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory");
         let directory = Directory::new(root.path().join("cluster"));
         let (subnet, claim) = claim_subnet();
-        let layout = Layout {
+        let mut layout = Layout {
             instances: options.instances,
             disks: options.disks,
             disk_size: ByteSize(options.disk_size),
@@ -179,6 +182,10 @@ impl Testbed {
             tls: Some(options.tls),
             ..Layout::default()
         };
+        if options.has_sites {
+            (layout.vote_hosts, layout.vote_sites) = (layout.disk_hosts.clone(), vec![3]);
+            (layout.instance_sites, layout.disk_sites) = (vec![1, 2], vec![1, 2]);
+        }
         with_runtime(|runtime| {
             let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");
             config.instances.iter_mut().for_each(|instance| instance.threads = options.threads);

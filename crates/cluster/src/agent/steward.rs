@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_disk::{Ballot, BootId, ControlClient, Pending, Vote};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_types::{Epoch, Level};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,10 +21,11 @@ impl Agent {
         let mut wanting: Option<(Epoch, Instant)> = None;
         loop {
             let (alarm, now) = (self.alarm.get(), self.runtime.now());
-            let Some((base, evidence)) = self.know(|knowledge| knowledge.evidence()) else {
+            let Some((base, mut evidence)) = self.know(|knowledge| knowledge.evidence()) else {
                 self.rest(alarm).await;
                 continue;
             };
+            evidence.ignores_zones = self.runtime.planted(Bug::SplitIgnoresZones);
             // Until all disks have had their time, this may be the record of one that missed the upgrade.
             if base.view.level < Level::PREVIOUS
                 && self.know(|knowledge| knowledge.node) != FORMATTER

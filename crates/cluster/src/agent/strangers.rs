@@ -69,13 +69,19 @@ impl Agent {
     /// A newcomer believes the first disk that answers, which may have been the odd one out.
     fn note_stranger(&self, disk: DiskId, record: Record) {
         let believed = self.record.get().filter(|_| self.settled.get().is_none());
+        let known = self.record.get().map(|it| it.lineage.clone()).unwrap_or_default();
+        if known.supersedes(&record.lineage) {
+            return;
+        }
         let mut strangers = self.strangers.lock();
         strangers.held.insert(disk, record);
         let held = Vec::from_iter(strangers.held.iter().map(|(&disk, record)| (disk, record)));
         // Its own vote disks may have been added since, and this node asks only those of the record that it believes.
         let displaces =
             |record: &Record| believed.as_ref().is_some_and(|it| record.has_voters_of(it, &held));
-        let right = prevailing(&held).filter(|it| it.has_voters_among(&held) || displaces(it));
+        let right = prevailing(&held).filter(|it| {
+            it.has_voters_among(&held) || displaces(it) || it.lineage.supersedes(&known)
+        });
         let right = right.cloned();
         if right.is_some() {
             strangers.right_record = right;

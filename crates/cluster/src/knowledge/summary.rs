@@ -96,7 +96,8 @@ impl Knowledge {
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
         let disks = self.disk_evidence(&record);
         let alert_for = self.haste.alert_for(self.now);
-        Some((record, Evidence { me: self.token, nodes, disks, expected_nodes, alert_for }))
+        let (me, ignores_zones) = (self.token, false);
+        Some((record, Evidence { me, nodes, disks, expected_nodes, alert_for, ignores_zones }))
     }
 
     pub fn hindsight(&self, wall_clock: SystemTime) -> Hindsight {

@@ -33,7 +33,7 @@ fn full_record() -> Record {
     record.view.timeline = Timeline { id: 0xabc, parent: Some(0xdef), since: Epoch(1) };
     record.view.demotion = Some(Demotion { since: Epoch(2), successor: 0x123 });
     (record.view.founded, record.view.founding_id) = (Epoch(1), 99);
-    record.view.zones.insert(4, 8);
+    record.view.zones.put_group(4, 8);
     record.lineage.fork(Epoch(2), Token(11), Some(Stamp { epoch: Epoch(1), count: 9 }));
     use {DiskEvent as D, Reason as R};
     let slow = [Slowness::Late, Slowness::Starved, Slowness::Stuck].map(R::Slow);

@@ -140,7 +140,7 @@ convert! {
         timeline: Timeline::default(),
         demotion: None,
         disks: map_values(old.disks, Disk::from),
-        zones: BTreeMap::new(),
+        zones: Default::default(),
         vote_seats: Vec::new()
     },
     |new| {

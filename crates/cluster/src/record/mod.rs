@@ -108,7 +108,7 @@ impl Record {
             latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
-            zones: BTreeMap::new(),
+            zones: Default::default(),
             vote_seats: Vec::new(),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),

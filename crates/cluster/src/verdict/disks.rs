@@ -23,6 +23,10 @@ pub(super) struct Move {
 }
 
 impl Move {
+    pub fn takes_a_disk_from(&self, node: &NodeEvidence, settings: &Settings) -> bool {
+        self.state == DiskState::Offline && !node.disk(self.disk).is_lost(settings)
+    }
+
     pub fn apply(self, draft: &mut Record) {
         let entry = draft.move_disk(self.disk, self.state, self.event);
         let Some(shown) = self.shown else { return };

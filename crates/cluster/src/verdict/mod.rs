@@ -39,11 +39,13 @@ pub(crate) fn judge(
     settings: &Settings,
     hindsight: impl FnOnce() -> Hindsight,
 ) -> Option<Verdict> {
-    let Roll { evicted, staying, mut admitted } = nodes::call_roll(base, evidence, settings);
+    let Roll { evicted, staying, mut admitted, contenders } =
+        nodes::call_roll(base, evidence, settings);
     // Members speak for the cluster. Newcomers do only when no member is left.
     let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
     let rank = judges.iter().position(|node| node.seat.token == evidence.me)?;
-    let moves = disks::review(base, &evidence.disks, judges, settings);
+    let mut moves = disks::review(base, &evidence.disks, judges, settings);
+    moves.retain(|it| !contenders.iter().any(|node| it.takes_a_disk_from(node, settings)));
     // A judge that could not fence the epoch admits nobody. If it is the one that is cut off, the
     // newcomers would be members of a cluster that cannot work, and could not found a better one.
     if disks::keeps_a_lost_disk(&base.view, &evidence.disks, &moves, settings) {

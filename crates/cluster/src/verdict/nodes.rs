@@ -24,6 +24,8 @@ pub(super) struct Roll<'a> {
     pub evicted: Vec<Eviction>,
     pub staying: Vec<&'a NodeEvidence>,
     pub admitted: Vec<&'a NodeEvidence>,
+    /// See [`Court::contenders`].
+    pub contenders: Vec<&'a NodeEvidence>,
 }
 
 pub(super) struct Eviction {
@@ -50,6 +52,7 @@ pub(super) fn call_roll<'a>(
     court.evict_those_that_miss_a_disk(&mut roll);
     court.evict_those_without_blocks(&mut roll);
     court.evict_the_slow(&mut roll);
+    roll.contenders = court.contenders(&roll.staying);
     roll.admitted = court.admit(&roll.staying, newcomers);
     roll
 }
@@ -195,7 +198,7 @@ impl Court<'_> {
             };
             let is_silent_on_disks = pivot.vote_silence >= limit / 2;
             // Of two that both reach the disks, the lower number stays, whichever is pivotal.
-            let is_outnumbered = others().count() > 1;
+            let is_outnumbered = others().count() > 1 && !self.minds_zones();
             let reason = if is_silent_on_disks { Reason::Silent } else { Reason::Partitioned };
             (others().all(is_witness) && (is_silent_on_disks || is_outnumbered))
                 .then_some((reason, silence))
@@ -285,7 +288,31 @@ impl Court<'_> {
         let all: Vec<_> = group.iter().map(|node| node.seat.member).collect();
         let voting = group.iter().filter(|node| self.has_votes(node));
         let voting: Vec<_> = voting.map(|node| node.seat.member).collect();
-        (voting.len(), Reverse(voting), all.len(), Reverse(all))
+        let has_all_it_needs =
+            self.minds_zones() && group.iter().all(|it| self.could_work_alone(it));
+        (has_all_it_needs, voting.len(), Reverse(voting), all.len(), Reverse(all))
+    }
+
+    /// Between zones a split takes disks along, so the larger side may be unable to work.
+    fn minds_zones(&self) -> bool {
+        !self.base.view.zones.is_empty() && !self.evidence.ignores_zones
+    }
+
+    /// Whether every disk that `node` has lost could go offline.
+    fn could_work_alone(&self, node: &NodeEvidence) -> bool {
+        let view = &self.base.view;
+        let reaches = |disk| !node.disk(disk).is_lost(self.settings);
+        self.has_votes(node)
+            && view.group().all(|(id, _)| reaches(id) || view.is_covered(id, reaches))
+    }
+
+    /// The members that may yet win a split between zones, so that the disks which they reach must stay for now.
+    fn contenders<'n>(&self, members: &[&'n NodeEvidence]) -> Vec<&'n NodeEvidence> {
+        let voting =
+            || members.iter().copied().filter(|it| self.minds_zones() && self.has_votes(it));
+        let is_cut = |a, b| self.silence_between(a, b, false) >= self.settings.suspicion;
+        let is_split = voting().any(|a| voting().any(|b| is_cut(a, b)));
+        voting().filter(|_| is_split).collect()
     }
 
     /// A member that cannot reach a disk which the judge reaches. Had most members lost the disk,

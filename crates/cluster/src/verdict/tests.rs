@@ -29,6 +29,7 @@ fn survivors(count: u16, judge: u16, contact: impl Fn(u16, u16) -> Contact) -> O
         disks,
         expected_nodes: 0,
         alert_for: fixture::AGES,
+        ignores_zones: false,
     };
     let hindsight = || fixture::hindsight(Stamp::default());
     let verdict = super::judge(&base, &evidence, &Settings::default(), hindsight)?;
@@ -171,7 +172,8 @@ fn a_formatter_is_admitted_only_before_any_node_has_been() {
         let formatter = fixture::healthy(fixture::seat(&base, 0), BTreeMap::new(), &disks);
         let (me, alert_for) = (formatter.seat.token, fixture::AGES);
         let nodes = base.seated().cloned().map(fixture::unheard).chain([formatter]).collect();
-        let evidence = Evidence { me, nodes, disks, expected_nodes: 0, alert_for };
+        let evidence =
+            Evidence { me, nodes, disks, expected_nodes: 0, alert_for, ignores_zones: false };
         let hindsight = || fixture::hindsight(Stamp::default());
         super::judge(&base, &evidence, &Settings::default(), hindsight).is_some()
     };

@@ -116,7 +116,7 @@ fn about_votes(status: &Status) -> Option<String> {
     let line = if !status.vote_majority && !blank.is_empty() {
         return Some(format!(
             "Too few disks can vote, since these came back blank or old: {}. The cluster waits until \
-             most vote disks run on their right devices. If those are lost, restore a backup.",
+             most vote disks run on their right devices. If those are lost, restore a backup, or see `conclave sites open`.",
             blank.join(", ")
         ));
     } else if !status.vote_majority {
@@ -128,7 +128,8 @@ fn about_votes(status: &Status) -> Option<String> {
                  the cluster waits for {disks}."
             ),
             _ => format!(
-                "Most vote disks do not answer. The cluster waits until they do: bring back {disks}."
+                "Most vote disks do not answer. The cluster waits until they do: bring back {disks}. \
+                 If they are lost for good, see `conclave sites open`."
             ),
         });
     } else if is_starting && status.disks.iter().any(|disk| disk.unreachable.is_some()) {
@@ -338,7 +339,10 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
             ByteSize(runs.debt_bytes)
         )
     });
-    failing.chain(full).chain(behind).chain(status.tolerance.warning()).collect()
+    let sites = status.sites.iter().filter(|_| status.serving == Some(true));
+    let layout =
+        status.tolerance.warning().into_iter().chain(sites.filter_map(crate::sites::advice));
+    failing.chain(full).chain(behind).chain(layout).collect()
 }
 
 fn about_engines(status: &Status) -> Option<String> {

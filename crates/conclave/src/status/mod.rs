@@ -68,6 +68,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         ),
     ]
     .join("\n")
+        + &crate::sites::describe(&status.sites).map_or(String::new(), |table| format!("\n{table}"))
         + &homes::describe(&status.homes).map_or(String::new(), |table| format!("\n{table}"))
 }
 

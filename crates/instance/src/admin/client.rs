@@ -195,6 +195,11 @@ impl Session {
         self.call(Request::RaiseLevel { level, instances }, REPEATABLE_PATIENCE).await
     }
 
+    /// Gives the cluster its zones. Only an instance of release 0.4 or later knows this request.
+    pub async fn set_zones(&mut self, zones: conclave_cluster::Zones) -> Result<(), Error> {
+        self.call(Request::SetZones(zones), REPEATABLE_PATIENCE).await
+    }
+
     /// The rebalancing that is under way, if any.
     pub async fn rebalancing(&mut self) -> Result<Option<Rebalancing>, Error> {
         self.call(Request::Rebalancing, REPEATABLE_PATIENCE).await

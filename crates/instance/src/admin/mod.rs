@@ -119,6 +119,7 @@ enum Request {
     Scrub(Order),
     RaiseLevel { level: Level, instances: BTreeSet<NodeId> },
     Standby(conclave_standby::Order),
+    SetZones(conclave_cluster::Zones),
 }
 
 /// Holds the encoding of the request's own kind of answer.

@@ -185,6 +185,10 @@ impl Attachment {
                 let change = conclave_cluster::Change::RaiseLevel { level, instances };
                 done(self.stack.membership.propose(change).await?.level)
             }
+            Request::SetZones(zones) => {
+                self.stack.membership.propose(conclave_cluster::Change::SetZones(zones)).await?;
+                done(())
+            }
             Request::List => done(group.list_all().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

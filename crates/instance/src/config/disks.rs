@@ -4,7 +4,7 @@
 use conclave_cluster::View;
 use conclave_types::DiskId;
 
-use super::{Address, ByteSize, Config, ConfigEdit, DiskConfig};
+use super::{Address, ByteSize, Config, ConfigEdit, DiskConfig, InstanceConfig};
 
 impl Config {
     /// The disks of `view`, and those that are configured but have yet to be added, in order of id.
@@ -12,9 +12,10 @@ impl Config {
         let recorded = view.disks.iter().filter_map(|(&id, disk)| {
             let (vote, vote_only, failure_group) =
                 (disk.vote, !disk.holds_data, disk.failure_group);
+            let site = Some(view.zone_of(id)).filter(|zone| *zone != 0);
             Some(match self.disk(id) {
                 Some(configured) => {
-                    DiskConfig { vote, vote_only, failure_group, ..configured.clone() }
+                    DiskConfig { vote, vote_only, failure_group, site, ..configured.clone() }
                 }
                 None => DiskConfig {
                     id,
@@ -22,6 +23,7 @@ impl Config {
                     monitor: None,
                     size: ByteSize(disk.capacity).max(super::DISK_SIZE_MIN),
                     failure_group,
+                    site,
                     vote,
                     vote_only,
                     path: None,
@@ -41,11 +43,22 @@ impl Config {
         view.disks.keys().all(is_listed) && !view.removed_disks.iter().any(is_listed)
     }
 
-    /// What it takes to bring the list of disks up to date with `view`.
+    /// What it takes to bring the list of disks, and the sites, up to date with `view`.
     pub fn edits_for(&self, view: &View) -> Vec<ConfigEdit> {
         let removed = view.removed_disks.iter().copied().filter(|id| self.disk(*id).is_some());
-        let changed = self.disks_in(view).into_iter().filter(|it| self.disk(it.id) != Some(it));
-        removed.map(ConfigEdit::RemoveDisk).chain(changed.map(ConfigEdit::PutDisk)).collect()
+        let mut disks = self.disks_in(view);
+        // A minority that has just been opened has fewer votes than the file may list.
+        for disk in disks.iter_mut().filter(|_| view.vote_disks().count() < 3) {
+            disk.vote = self.disk(disk.id).is_some_and(|it| it.vote);
+        }
+        let changed = disks.into_iter().filter(|it| self.disk(it.id) != Some(it));
+        let moved = self.instances.iter().filter_map(|instance| {
+            let site = Some(view.zones.of_node(instance.id));
+            let site = site.filter(|&zone| zone != 0 && view.data_disks_in(zone).next().is_some());
+            (site != instance.site).then(|| InstanceConfig { site, ..instance.clone() })
+        });
+        let of_disks = removed.map(ConfigEdit::RemoveDisk).chain(changed.map(ConfigEdit::PutDisk));
+        of_disks.chain(moved.map(ConfigEdit::PutInstance)).collect()
     }
 
     /// A disk that `init` might have made next: on `host`, or else beside the disk that it `replaces`,
@@ -78,6 +91,7 @@ impl Config {
             size: model.size,
             failure_group: (replaced.filter(is_there).or(neighbour))
                 .map_or(unused_group, |disk| disk.failure_group),
+            site: self.site_of_host(host).or(replaced.filter(is_there).and_then(|it| it.site)),
             vote: false,
             vote_only: model.vote_only,
             path: None,

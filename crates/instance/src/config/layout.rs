@@ -38,6 +38,10 @@ pub struct Layout {
     /// Each gets one more disk, which holds only a vote.
     pub vote_hosts: Vec<String>,
     pub vote_disk_size: ByteSize,
+    /// These are dealt out in turn, as the hosts are. All are empty in a cluster without sites.
+    pub instance_sites: Vec<u16>,
+    pub disk_sites: Vec<u16>,
+    pub vote_sites: Vec<u16>,
     /// Unless this says otherwise, TLS is on if any host is not loopback.
     pub tls: Option<bool>,
 }
@@ -56,6 +60,9 @@ impl Default for Layout {
             disk_hosts: vec!["127.0.0.1".into()],
             vote_hosts: Vec::new(),
             vote_disk_size: ByteSize(32 << 30),
+            instance_sites: Vec::new(),
+            disk_sites: Vec::new(),
+            vote_sites: Vec::new(),
             tls: None,
         }
     }
@@ -75,7 +82,8 @@ impl Layout {
             (0..self.disks).map(|index| self.disk(&self.disk_hosts, index)).collect();
         for (index, host) in (self.disks..).zip(&self.vote_hosts) {
             let disk = self.disk(std::slice::from_ref(host), index);
-            disks.push(DiskConfig { size: self.vote_disk_size, vote_only: true, ..disk });
+            let site = dealt(&self.vote_sites, index - self.disks);
+            disks.push(DiskConfig { size: self.vote_disk_size, vote_only: true, site, ..disk });
         }
         group_by_host(&mut disks);
         spread_votes(&mut disks);
@@ -109,6 +117,10 @@ impl Layout {
             Err(format!("the port must be from 1 to {}", u16::MAX - ALL_PORTS))
         } else if self.instance_hosts.is_empty() || self.disk_hosts.is_empty() {
             Err("a list of hosts is empty".into())
+        } else if self.instance_sites.is_empty() && !self.disk_sites.is_empty() {
+            Err("the instances need sites too, since the disks have them".into())
+        } else if self.vote_sites.len() > self.vote_hosts.len() {
+            Err("there are more sites than hosts for votes".into())
         } else if let Some(host) = hosts.find(|host| !Address::is_host(host)) {
             Err(format!("`{host}` is not a host name or an IP address"))
         } else {
@@ -142,6 +154,7 @@ impl Layout {
             cache: self.cache,
             redo: self.redo.unwrap_or_else(|| self.default_redo()),
             threads: None,
+            site: dealt(&self.instance_sites, index),
         }
     }
 
@@ -152,11 +165,16 @@ impl Layout {
             monitor: Some(self.address(hosts, DISK_MONITOR_PORTS, index)),
             size: self.disk_size,
             failure_group: index + 1,
+            site: dealt(&self.disk_sites, index),
             vote: false,
             vote_only: false,
             path: None,
         }
     }
+}
+
+fn dealt(sites: &[u16], index: u16) -> Option<u16> {
+    sites.iter().copied().cycle().nth(index.into())
 }
 
 /// Gives each host's disks one failure group, unless there is only one host.
@@ -170,7 +188,7 @@ fn group_by_host(disks: &mut [DiskConfig]) {
     }
 }
 
-/// Five disks vote. Three do if there are no five, or if only that keeps one group from having most votes.
+/// Five disks vote, of each site in turn. Three do if there are no five, or if only that keeps one group from having most votes.
 fn spread_votes(disks: &mut [DiskConfig]) {
     let votes_beside = |voters: &[usize], index: usize| {
         voters.iter().filter(|&&it| disks[it].failure_group == disks[index].failure_group).count()
@@ -178,7 +196,13 @@ fn spread_votes(disks: &mut [DiskConfig]) {
     let mut voters = Vec::new();
     while voters.len() < VOTES_MAX.min(disks.len()) {
         let others = (0..disks.len()).filter(|index| !voters.contains(index));
-        voters.extend(others.min_by_key(|&it| (!disks[it].vote_only, votes_beside(&voters, it))));
+        let demerit = |&index: &usize| {
+            let is_there = |other: &DiskConfig| other.site == disks[index].site;
+            let in_site = voters.iter().filter(|&&it: &&usize| is_there(&disks[it])).count();
+            let lacks_data = disks.iter().all(|it| it.vote_only || !is_there(it));
+            (in_site, lacks_data, !disks[index].vote_only, votes_beside(&voters, index))
+        };
+        voters.extend(others.min_by_key(demerit));
     }
     let is_spread = |all: &[usize]| all.iter().all(|&it| 2 * votes_beside(all, it) < all.len());
     let three_are_better =

@@ -5,6 +5,7 @@ mod disks;
 mod edit;
 mod layout;
 mod parse;
+mod sites;
 mod size;
 mod tolerance;
 
@@ -117,6 +118,8 @@ pub struct InstanceConfig {
     pub redo: ByteSize,
     /// Worker threads. The default depends on the machine's cores, and on who shares them.
     pub threads: Option<usize>,
+    /// See [`DiskConfig::site`].
+    pub site: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +133,8 @@ pub struct DiskConfig {
     pub size: ByteSize,
     /// Disks with the same number may fail together, so they never mirror each other.
     pub failure_group: u16,
+    /// All that has the same number, from 1 on, may be lost together. Either every disk has one, or none has.
+    pub site: Option<u16>,
     pub vote: bool,
     /// It holds no pages or runs, only a vote and the logs and metadata that go with one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -177,7 +182,7 @@ impl InstanceConfig {
             return Err(format!("`{host}` is not a host name or an IP address"));
         }
         check_id(id.0, INSTANCES_MAX, &mut BTreeSet::new())?;
-        let mut sibling = Self { id, ..self.clone() };
+        let mut sibling = Self { id, site: None, ..self.clone() };
         for address in sibling.addresses_mut() {
             let port = i32::from(address.port) + i32::from(id.0) - i32::from(self.id.0);
             let port = u16::try_from(port).map_err(|_| format!("there is no port {port}"))?;

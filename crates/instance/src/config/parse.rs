@@ -72,6 +72,7 @@ impl Config {
                 (Place::Disk(index), (key, format!("disk {}: {why}", disk.id)))
             })?;
         }
+        self.check_sites().map_err(|(place, why)| (place, ("id", why)))?;
         let votes = self.disks.iter().filter(|disk| disk.vote).count();
         let groups: BTreeSet<u16> = self
             .disks

@@ -97,6 +97,10 @@ impl Clients {
         Self { tasks: instances.flat_map(|it| [it, it]).map(start).collect(), is_stopped }
     }
 
+    pub fn stop(&self) {
+        self.is_stopped.set(true);
+    }
+
     /// Checks that the table has what they were told, and returns how often they were not.
     pub async fn finish(self, cluster: &SimulatedCluster) -> i64 {
         self.is_stopped.set(true);
@@ -119,7 +123,11 @@ async fn count(cluster: SimulatedCluster, instance: u16, rows: u64, stop: Watche
         let Ok(mut connection) = connect(&cluster, instance).await else { continue };
         while !stop.get() {
             let update = [increment(1 + world.random_in(0..rows)).into()];
-            match connection.query(&update).await.as_ref().map(code) {
+            match unless_restarted(&cluster, instance, connection.query(&update))
+                .await
+                .as_ref()
+                .map(code)
+            {
                 Ok(None) => tally.committed += 1,
                 Ok(Some(DRAINED | "57P03")) => break,
                 Ok(Some("08007")) | Err(_) => {
@@ -132,6 +140,22 @@ async fn count(cluster: SimulatedCluster, instance: u16, rows: u64, stop: Watche
         }
     }
     tally
+}
+
+/// A machine that loses power closes no connection. Its clients find that out as TCP's keepalive would.
+async fn unless_restarted(
+    cluster: &SimulatedCluster,
+    instance: u16,
+    query: impl Future<Output = std::io::Result<Reply>>,
+) -> std::io::Result<Reply> {
+    let (mut query, starts) = (std::pin::pin!(query), cluster.node(instance).starts());
+    loop {
+        match cluster.world.runtime().timeout(PATIENCE / 3, &mut query).await {
+            Ok(reply) => return reply,
+            Err(_) if cluster.node(instance).starts() == starts => {}
+            Err(_) => return Err(std::io::ErrorKind::ConnectionReset.into()),
+        }
+    }
 }
 
 async fn restart(cluster: &SimulatedCluster, id: u16) {

@@ -364,7 +364,7 @@ impl Faults {
         }
     }
 
-    async fn any_passing_fault(&self) {
+    pub async fn any_passing_fault(&self) {
         self.run.sleep_up_to(*self.world.choose(&[MILLISECOND, 2 * SECOND])).await;
         self.work_up_to_it().await;
         let fault: BoxFuture<()> = match self.run.below(23) {

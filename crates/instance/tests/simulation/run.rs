@@ -162,7 +162,8 @@ impl Run {
     pub fn new(cluster: SimulatedCluster, shape: Shape) -> Self {
         let (world, runtime) = (cluster.world.clone(), cluster.world.runtime());
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
-        let is_reshaping = Watched::new(world.seed() % 3 == 1);
+        let is_reshaping =
+            Watched::new(world.seed() % 3 == 1 && shape.layout.disk_sites.is_empty());
         let (is_calm, troubles) = (Watched::new(false), Arc::default());
         let reshaping_plan = Watched::default();
         Self {

@@ -141,7 +141,18 @@ impl Succession {
                     .map_or(it.is_ready, |it| it.stands_in_for == Some(home)),
                 ..it
             };
-            let standbys = Standbys::of(last.standbys.on_duty(view).take(most).map(review));
+            // One that was named while the other zones were away gives way to a member of those.
+            let is_taken = |it| {
+                routes
+                    .backings
+                    .values()
+                    .flat_map(|it| it.standbys.all())
+                    .any(|standby| standby.member == it)
+            };
+            let has_better = view.on_duty().any(|it| are_apart(view, home, it) && !is_taken(it));
+            let stays = |it: &Standby| !has_better || are_apart(view, home, it.member);
+            let standbys =
+                Standbys::of(last.standbys.on_duty(view).filter(stays).take(most).map(review));
             let has_settled = tenure.intervals > INTERVALS_OF_SETTLING || own.is_leaving;
             // One at a time, as each borrows all the pages in use.
             if has_settled && standbys.all().count() < most && standbys.all().all(|it| it.is_ready)
@@ -172,12 +183,18 @@ impl Tenure {
     }
 }
 
-/// Those that are no homes have more to spare, and are named first.
+/// Whether the loss of one zone leaves one of the two.
+fn are_apart(view: &View, one: Member, other: Member) -> bool {
+    view.zones.of_node(one.node) != view.zones.of_node(other.node)
+}
+
+/// Those of another zone are named first, and then those that are no homes, which have more to spare.
 fn name_standby(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &View) {
     let taken =
         BTreeSet::from_iter(backings.values().flat_map(|it| it.standbys.all()).map(|it| it.member));
     let free = view.on_duty().filter(|it| *it != home && !taken.contains(it));
-    let mut named = free.max_by_key(|it| (!backings.contains_key(it), *it));
+    let mut named =
+        free.max_by_key(|it| (are_apart(view, home, *it), !backings.contains_key(it), *it));
     // All the others stand by for each other, so it joins their ring.
     if named.is_none()
         && !taken.contains(&home)

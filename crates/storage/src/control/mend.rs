@@ -16,15 +16,25 @@ use super::Control;
 use crate::headroom::leave_headroom;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
-use crate::reshape::{Candidate, mended_votes};
+use crate::reshape::{Candidate, Overdue, mended_votes};
 use crate::{BlockFormat, Error, File, Kind, Placement, Purpose, Reshape};
 
 /// After so many pauses, what could not be mended is tried again.
 pub(super) const PAUSES_BEFORE_RETRY: u32 = 20;
 
+/// A vote waits so many times longer to leave its zone than to leave its disk.
+const ZONE_PATIENCE_FACTOR: u32 = 6;
+
 /// Whether `votes` leaves out a vote disk that is offline.
 pub(super) fn is_rescue(view: &View, votes: &BTreeSet<DiskId>) -> bool {
     view.vote_disks().any(|disk| !votes.contains(&disk) && !view.disks[&disk].in_group())
+}
+
+/// As when a cluster has just been given its zones.
+fn has_a_pair_within_a_zone(view: &View) -> bool {
+    let is_within =
+        |set: &Vec<DiskId>| set.iter().all(|&it| view.zone_of(it) == view.zone_of(set[0]));
+    !view.zones.is_empty() && view.mirror_sets.iter().any(is_within)
 }
 
 impl Control {
@@ -32,6 +42,13 @@ impl Control {
     pub(super) fn is_overdue(&self, view: &View, disk: DiskId, patience: Option<Duration>) -> bool {
         !view.disks[&disk].in_group()
             && patience.is_some_and(|patience| self.node.disks.steady_for(disk) >= patience)
+    }
+
+    /// Whether `zone` has data, and all of that has been away for so long that its votes may go elsewhere.
+    fn is_zone_overdue(&self, view: &View, zone: u16) -> bool {
+        let patience = self.node.settings.vote_patience.map(|it| it * ZONE_PATIENCE_FACTOR);
+        let mut disks = view.data_disks_in(zone).peekable();
+        disks.peek().is_some() && disks.all(|disk| self.is_overdue(view, disk, patience))
     }
 
     /// A disk that comes and goes is given nothing back.
@@ -67,13 +84,22 @@ impl Control {
             let free = view.disks.keys().filter(|it| view.is_online(**it) && !leaving.contains(it));
             Vec::from_iter(free.filter(|disk| !view.disks[disk].vote).filter_map(candidate))
         });
-        let is_overdue = |disk| self.is_overdue(view, disk, patience);
-        mended_votes(view, is_overdue, candidates.iter().map(|(_, it)| it))?;
+        let overdue = |disk| match self.is_overdue(view, disk, patience) {
+            false => Overdue::No,
+            true if self.is_zone_overdue(view, view.zone_of(disk)) => Overdue::WithItsZone,
+            true => Overdue::Alone,
+        };
+        let among =
+            |candidates: Vec<&Candidate>| mended_votes((view, &geometry), overdue, &candidates);
+        let votes = among(candidates.iter().map(|(_, it)| it).collect())?;
+        if self.node.runtime.planted(Bug::VotesStayAbroad) && !is_rescue(view, &votes) {
+            return None;
+        }
         let keeps_headroom = |(needed, it): &&(u64, Candidate)| {
             let take = |all: &Catalog| leave_headroom(all, &to_fill, (*needed, 1), Purpose::Growth);
             !view.disks[&it.disk].holds_data || self.catalog.read(take).is_ok()
         };
-        mended_votes(view, is_overdue, candidates.iter().filter(keeps_headroom).map(|(_, it)| it))
+        among(candidates.iter().filter(keeps_headroom).map(|(_, it)| it).collect())
     }
 
     /// Whether the files of the vote disks are on just those, as they are not while a vote moves.
@@ -114,6 +140,7 @@ impl Control {
         let is_due = |disk: &DiskId| {
             view.disks[disk].holds_data
                 && self.is_overdue(view, *disk, self.node.settings.copy_patience)
+                && view.data_disks_in(view.zone_of(*disk)).any(|other| view.is_online(other))
                 && !unpaired.contains(disk)
                 && !leaving.contains(disk)
         };
@@ -122,6 +149,11 @@ impl Control {
             self.reshape_without(Reshape::default(), &overdue, reshaping).await?;
             self.node.runtime.probe("storage: copies began to leave an absent disk");
             tracing::warn!(?overdue, "the data of absent disks is being copied to the others");
+        } else if self.goal().is_none()
+            && has_a_pair_within_a_zone(view)
+            && !self.node.runtime.planted(Bug::MirrorsIgnoreZones)
+        {
+            self.reshape_without(Reshape::default(), &overdue, reshaping).await?;
         }
         Ok(())
     }

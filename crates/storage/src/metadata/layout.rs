@@ -105,6 +105,8 @@ pub(crate) struct Geometry {
 pub(crate) struct DiskShape {
     /// Equal for disks that may fail together.
     pub failure_group: u16,
+    /// Zero in a cluster without zones.
+    pub zone: u16,
     pub extents: u32,
     /// Otherwise it has only a vote and the files that go with one, and is in no pair.
     pub holds_data: bool,
@@ -115,7 +117,11 @@ pub(crate) struct DiskShape {
 impl DiskShape {
     pub fn new(failure_group: u16, extents: u64, holds_data: bool) -> Self {
         let extents = u32::try_from(extents).unwrap_or(u32::MAX);
-        Self { failure_group, extents, holds_data, spared: 0 }
+        Self { failure_group, zone: 0, extents, holds_data, spared: 0 }
+    }
+
+    pub fn zoned_as_in(self, view: &View) -> Self {
+        Self { zone: view.zones.of_group(self.failure_group), ..self }
     }
 }
 
@@ -132,6 +138,7 @@ impl Geometry {
     pub fn of(view: &View, extent_size: u64) -> Self {
         let shape = |disk: &conclave_cluster::Disk| {
             DiskShape::new(disk.failure_group, disk.capacity / extent_size, disk.holds_data)
+                .zoned_as_in(view)
         };
         Self {
             extent_size,
@@ -142,6 +149,12 @@ impl Geometry {
 
     pub fn fail_together(&self, one: DiskId, other: DiskId) -> bool {
         self.disks[&one].failure_group == self.disks[&other].failure_group
+    }
+
+    /// Whether they are in different failure groups, and in different zones if there are any.
+    pub fn may_mirror(&self, one: DiskId, other: DiskId) -> bool {
+        let zone = self.disks[&one].zone;
+        !self.fail_together(one, other) && (zone == 0 || zone != self.disks[&other].zone)
     }
 
     /// Just these pairs, and their disks. Only a disk in a mirror set is mended from its mirrors
@@ -171,17 +184,17 @@ impl Geometry {
     pub fn choose_pairs(&self) -> Vec<[DiskId; 2]> {
         let mut disks: Vec<DiskId> = self.disks.keys().copied().collect();
         disks.retain(|disk| self.disks[disk].holds_data);
-        disks.sort_by_key(|disk| self.disks[disk].failure_group);
+        disks.sort_by_key(|disk| (self.disks[disk].zone, self.disks[disk].failure_group));
         // Disks half the list apart differ in failure group unless one group is the majority.
         let (front, back) = disks.split_at(disks.len().div_ceil(2));
         let mut pairs: Vec<[DiskId; 2]> = (front.iter().zip(back))
-            .filter(|(one, other)| !self.fail_together(**one, **other))
+            .filter(|(one, other)| self.may_mirror(**one, **other))
             .map(|(one, other)| [*one, *other])
             .collect();
         disks.retain(|disk| !pairs.as_flattened().contains(disk));
         // A disk left over shares the disks of some pair, so that three disks fill evenly.
         for (single, pair) in disks.into_iter().zip(pairs.clone().into_iter().cycle()) {
-            let partners = pair.into_iter().filter(|disk| !self.fail_together(single, *disk));
+            let partners = pair.into_iter().filter(|disk| self.may_mirror(single, *disk));
             pairs.extend(partners.map(|partner| [single, partner]));
         }
         pairs

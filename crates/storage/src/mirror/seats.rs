@@ -21,7 +21,8 @@ const GROUPS_MIN: usize = 2;
 fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
     let seats = view.seats();
     let present = || seats.iter().filter(|seat| is_present(seat.disk));
-    present().count() > seats.len() / 2 && span_of(present().map(|seat| seat.group)) >= GROUPS_MIN
+    present().count() > seats.len() / 2
+        && span_of(present().map(|seat| seat.group)) >= GROUPS_MIN.min(seats.len())
 }
 
 impl Disks {

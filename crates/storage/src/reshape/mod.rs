@@ -12,7 +12,7 @@ use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::balance::{Distribution, Shift};
-pub(crate) use self::votes::{Candidate, mended_votes, votes_after};
+pub(crate) use self::votes::{Candidate, Overdue, mended_votes, votes_after};
 use crate::metadata::layout::{DiskShape, Geometry};
 use crate::register::span_of;
 
@@ -71,8 +71,8 @@ pub enum Mistake {
     )]
     TooFewFailureGroups { needed: usize, left: usize },
     #[error(
-        "the votes could no longer be spread so that a majority outlasts any one failure group; \
-         first bring back the disks that are away, or add one in another failure group"
+        "the votes could no longer be spread so that a majority outlasts any one failure group or \
+         site; first bring back the disks that are away, or add one in another failure group"
     )]
     Votes,
     #[error(
@@ -86,6 +86,11 @@ pub enum Mistake {
          `conclave disks remove {old}` to do without one"
     )]
     NotNew { new: DiskId, old: DiskId },
+    #[error(
+        "only one site would be left with data; first add disks at another, or do without sites: \
+         `conclave sites clear`"
+    )]
+    OneDataZone,
 }
 
 /// A rebalancing that is under way.
@@ -179,7 +184,8 @@ impl Reshape {
         if let Some(new) = &self.add {
             check_addition(view, new, &leaving)?;
             let extents = new.capacity_bytes / extent_size;
-            disks.insert(new.id, DiskShape::new(new.failure_group, extents, new.holds_data));
+            let shape = DiskShape::new(new.failure_group, extents, new.holds_data);
+            disks.insert(new.id, shape.zoned_as_in(view));
             online.insert(new.id);
         }
         // Nothing can be planned for a disk that has never said how large it is.
@@ -246,6 +252,10 @@ fn check_spread(
 ) -> Result<(), Mistake> {
     if disks.len() < DISKS_MIN {
         return Err(Mistake::TooFewDisks);
+    }
+    let data_zones = disks.values().filter(|disk| disk.holds_data).map(|disk| disk.zone);
+    if !view.zones.is_empty() && span_of(data_zones) < 2 {
+        return Err(Mistake::OneDataZone);
     }
     let for_votes = span_of(view.vote_disks().map(|disk| view.disks[&disk].failure_group)).min(3);
     for (needed, is_for_data) in [(copies, true), (for_votes, false)] {

@@ -6,7 +6,7 @@ use conclave_types::DiskId;
 
 use crate::metadata::layout::Geometry;
 
-/// Gives each disk of `geometry`, which has two failure groups or more, a partner in another group.
+/// Gives each disk of `geometry`, which has two failure groups or more, a partner in another group and zone.
 ///
 /// The `old` pairs are kept where they can be, since their data need not move. A disk that has no
 /// partner left gets another such disk. An odd one out shares the two disks of some pair, until a
@@ -21,7 +21,7 @@ pub(super) fn after(
     let every_pair = disks().flat_map(|one| disks().map(move |other| [one, other]));
     let mut pairs = Vec::new();
     for pair @ [one, other] in old.iter().copied().chain(every_pair) {
-        if pair.iter().all(|disk| single.contains(disk)) && !geometry.fail_together(one, other) {
+        if pair.iter().all(|disk| single.contains(disk)) && geometry.may_mirror(one, other) {
             single.retain(|disk| !pair.contains(disk));
             pairs.push(pair);
         }
@@ -29,7 +29,7 @@ pub(super) fn after(
     let hosts = pairs.clone();
     for disk in single {
         let partners = |host: &[DiskId; 2]| {
-            host.iter().copied().filter(|it| !geometry.fail_together(disk, *it)).collect::<Vec<_>>()
+            host.iter().copied().filter(|it| geometry.may_mirror(disk, *it)).collect::<Vec<_>>()
         };
         let merit = |host: &&[DiskId; 2]| {
             let was_paired =

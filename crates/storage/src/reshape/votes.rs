@@ -23,6 +23,8 @@ pub(crate) fn votes_after(
     }
     let was_spread = is_spread(old.iter().map(|disk| view.disks[disk].failure_group).collect());
     let group = |disk: &DiskId| staying.disks[disk].failure_group;
+    let spanned_zones = is_spread(old.iter().map(|&disk| view.zone_of(disk)).collect());
+    let zone = |disk: &DiskId| staying.disks[disk].zone;
     let elect = |count: usize| {
         let mut votes = BTreeSet::new();
         while votes.len() < count {
@@ -32,6 +34,8 @@ pub(crate) fn votes_after(
                 let is_new = !old.contains(disk);
                 // The latest disk comes first, so that a replacement inherits the vote.
                 let rank = (
+                    votes.iter().filter(|it| zone(it) == zone(disk)).count()
+                        >= share_of(staying, zone(disk), count),
                     !online.contains(disk),
                     neighbours,
                     is_new,
@@ -44,10 +48,37 @@ pub(crate) fn votes_after(
             votes.insert(*left.min_by_key(demerit)?);
         }
         let has_majority = votes.intersection(online).count() > count / 2;
-        (has_majority && (!was_spread || is_spread(votes.iter().map(group).collect())))
-            .then_some(votes)
+        (has_majority
+            && (!was_spread || is_spread(votes.iter().map(group).collect()))
+            && (!spanned_zones || is_spread(votes.iter().map(zone).collect())))
+        .then_some(votes)
     };
     elect(old.len()).or_else(|| elect(3))
+}
+
+/// How many of `count` votes a zone should have at most. One without data may be far away, and commits can pass only one seat.
+fn share_of(geometry: &Geometry, zone: u16, count: usize) -> usize {
+    let holds_data = geometry.disks.values().any(|disk| disk.zone == zone && disk.holds_data);
+    match zone {
+        0 => count,
+        _ if holds_data => count / 2,
+        _ => 1,
+    }
+}
+
+/// Whether a vote that goes from `old` to `new` leaves a zone with more than its share for one with less.
+fn evens_out_zones(
+    geometry: &Geometry,
+    votes: &BTreeSet<DiskId>,
+    old: DiskId,
+    new: DiskId,
+) -> bool {
+    let standing = |disk| {
+        let zone = geometry.disks[&disk].zone;
+        let held = votes.iter().filter(|it| geometry.disks[it].zone == zone).count();
+        held.cmp(&share_of(geometry, zone, votes.len()))
+    };
+    standing(old).is_gt() && standing(new).is_lt()
 }
 
 /// A disk that holds no data is there to vote. It relieves a data disk of the failure group with most votes,
@@ -65,6 +96,8 @@ fn with_idle_disk_seated(
         let may_yield = |old: &DiskId| {
             let spreads =
                 staying.fail_together(*old, new) || votes_beside(*old) > votes_beside(new);
+            let is_near = staying.disks[old].zone == staying.disks[&new].zone;
+            let spreads = spreads && is_near || evens_out_zones(staying, &votes, *old, new);
             staying.disks[old].holds_data && spreads && !votes.contains(&new)
         };
         let merit = |old: &DiskId| (votes_beside(*old), !online.contains(old));
@@ -96,37 +129,91 @@ pub(crate) struct Candidate {
     pub has_settled: bool,
 }
 
-/// The vote disks after one vote has moved within its zone: off a disk that `is_overdue`, or else back to a better
-/// place that has returned since it last moved. No move gives a failure group a majority that it lacked.
-pub(crate) fn mended_votes<'a>(
-    view: &View,
-    is_overdue: impl Fn(DiskId) -> bool,
-    candidates: impl Iterator<Item = &'a Candidate>,
+/// For how long a vote disk has been away.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Overdue {
+    No,
+    /// Its vote is to move within its zone.
+    Alone,
+    /// So has all the data of its zone, and for longer. Its vote may go to another zone that has data.
+    WithItsZone,
+}
+
+/// The vote disks after one vote has moved: off a disk that is `overdue`, to a zone that lacks its share, or back to a
+/// better place that has returned since it last moved. No move gives a failure group a majority that it lacked.
+pub(crate) fn mended_votes(
+    (view, geometry): (&View, &Geometry),
+    overdue: impl Fn(DiskId) -> Overdue,
+    candidates: &[&Candidate],
 ) -> Option<BTreeSet<DiskId>> {
     let (seats, group) = (view.seats(), |disk: DiskId| view.disks[&disk].failure_group);
-    let zone = |disk| view.zones.get(&group(disk));
-    let moves = candidates.flat_map(|new| seats.iter().map(move |seat| (seat, new)));
+    let votes = BTreeSet::from_iter(view.vote_disks());
+    if votes.len() < 3 {
+        return with_more_seats(geometry, votes, 3, candidates);
+    }
+    let moves = candidates.iter().flat_map(|new| seats.iter().map(move |seat| (seat, *new)));
     let rank = |(seat, new): (&VoteSeat, &Candidate)| {
         let others = || seats.iter().filter(|other| other.disk != seat.disk);
         let crowd = |disk| others().filter(|other| group(other.disk) == group(disk)).count();
         let demerit = |disk| (crowd(disk), view.disks[&disk].holds_data);
-        let goes_back = seat.online
-            && new.has_settled
-            && (Epoch(1)..view.disks[&new.disk].since).contains(&seat.moved)
+        let goes_back = (Epoch(1)..view.disks[&new.disk].since).contains(&seat.moved)
             && view.disks[&seat.disk].holds_data
             && demerit(new.disk) < demerit(seat.disk);
+        // A zone can be lost only while the other votes are in three failure groups.
+        let thins_out = !view.zones.is_empty() && crowd(new.disk) < crowd(seat.disk);
+        let zone = view.zone_of(new.disk);
+        let is_near = zone == view.zone_of(seat.disk);
+        let evens_out = evens_out_zones(geometry, &votes, seat.disk, new.disk);
+        let is_due = match overdue(seat.disk) {
+            Overdue::No => {
+                seat.online && new.has_settled && (is_near && (goes_back || thins_out) || evens_out)
+            }
+            Overdue::Alone => is_near || evens_out,
+            Overdue::WithItsZone => view.data_disks_in(zone).any(|disk| view.is_online(disk)),
+        };
         let stays_spread = group(new.disk) == group(seat.disk) || crowd(new.disk) < seats.len() / 2;
-        let is_allowed = stays_spread && zone(new.disk) == zone(seat.disk);
         // The last disk of a pair cannot go offline, so commits would wait whenever it is slow.
         let merit = (new.has_begun, view.irreplaceable_since(new.disk).is_none(), new.room_left);
-        (is_allowed && (is_overdue(seat.disk) || goes_back))
-            .then(|| (seat.online, demerit(new.disk), Reverse(merit), seat.disk, new.disk))
+        // Of a zone's seats, those that it was lent go first.
+        let need = evens_out.then(|| Reverse((demerit(seat.disk), seat.moved)));
+        (is_due && stays_spread)
+            .then(|| (seat.online, demerit(new.disk), need, Reverse(merit), seat.disk, new.disk))
     };
-    let (.., old, new) = moves.filter_map(rank).min()?;
+    let Some((.., old, new)) = moves.filter_map(rank).min() else {
+        // With three seats, every commit would wait for the far zone.
+        let five = with_more_seats(geometry, votes, 5, candidates)?;
+        return is_spread(five.iter().map(|&disk| view.zone_of(disk)).collect()).then_some(five);
+    };
     Some(view.vote_disks().filter(|disk| *disk != old).chain([new]).collect())
 }
 
-/// Whether no failure group holds a majority of the votes, given the group of each.
+/// `votes` and enough of the `candidates` to make `count`, if those are more than there are.
+fn with_more_seats(
+    geometry: &Geometry,
+    mut votes: BTreeSet<DiskId>,
+    count: usize,
+    candidates: &[&Candidate],
+) -> Option<BTreeSet<DiskId>> {
+    let are_too_few = votes.len() < count;
+    while votes.len() < count {
+        let demerit = |new: &&&Candidate| {
+            let shape = &geometry.disks[&new.disk];
+            let in_zone = votes.iter().filter(|it| geometry.disks[it].zone == shape.zone).count();
+            let crowd = votes.iter().filter(|it| geometry.fail_together(**it, new.disk)).count();
+            (
+                in_zone >= share_of(geometry, shape.zone, count),
+                crowd,
+                !new.has_begun,
+                shape.holds_data,
+            )
+        };
+        let free = candidates.iter().filter(|new| new.has_settled && !votes.contains(&new.disk));
+        votes.insert(free.min_by_key(demerit)?.disk);
+    }
+    are_too_few.then_some(votes)
+}
+
+/// Whether no failure group holds a majority of the votes, given the group of each. It serves for zones too.
 fn is_spread(groups: Vec<u16>) -> bool {
     groups.iter().all(|group| groups.iter().filter(|it| *it == group).count() <= groups.len() / 2)
 }

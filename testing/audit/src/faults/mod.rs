@@ -16,6 +16,7 @@ mod migrations;
 mod office;
 mod reshaping;
 mod runs;
+mod sites;
 mod slow;
 mod storms;
 mod upgrades;
@@ -33,6 +34,7 @@ pub use self::lone_copy::CHECKPOINT_SECONDS;
 use self::lone_copy::Damage;
 pub use self::migrations::MIGRATING;
 use self::reshaping::Mishap;
+pub use self::sites::VOTE_PATIENCE_SECONDS;
 use crate::draws::random_range;
 use crate::stage::{Stage, any};
 
@@ -200,6 +202,14 @@ pub enum Fault {
     KillMachine,
     /// The same, and the hub's log has lost its last writes on the disks that are left
     KillMachineAndLoseWrites,
+    /// A site with data loses power, and returns once its votes have moved
+    LoseSite,
+    /// It is cut off from the other two
+    CutOffSite,
+    /// The two sites with data are cut from each other, and both reach the third
+    CutBetweenSites,
+    /// The site that only votes is cut off
+    CutOffThirdSite,
     /// A vote disk is rolled back while everything is down
     OldDiskAtColdStart,
     BlankDiskAtColdStart,
@@ -336,6 +346,10 @@ impl Fault {
     /// These need a cluster of two failure groups.
     pub const OF_A_MACHINE: &[Self] = &[Self::KillMachine, Self::KillMachineAndLoseWrites];
 
+    /// These need a cluster of three sites.
+    pub const OF_A_SITE: &[Self] =
+        &[Self::LoseSite, Self::CutOffSite, Self::CutBetweenSites, Self::CutOffThirdSite];
+
     /// These bring the trades that migrate into their round.
     pub const OF_MIGRATIONS: &[Self] = &[Self::KillInMigrations, Self::PauseInMigrations];
 
@@ -448,6 +462,10 @@ impl Fault {
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
             Self::BlankFailureGroup => disks::lose_group(stage, hub),
             Self::OldFailureGroup => disks::roll_back_group(stage),
+            Self::LoseSite => sites::lose(stage),
+            Self::CutOffSite => sites::cut_off(stage),
+            Self::CutBetweenSites => sites::cut_between(stage),
+            Self::CutOffThirdSite => sites::cut_off_the_third(stage),
             Self::KillMachine => machines::kill(stage),
             Self::KillMachineAndLoseWrites => machines::kill_and_lose_writes(stage),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),

@@ -1,0 +1,157 @@
+//! Most votes are lost for good, and the operator opens the site that is left.
+
+use conclave_cluster::{Error, Minority, Unopenable};
+use conclave_instance::config::Layout;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{Lane, Probe, Process, World, catch_bug, simulate};
+
+use crate::drains::{Clients, ask, connect, increment, start_as};
+use crate::run::{PATIENCE, SECOND};
+use crate::sites::{site, stretched};
+
+async fn find(cluster: &SimulatedCluster) -> Result<Minority, Unopenable> {
+    let config = cluster.deployment.cluster_config(&Default::default());
+    Minority::find(&cluster.world.runtime(), &config).await.map_err(|error| match error {
+        Error::Unopenable(why) => why,
+        other => panic!("{other}"),
+    })
+}
+
+async fn open(cluster: &SimulatedCluster) -> Result<(), Error> {
+    let config = cluster.deployment.cluster_config(&Default::default());
+    find(cluster).await?.open(&cluster.world.runtime(), &config).await
+}
+
+fn all_but_site_2(cluster: &SimulatedCluster) -> Vec<Process> {
+    [site(cluster, 1), site(cluster, 3)].concat()
+}
+
+async fn leave_only_the_disks_of_site_2(cluster: &SimulatedCluster) {
+    all_but_site_2(cluster).iter().for_each(Process::cut_power);
+    cluster.node(2).kill();
+    cluster.world.sleep(3 * SECOND).await;
+}
+
+async fn sum(cluster: &SimulatedCluster) -> i64 {
+    cluster.world.until(20 * SECOND, || cluster.has_loaded_catalog(2)).await;
+    ask(&mut connect(cluster, 2).await.unwrap(), "SELECT sum(n) FROM counts").await.results[0][0][0]
+}
+
+/// Site 2 is left with two votes of five, on one host or on two, or with one of three.
+async fn open_a_site_and_take_the_others_back(world: World) {
+    world.heal();
+    let two_sites =
+        |disks| Layout { vote_hosts: vec![], vote_sites: vec![], ..stretched(2, disks) };
+    let layout = match world.seed() % 3 {
+        0 => stretched(2, 6),
+        1 => Layout { disk_hosts: vec!["a".into(), "b".into()], ..two_sites(8) },
+        _ => two_sites(4),
+    };
+    let cluster = start_as(&world, layout, |_| {}).await;
+    let (clients, lost) = (Clients::start(&cluster), all_but_site_2(&cluster));
+    let timeline = cluster.stack(2).unwrap().membership.view().timeline;
+    world.sleep(world.random_duration(SECOND..3 * SECOND)).await;
+    assert!(matches!(find(&cluster).await, Err(Unopenable::StillRunning(_))));
+    leave_only_the_disks_of_site_2(&cluster).await;
+    clients.stop();
+    if world.seed() % 2 == 1 {
+        let mut last = Some(cluster.disk(2));
+        world.observe(move |_, Probe(name)| {
+            let is_time = *name == "cluster: a disk of a minority is opened";
+            last.take_if(|_| is_time).inspect(|disk| drop(disk.restart()));
+        });
+        assert!(open(&cluster).await.is_err());
+        world.sleep(SECOND).await;
+    }
+    open(&cluster).await.unwrap();
+    cluster.node(2).revive();
+    let opened_with = sum(&cluster).await;
+    assert_eq!(cluster.stack(2).unwrap().membership.view().timeline.parent, Some(timeline.id));
+
+    // The old majority comes back as it was, and must draw neither a member nor a newcomer.
+    lost.iter().for_each(Process::revive);
+    world.sleep(15 * SECOND).await;
+    let status = cluster.status().await;
+    let are_lost = status.disks.iter().filter(|it| lost.contains(&cluster.disk(it.id.0)));
+    assert!(are_lost.clone().all(|it| it.unreachable.is_some()), "a lost disk was taken back");
+    assert!(status.all_serve());
+    cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    world.sleep(SECOND).await;
+    assert_eq!(sum(&cluster).await, opened_with);
+
+    for disk in are_lost {
+        cluster.disk(disk.id.0).kill();
+        cluster.drive(disk.id.0).wipe();
+    }
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    let votes = || cluster.stack(2).unwrap().membership.view().vote_disks().count();
+    world.until(PATIENCE, || votes() == if world.seed().is_multiple_of(3) { 5 } else { 3 }).await;
+    clients.finish(&cluster).await;
+}
+
+#[test]
+fn a_site_that_was_current_opens_with_every_commit_and_the_others_return_only_blank() {
+    simulate(0..12, open_a_site_and_take_the_others_back);
+    let failure =
+        catch_bug(Bug::OpenedSiteKeepsLineage, 0..1, open_a_site_and_take_the_others_back);
+    assert!(failure.contains("a lost disk was taken back"), "{failure}");
+}
+
+async fn open_a_site_with_a_disk_that_was_left_behind(world: World) {
+    let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+    cluster.disk(6).kill();
+    world.sleep(3 * SECOND).await;
+    cluster.nodes().iter().for_each(Process::kill);
+    world.sleep(3 * SECOND).await;
+    assert_eq!(find(&cluster).await.err(), Some(Unopenable::HasMajority));
+    leave_only_the_disks_of_site_2(&cluster).await;
+    cluster.disk(6).revive();
+    world.sleep(SECOND).await;
+    assert!(
+        matches!(find(&cluster).await, Err(Unopenable::LacksData(_))),
+        "old pages would be served"
+    );
+}
+
+#[test]
+fn a_site_that_was_left_behind_is_not_opened() {
+    simulate(0..2, open_a_site_with_a_disk_that_was_left_behind);
+    let failure =
+        catch_bug(Bug::StaleSiteOpens, 0..1, open_a_site_with_a_disk_that_was_left_behind);
+    assert!(failure.contains("old pages would be served"), "{failure}");
+}
+
+/// One seat of site 2 is away, and the other is late. The rest would make a quorum.
+async fn commit_while_a_site_is_late(world: World) {
+    world.heal();
+    let (vote_hosts, vote_sites) =
+        (vec![Layout::default().disk_hosts.remove(0); 5], vec![1, 1, 2, 2, 3]);
+    let cluster =
+        start_as(&world, Layout { vote_hosts, vote_sites, ..stretched(2, 4) }, |_| {}).await;
+    let mut connection = connect(&cluster, 1).await.unwrap();
+    cluster.disk(7).kill();
+    if world.seed() % 2 == 1 {
+        leave_only_the_disks_of_site_2(&cluster).await;
+        return assert_eq!(find(&cluster).await.err(), Some(Unopenable::LacksRedo));
+    }
+    world.sleep(2 * SECOND).await;
+    assert_eq!(ask(&mut connection, &increment(1)).await.error, None);
+    cluster.nodes().iter().for_each(|node| world.cut_lane(node, &cluster.disk(8), Lane::DiskData));
+    let reply = world.runtime().timeout(SECOND / 2, ask(&mut connection, &increment(1))).await;
+    let acknowledged = 1 + i64::from(reply.is_ok_and(|reply| reply.error.is_none()));
+    leave_only_the_disks_of_site_2(&cluster).await;
+    world.repair_link(&cluster.node(2), &cluster.disk(8));
+    cluster.disk(8).restart();
+    world.sleep(SECOND).await;
+    open(&cluster).await.unwrap();
+    cluster.node(2).revive();
+    assert!(sum(&cluster).await >= acknowledged, "a site that was online lacks a commit");
+}
+
+#[test]
+fn no_commit_passes_a_site_with_data_by() {
+    simulate(0..4, commit_while_a_site_is_late);
+    let failure = catch_bug(Bug::QuorumIgnoresZones, 0..4, commit_while_a_site_is_late);
+    assert!(failure.contains("lacks a commit"), "{failure}");
+}
