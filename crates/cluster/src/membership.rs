@@ -227,6 +227,10 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);
     }
 
+    pub fn is_pivotal(&self) -> bool {
+        self.agent().know(|knowledge| knowledge.is_pivotal)
+    }
+
     /// Says for how long this member's tasks have been waiting for each other, and for nothing outside
     /// it. After a few seconds it is evicted, as only that ends them.
     pub fn note_impasse(&self, length: Duration) {

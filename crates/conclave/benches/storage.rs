@@ -180,7 +180,7 @@ async fn compare_reads(runtime: &Runtime, group: &DiskGroup, file: &File, raw: M
         println!("reads a second: raw {raw:.0}, of a file {through_file:.0} ({percent:.0}%)");
     }
     membership.leave().await;
-    // A disk that is lost at the same moment as a member would have to be compared in full.
+    // A disk that is lost at the same moment as a member is compared wherever it was written in that epoch.
     runtime.sleep(RUN).await;
 }
 

@@ -20,8 +20,8 @@ use crate::log::{Log, Progress};
 use crate::quorum::Quorum;
 use crate::ring::{Places, block_at};
 
-/// The most places that are read at once.
-pub(crate) const PIECE_BLOCKS: u64 = 256;
+/// The most places that are read at once. Each piece costs a round trip to the farthest seat.
+pub(crate) const PIECE_BLOCKS: u64 = 512;
 
 /// One place in the ring, as the log stood at some moment.
 #[derive(Clone, Copy)]

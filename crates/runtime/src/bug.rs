@@ -75,6 +75,8 @@ bugs! {
     IgnoreReceipts,
     /// The rings of a disk that has lost its vote are freed before the logs are whole on the new seats.
     SeatLeavesWithItsRings,
+    /// A resync begins while a member is still copying for an earlier control node.
+    ResyncOvertakesErrands,
 
     // Sites.
     /// A log block counts as durable although a site with data, and a vote disk online, lacks it.

@@ -43,7 +43,8 @@
 //!    A disk that has failed loses its copies only by 13, unless it was offline at the operator's order and ever since.
 //! 9. **There is no lone copy of what vouches for the rest.** The metadata and the registers, such as the checksums of
 //!    plain files, have a copy on each vote disk. A write of them ends only once all that are not offline have it, and
-//!    those are a majority in at least two failure groups (`mirror::seats`).
+//!    those are a majority in at least two failure groups (`mirror::seats`). Only a minority that an operator has opened
+//!    has fewer than three, and it takes more at once.
 //! 10. **Two failure groups must be heard.** So one that returns sound but earlier contents hides nothing. A register
 //!     reads as the newest of at least two sound copies, also to a resync or a move, or else is in doubt. The metadata log
 //!     ends only where two deny the next frame; damage denies nothing. Only a sector is trusted not to tear.
@@ -72,6 +73,7 @@
 mod blocks;
 mod check;
 mod control;
+mod errand;
 mod error;
 mod file;
 #[cfg(test)]

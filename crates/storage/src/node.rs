@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
+use crate::errand::Errands;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
 use crate::metadata::layout::Root;
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub disks: Disks,
     pub stamps: Stamps,
     pub maps: MapCache,
+    pub errands: Errands,
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
@@ -110,6 +112,7 @@ impl Node {
             ),
             stamps: Stamps::default(),
             maps: MapCache::default(),
+            errands: Errands::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
             voucher: Mutex::default(),
@@ -218,7 +221,7 @@ impl Node {
     }
 
     /// Returns `None` only once a view without `member` has been adopted.
-    async fn ask<T: DeserializeOwned>(
+    pub async fn ask<T: DeserializeOwned>(
         &self,
         member: Member,
         request: &[u8],

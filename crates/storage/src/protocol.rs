@@ -77,6 +77,8 @@ pub(crate) enum MemberRequest {
     Bequeath { disk: DiskId, bequest: Bequest },
     /// `bool`: whether, as far as this member knows, every log can do without one more seat.
     SeatMayMove,
+    /// `Option<bool>`: see `Node::run_errand`. From level 4 on.
+    Copy(crate::errand::Errand),
 }
 
 number_type! {

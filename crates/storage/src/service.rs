@@ -7,6 +7,7 @@ use conclave_cluster::View;
 use conclave_mesh::Channel;
 use conclave_runtime::Watched;
 use conclave_types::{Member, codec};
+use futures::TryFutureExt;
 use serde::Serialize;
 
 use crate::Error;
@@ -64,7 +65,7 @@ impl Service {
     }
 }
 
-async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> Vec<u8> {
+async fn answer_as_member(node: &Arc<Node>, from: Member, request: MemberRequest) -> Vec<u8> {
     match request {
         MemberRequest::Adopted(epoch) => node.disks.note_adoption(from, epoch),
         MemberRequest::Bequeath { disk, bequest } => {
@@ -74,8 +75,11 @@ async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> 
         MemberRequest::Grown(state) => node.maps.update(&state),
         MemberRequest::Remapped(state) => node.maps.remap(&state).await,
         MemberRequest::Changes { disk, since } => {
-            return reply(node.disks.changes(disk, since).await);
+            let changes =
+                node.end_errands(disk, from).and_then(|()| node.disks.changes(disk, since));
+            return reply(changes.await);
         }
+        MemberRequest::Copy(errand) => return reply(node.run_errand(from, errand).await),
         MemberRequest::Watch { disk, watch, chunks, hold } => {
             if let Some(tracker) = node.disks.tracker_unless_removed(disk) {
                 tracker.watch(&node.runtime, watch, chunks, node.runtime.now() + hold).await;

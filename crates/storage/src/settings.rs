@@ -14,7 +14,7 @@ pub struct Settings {
     /// How often a member that writes raises the stamp. A disk that restarts is compared with its
     /// mirrors wherever it was written in about this long.
     pub stamp_interval: Duration,
-    /// How fast returning disks, all together, are compared with their mirrors.
+    /// How fast each returning disk is compared with its mirrors. A terabyte takes 100 minutes.
     pub resync_bytes_per_second: u64,
     /// How fast data moves between disks, unless the operator says otherwise.
     pub rebalance_bytes_per_second: u64,
@@ -44,7 +44,7 @@ impl Default for Settings {
             extent_size: 4 * MIB,
             checkpoint_after_bytes: MIB,
             stamp_interval: Duration::from_secs(2),
-            resync_bytes_per_second: 128 * MIB,
+            resync_bytes_per_second: 160 * MIB,
             rebalance_bytes_per_second: 64 * MIB,
             vote_patience: Some(Duration::from_secs(10)),
             copy_patience: Some(Duration::from_mins(10)),

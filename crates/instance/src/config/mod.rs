@@ -85,6 +85,8 @@ pub struct Tuning {
     pub move_votes_after_seconds: Option<u32>,
     /// The same for its copies of data.
     pub move_copies_after_seconds: Option<u32>,
+    /// How much of each returning disk is compared with its mirrors in a second.
+    pub resync_rate: Option<ByteSize>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// What the sorts, groups and joins of each instance may have on the disks at a time.

@@ -42,7 +42,7 @@ pub struct Settings {
 }
 
 impl Default for Settings {
-    /// A small database is scrubbed daily. One of 12 TB is scrubbed all the time, once in 8 days.
+    /// A small database is scrubbed daily. A large one is scrubbed all the time.
     fn default() -> Self {
         Self {
             interval: Some(Duration::from_hours(24)),

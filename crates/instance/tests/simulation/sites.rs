@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{View, Zones};
+use conclave_instance::Stack;
 use conclave_instance::admin::Session;
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::Bug;
 use conclave_simulator::{LinkQuality, Process, World, catch_bug, simulate};
-use conclave_storage::Reshape;
+use conclave_storage::{Options, Purpose, Reshape};
 use conclave_types::{DiskId, NodeId};
 
 use crate::drains::{Clients, connect, increment, start_as};
 use crate::faults::Faults;
+use crate::files::inside;
 use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
 use crate::shape::Shape;
 
@@ -196,6 +198,14 @@ fn a_split_keeps_the_site_that_has_all_the_data() {
     assert!(failure.contains("cannot work"), "{failure}");
 }
 
+async fn may_compact(cluster: &SimulatedCluster) -> bool {
+    let make_output = |Stack { group, .. }| async move {
+        let (merging, size) = (group.for_purpose(Purpose::Merging), group.extent_size());
+        merging.create("output", size, Options::plain()).await?.require_whole_pairs().await
+    };
+    inside(cluster.stack(2).unwrap(), make_output).await.unwrap().is_ok()
+}
+
 #[test]
 fn votes_and_copies_stay_in_their_site_and_no_order_takes_a_site_away() {
     simulate(0..2, |world| async move {
@@ -218,6 +228,9 @@ fn votes_and_copies_stay_in_their_site_and_no_order_takes_a_site_away() {
         lose(&cluster, 1, Loss::Power);
         world.sleep(30 * SECOND).await;
         world.within(SECOND, time_a_commit(&cluster, 2)).await;
+        assert!(!may_compact(&cluster).await);
+        world.sleep(35 * SECOND).await;
+        assert!(may_compact(&cluster).await);
         assert_eq!(newest_view(&cluster).unwrap().mirror_sets, pairs);
     });
 }
@@ -275,10 +288,19 @@ fn every_promise_is_kept_while_sites_come_and_go() {
                 run.rush(50 * MILLISECOND);
                 run.sleep_up_to(50 * MILLISECOND).await;
                 lose(&run.cluster, *world.choose(&[1, 1, 2, 2, 3]), *world.choose(&LOSSES));
-                run.sleep_up_to(*world.choose(&[3 * SECOND, 12 * SECOND])).await;
-                if world.chance(0.4) {
-                    faults.any_passing_fault().await;
-                }
+                let absence =
+                    world.random_duration(SECOND..*world.choose(&[3 * SECOND, 12 * SECOND]));
+                let other_fault = async {
+                    run.sleep_up_to(absence).await;
+                    if world.chance(0.4) {
+                        faults.any_passing_fault().await;
+                    }
+                };
+                let return_of_the_site = async {
+                    world.sleep(absence).await;
+                    heal(&run.cluster);
+                };
+                tokio::join!(biased; other_fault, return_of_the_site);
             }
         };
         scenario_with(world.clone(), shape, strike).await;

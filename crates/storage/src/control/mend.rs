@@ -22,12 +22,10 @@ use crate::{BlockFormat, Error, File, Kind, Placement, Purpose, Reshape};
 /// After so many pauses, what could not be mended is tried again.
 pub(super) const PAUSES_BEFORE_RETRY: u32 = 20;
 
-/// A vote waits so many times longer to leave its zone than to leave its disk.
-const ZONE_PATIENCE_FACTOR: u32 = 6;
-
-/// Whether `votes` leaves out a vote disk that is offline.
+/// Whether `votes` leaves out a vote disk that is offline, or adds to a minority that has been opened.
 pub(super) fn is_rescue(view: &View, votes: &BTreeSet<DiskId>) -> bool {
-    view.vote_disks().any(|disk| !votes.contains(&disk) && !view.disks[&disk].in_group())
+    view.vote_disks().count() < 3
+        || view.vote_disks().any(|disk| !votes.contains(&disk) && !view.disks[&disk].in_group())
 }
 
 /// As when a cluster has just been given its zones.
@@ -42,13 +40,6 @@ impl Control {
     pub(super) fn is_overdue(&self, view: &View, disk: DiskId, patience: Option<Duration>) -> bool {
         !view.disks[&disk].in_group()
             && patience.is_some_and(|patience| self.node.disks.steady_for(disk) >= patience)
-    }
-
-    /// Whether `zone` has data, and all of that has been away for so long that its votes may go elsewhere.
-    fn is_zone_overdue(&self, view: &View, zone: u16) -> bool {
-        let patience = self.node.settings.vote_patience.map(|it| it * ZONE_PATIENCE_FACTOR);
-        let mut disks = view.data_disks_in(zone).peekable();
-        disks.peek().is_some() && disks.all(|disk| self.is_overdue(view, disk, patience))
     }
 
     /// A disk that comes and goes is given nothing back.
@@ -86,7 +77,7 @@ impl Control {
         });
         let overdue = |disk| match self.is_overdue(view, disk, patience) {
             false => Overdue::No,
-            true if self.is_zone_overdue(view, view.zone_of(disk)) => Overdue::WithItsZone,
+            true if self.node.disks.has_lost_zone(view, view.zone_of(disk)) => Overdue::WithItsZone,
             true => Overdue::Alone,
         };
         let among =

@@ -64,8 +64,6 @@ pub(crate) struct Control {
     /// A dead writer's turn cannot end, since its checksums are sound on no disk that is online.
     dead_turn_lacks_a_copy: Watched<bool>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
-    /// When the resyncs will have used up the rate that they have drawn on so far.
-    resync_idle_at: parking_lot::Mutex<Instant>,
 }
 
 impl Control {
@@ -99,7 +97,6 @@ impl Control {
             dead_turn: Watched::new(None),
             dead_turn_lacks_a_copy: Watched::new(false),
             resyncs: parking_lot::Mutex::default(),
-            resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });
         control.spawn(control.clone().write_log(queued));
         if estate.is_some() {

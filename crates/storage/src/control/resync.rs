@@ -1,29 +1,28 @@
 //! Bringing a disk that has returned up to date, while every member goes on writing to it.
 //!
 //! Once all members write to the disk, a block that is found equal to its mirror stays so. One that
-//! is not is copied, under a `watch`.
+//! is not is copied, under a `watch`, by any member (`errand`).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, DiskState, ProposeError, Stamp, View};
 use conclave_disk::Priority;
 use conclave_runtime::Task;
-use conclave_types::{DiskId, Epoch};
+use conclave_types::{DiskId, Epoch, Level, codec};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use super::Control;
 use super::watch::RACES_BEFORE_HOLD;
+use crate::errand::{Doubts, Errand, Patch, Target};
 use crate::metadata::absences::Absence;
-use crate::metadata::map::{Location, Mirrors};
-use crate::metadata::sums;
-use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span, Verifier};
-use crate::protocol::MemberRequest;
-use crate::{Error, File, FileMap, Placement, ResyncProgress};
+use crate::mirror::{Blocks, Changes, Chunks};
+use crate::node::Node;
+use crate::protocol::{MemberRequest, Request};
+use crate::{Error, File, Placement, ResyncProgress};
 
 /// The most extents that one watch covers, and that are asked about at once whether they are holes.
 const WINDOW_EXTENTS: usize = 64;
@@ -32,14 +31,12 @@ const WINDOW_EXTENTS: usize = 64;
 #[derive(Clone)]
 struct Suspect {
     file: File,
-    /// The extent's place in the file, and on the disk.
-    index: u64,
-    extent: u32,
-    chunks: ChunkMask,
+    patch: Patch,
     /// Which blocks of the disk are in doubt, if they lie in those chunks.
     blocks: Arc<Blocks>,
     /// Whether the catalog lists all that the disk lacks of it. The writes that skipped it have ended.
     is_listed: bool,
+    is_mirrored: bool,
     races: u32,
 }
 
@@ -227,11 +224,10 @@ impl Resync<'_> {
                 let file = File::from_id(node, map.id).await?;
                 suspects.extend(found.into_iter().map(|(index, extent, chunks)| Suspect {
                     file: file.clone(),
-                    index,
-                    extent,
-                    chunks,
+                    patch: Patch { index, extent, chunks },
                     blocks: if changes.anywhere { all.clone() } else { written.clone() },
                     is_listed: map.is_register() && !changes.has_gone_back,
+                    is_mirrored: placement == Placement::Pairs,
                     races: 0,
                 }));
             }
@@ -262,13 +258,16 @@ impl Resync<'_> {
         let widen = |mut suspect: Suspect| async move {
             self.view()?;
             let Some(access) = suspect.file.access().await else { return Ok(None) };
-            let Some(mirrors) = self.mirrors(&suspect, &access.map) else { return Ok(None) };
+            let Some(mirrors) = suspect.patch.mirrors(self.disk, &access.map) else {
+                return Ok(None);
+            };
             let written = disks.written_since(&mirrors, epoch).await?;
             drop(access);
             if written != 0 {
-                (suspect.chunks, suspect.blocks) = (suspect.chunks | written, any_block.clone());
+                (suspect.patch.chunks, suspect.blocks) =
+                    (suspect.patch.chunks | written, any_block.clone());
             }
-            Ok((suspect.chunks != 0).then_some(suspect))
+            Ok((suspect.patch.chunks != 0).then_some(suspect))
         };
         let looked_at = stream::iter(all).map(widen).buffered(WINDOW_EXTENTS);
         looked_at.try_filter_map(|suspect| std::future::ready(Ok(suspect))).try_collect().await
@@ -280,8 +279,10 @@ impl Resync<'_> {
         let unless_hole = |suspect: Suspect| async move {
             self.view()?;
             let Some(access) = suspect.file.access().await else { return Ok(None) };
-            let Some(mirrors) = self.mirrors(&suspect, &access.map) else { return Ok(None) };
-            let whole = suspect.chunks == disks.grain.whole_extent();
+            let Some(mirrors) = suspect.patch.mirrors(self.disk, &access.map) else {
+                return Ok(None);
+            };
+            let whole = suspect.patch.chunks == disks.grain.whole_extent();
             let is_hole = whole && disks.is_hole(&mirrors).await?;
             // Not before: a copy that a move has vacated may be a hole in another file.
             drop(access);
@@ -291,26 +292,22 @@ impl Resync<'_> {
         looked_at.try_filter_map(|suspect| std::future::ready(Ok(suspect))).try_collect().await
     }
 
-    /// The copies of a suspect, unless its file has lost it. The next owner zeroes it on all disks.
-    fn mirrors(&self, suspect: &Suspect, map: &FileMap) -> Option<Mirrors> {
-        let mirrors =
-            (suspect.index < map.extents.len()).then(|| map.extents.mirrors(suspect.index))?;
-        mirrors.contains(&Location { disk: self.disk, extent: suspect.extent }).then_some(mirrors)
-    }
-
     /// With `total_bytes` it keeps to the rate, and reports how far it has come.
     async fn copy_all(
         &self,
         mut suspects: VecDeque<Suspect>,
         total_bytes: Option<u64>,
     ) -> Result<(), Stop> {
-        let mut left = self.bytes_in(&suspects);
+        let Node { runtime, settings, .. } = &*self.control.node;
+        let (mut left, mut next_at) = (self.bytes_in(&suspects), runtime.now());
         while !suspects.is_empty() {
             let window = self.next_window(&mut suspects);
             let bytes = self.bytes_in(&window);
             if let Some(total_bytes) = total_bytes {
                 self.report(total_bytes - left, total_bytes);
-                self.keep_pace(bytes).await;
+                runtime.sleep_until(next_at).await;
+                let seconds = bytes as f64 / settings.resync_bytes_per_second as f64;
+                next_at = runtime.now() + Duration::from_secs_f64(seconds);
             }
             let raced = self.copy_window(window).await?;
             left = left - bytes + self.bytes_in(&raced);
@@ -318,19 +315,6 @@ impl Resync<'_> {
         }
         total_bytes.inspect(|all| self.report(*all, *all));
         Ok(())
-    }
-
-    /// Waits for a turn to copy `bytes`. All disks share the rate: it all passes through this node.
-    async fn keep_pace(&self, bytes: u64) {
-        let Control { node, resync_idle_at, .. } = self.control;
-        let seconds = bytes as f64 / node.settings.resync_bytes_per_second as f64;
-        let turn = {
-            let mut idle_at = resync_idle_at.lock();
-            let turn = node.runtime.now().max(*idle_at);
-            *idle_at = turn + Duration::from_secs_f64(seconds);
-            turn
-        };
-        node.runtime.sleep_until(turn).await;
     }
 
     /// Takes a batch of suspects, or just one if writers are to hold back for it.
@@ -353,15 +337,19 @@ impl Resync<'_> {
         let node = &self.control.node;
         self.view()?;
         let mut chunks = Chunks::default();
-        chunks.add(window.iter().map(|suspect| (suspect.extent, suspect.chunks)));
-        let copy = |priority| join_all(window.iter().map(move |it| self.copy(it, priority)));
-        let (copies, written) =
+        chunks.add(window.iter().map(|suspect| (suspect.patch.extent, suspect.patch.chunks)));
+        let copy = |priority| self.have_copied(&window, priority);
+        let (copied, written) =
             self.control.watched_copy(self.disk, chunks, window[0].races, copy).await?;
-        copies.into_iter().collect::<Result<(), Stop>>()?;
+        copied?.then_some(()).ok_or(Stop::Interrupted)?;
 
         let raced = |suspect: Suspect| {
-            let chunks = suspect.chunks & written.of(suspect.extent);
-            (chunks != 0).then(|| Suspect { chunks, races: suspect.races + 1, ..suspect })
+            let chunks = suspect.patch.chunks & written.of(suspect.patch.extent);
+            (chunks != 0).then(|| Suspect {
+                patch: Patch { chunks, ..suspect.patch },
+                races: suspect.races + 1,
+                ..suspect
+            })
         };
         Ok(window
             .into_iter()
@@ -370,47 +358,64 @@ impl Resync<'_> {
             .collect())
     }
 
-    /// Returns only once every write that it sent has ended, even if it fails.
-    async fn copy(&self, suspect: &Suspect, priority: Priority) -> Result<(), Stop> {
-        let disks = &self.control.node.disks;
-        // Like any other write, this one keeps the extent from going to another file.
-        let Some(access) = suspect.file.access().await else { return Ok(()) };
-        let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
-        let (access, mirrors) = (&access, &mirrors);
-        let disk = &self.view()?.disks[&self.disk];
-        let is_foreign = access.map.tenure.may_be_foreign(suspect.index, (self.disk, disk));
-        let foreign_from = if is_foreign { 0 } else { u64::MAX };
-        // A blank disk proves nothing. Marks vouch for tables, and always take two groups.
-        let has_lied = disk
+    /// Returns whether it could, and only once every write has ended or its writer is fenced.
+    async fn have_copied(&self, window: &[Suspect], priority: Priority) -> Result<bool, Stop> {
+        let (node, view) = (&self.control.node, self.view()?);
+        if view.level >= Level::V0_4
+            && window.iter().all(|it| it.is_mirrored && *it.blocks == Blocks::ALL && it.races == 0)
+        {
+            let patches = window.iter().map(|it| (it.file.id(), it.patch)).collect();
+            let errand = Errand { target: Target { disk: self.disk, since: self.since }, patches };
+            let request = codec::encode(&Request::ToMember(MemberRequest::Copy(errand)));
+            // From the disk's own zone, only the source has to cross.
+            let (mut members, zone) = (Vec::from_iter(view.on_duty()), view.zone_of(self.disk));
+            members.sort_by_cached_key(|it| {
+                (view.zones.of_node(it.node) != zone, node.runtime.random())
+            });
+            for member in members {
+                match node.ask(member, &request).await? {
+                    Some(Some(is_done)) => return Ok(is_done),
+                    // The watch sees that a member has gone, and has all of it copied again.
+                    None => return Ok(true),
+                    Some(None) => {}
+                }
+            }
+        }
+        let copies = join_all(window.iter().map(|it| self.copy(it, &view, priority))).await;
+        Ok(copies.into_iter().try_fold(true, |all, one| one.map(|one| all & one))?)
+    }
+
+    async fn copy(
+        &self,
+        suspect: &Suspect,
+        view: &View,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        // A blank disk proves nothing.
+        let has_lied = view.disks[&self.disk]
             .behind
             .is_some_and(|it| it.rolled_back && it.lowest_stamp > Some(Stamp::default()));
-        let seat = self.view()?.seats().into_iter().find(|seat| seat.disk == self.disk);
-        let liar = seat.filter(|_| has_lied && sums::is_hidden(&access.map)).map(|it| it.group);
-        let absence = Absence::of(self.disk, &*self.view()?).filter(|_| suspect.is_listed);
+        let seat = view.seats().into_iter().find(|seat| seat.disk == self.disk);
+        let liar = seat.filter(|_| has_lied).map(|it| it.group);
+        let absence = Absence::of(self.disk, view).filter(|_| suspect.is_listed);
         let missed =
             absence.map(|it| self.control.catalog.read(|all| all.contents().absences.missed(it)));
         // Should a copy undo a write that races with it, this attempt may not live to put that right.
-        let announce = async move |blocks| match absence {
-            Some(absence) => self.control.note_miss(absence, blocks).await,
-            None => Ok(()),
-        };
-        let copy = async |bytes: Range<u64>| {
-            let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
-            let verifier = Verifier { foreign_from, liar, missed: missed.as_ref(), ..verifier };
-            let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
-            disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, announce, priority).await
-        };
-        for copied in join_all(disks.grain.pieces(suspect.chunks).into_iter().map(copy)).await {
-            if !copied? {
-                return Err(Stop::Interrupted);
+        let announce = move |blocks| async move {
+            match absence {
+                Some(absence) => self.control.note_miss(absence, blocks).await,
+                None => Ok(()),
             }
-        }
-        Ok(())
+        };
+        let doubts = Doubts { blocks: &suspect.blocks, missed: missed.as_ref(), liar };
+        let (target, patch) =
+            (Target { disk: self.disk, since: self.since }, (&suspect.file, suspect.patch));
+        self.control.node.resync_patch(target, patch, doubts, announce, priority).await
     }
 
     fn bytes_in<'a>(&self, suspects: impl IntoIterator<Item = &'a Suspect>) -> u64 {
         let grain = self.control.node.disks.grain;
-        suspects.into_iter().map(|suspect| grain.bytes_in(suspect.chunks)).sum()
+        suspects.into_iter().map(|suspect| grain.bytes_in(suspect.patch.chunks)).sum()
     }
 
     fn report(&self, done_bytes: u64, total_bytes: u64) {

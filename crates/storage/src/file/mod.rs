@@ -18,7 +18,7 @@ use tokio::sync::RwLockReadGuard;
 
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
-use self::unstoppable::unstoppable;
+pub(crate) use self::unstoppable::unstoppable;
 use crate::metadata::map::{FileId, FileMap, Kind};
 use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
@@ -143,7 +143,7 @@ impl File {
         self.cached.map().map_or(0, |map| map.size)
     }
 
-    /// Fails unless two disks that are online have each extent. It is for a file that is to replace others.
+    /// Fails unless two disks that are online have each extent, or a zone is lost. It is for a file that is to replace others.
     pub async fn require_whole_pairs(&self) -> Result<(), Error> {
         let view = self.node.disks.catch_up().await?;
         let map = self.cached.map().ok_or_else(|| self.not_found())?;
@@ -151,6 +151,7 @@ impl File {
             map.extents().filter(|all| all.iter().filter(|it| view.is_online(it.disk)).count() < 2);
         match lone.count() as u64 * self.node.root.extent_size {
             0 => Ok(()),
+            _ if self.node.disks.has_lost_a_zone(&view) => Ok(()),
             needed => Err(Error::NoSpace { needed, place: Room::WholePairs, free: 0 }),
         }
     }

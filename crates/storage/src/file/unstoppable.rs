@@ -9,14 +9,14 @@ use conclave_runtime::Runtime;
 ///
 /// A write that has been sent may land at any time until it is answered, so whatever protects it
 /// must last that long. Spawning every write would do that too, at the price of two wake-ups.
-pub(super) fn unstoppable<F>(runtime: &Runtime, work: F) -> Unstoppable<'_, F>
+pub(crate) fn unstoppable<F>(runtime: &Runtime, work: F) -> Unstoppable<'_, F>
 where
     F: Future + Send + 'static,
 {
     Unstoppable { runtime, work: Some(Box::pin(work)) }
 }
 
-pub(super) struct Unstoppable<'a, F: Future + Send + 'static> {
+pub(crate) struct Unstoppable<'a, F: Future + Send + 'static> {
     runtime: &'a Runtime,
     work: Option<Pin<Box<F>>>,
 }

@@ -178,12 +178,12 @@ impl Disks {
     /// Brings `span` on `disk` up to date, unless a write races with that. Only `suspects` have been
     /// written without it. `announce` is given the blocks that are about to be overwritten. Returns whether it
     /// could: one attempt is made, and the disk may be gone again.
-    pub async fn copy_to(
+    pub async fn copy_to<F: Future<Output = Result<(), Error>>>(
         &self,
         disk: DiskId,
         (span, verifier): (&Span, &Verifier<'_>),
         suspects: &Blocks,
-        announce: impl AsyncFnOnce(Blocks) -> Result<(), Error>,
+        announce: impl FnOnce(Blocks) -> F,
         priority: Priority,
     ) -> Result<bool, Error> {
         let routes = self.routes()?;

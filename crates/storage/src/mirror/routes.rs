@@ -27,6 +27,9 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// How often in that time it is looked whether blocks wait, since all members may be waiting for those.
 const GLANCES: u32 = 4;
 
+/// A vote waits so many times longer to leave its zone than to leave its disk.
+const ZONE_PATIENCE_FACTOR: u32 = 6;
+
 /// All disks, as this member uses them.
 pub(crate) struct Disks {
     pub(super) runtime: Runtime,
@@ -63,6 +66,8 @@ pub(super) struct Link {
     pub since: Epoch,
     /// When this member first saw it online, or else first saw it away.
     turned_at: Instant,
+    /// The last epoch in which this member saw it online.
+    online_in: Option<Epoch>,
     /// `None` while the disk is offline.
     pub client: Option<DataClient>,
     pub tracker: Tracker,
@@ -109,7 +114,7 @@ impl State {
 fn inherit_writes(
     (view, is_first_view): (&View, bool),
     disk: DiskId,
-    tracker: &Tracker,
+    Link { tracker, online_in, since, .. }: &Link,
     bequests: Option<Vec<Bequest>>,
 ) {
     match view.disks[&disk].behind {
@@ -117,10 +122,12 @@ fn inherit_writes(
         None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
         // It was online until the cold start, which replays whatever followed the last stamp.
         Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
-        Some(_) => match bequests {
-            Some(bequests) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
-            None if is_first_view => tracker.start_without_past(),
-            None => tracker.lose_track(),
+        Some(behind) => match (bequests, online_in.filter(|_| *since == behind.since)) {
+            (Some(bequests), _) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
+            _ if is_first_view => tracker.start_without_past(),
+            // They went together, as a machine or a site does, so there was no time for a will.
+            (None, Some(epoch)) => tracker.leave_to_the_mirrors(epoch),
+            (None, None) => tracker.lose_track(),
         },
     }
 }
@@ -156,7 +163,9 @@ impl Disks {
             old.view.epoch <= view.epoch,
             "storage invariant 3: reads go back to an older view"
         );
-        let link = |(id, disk): (&DiskId, &Disk)| (*id, self.link(*id, disk, old.links.get(id)));
+        let link = |(id, disk): (&DiskId, &Disk)| {
+            (*id, self.link(view.epoch, *id, disk, old.links.get(id)))
+        };
         let links: BTreeMap<DiskId, Link> = view.disks.iter().map(link).collect();
         for removed in old.links.iter().filter(|(id, _)| !links.contains_key(id)) {
             removed.1.client.iter().for_each(DataClient::close);
@@ -164,7 +173,7 @@ impl Disks {
         if inherit {
             for (id, link) in &links {
                 let bequests = self.bequests.of_those_gone(&old.view, &view, *id);
-                inherit_writes((&view, old.links.is_empty()), *id, &link.tracker, bequests);
+                inherit_writes((&view, old.links.is_empty()), *id, link, bequests);
             }
         }
         self.bequests.forget_those_gone(&view);
@@ -177,7 +186,7 @@ impl Disks {
         Ok(())
     }
 
-    fn link(&self, id: DiskId, disk: &Disk, old: Option<&Link>) -> Link {
+    fn link(&self, epoch: Epoch, id: DiskId, disk: &Disk, old: Option<&Link>) -> Link {
         let in_group = disk.in_group();
         let mut client = old.and_then(|old| old.client.clone());
         // Closing fails the requests that wait for this disk, and they look for another way.
@@ -202,6 +211,7 @@ impl Disks {
         Link {
             state: disk.state,
             turned_at: unturned.map_or_else(|| self.runtime.now(), |old| old.turned_at),
+            online_in: is_online(disk.state).then_some(epoch).or(old.and_then(|old| old.online_in)),
             since: disk.since,
             client: in_group.then(|| client.unwrap_or_else(connect)),
             tracker: old.map_or_else(|| Tracker::new(self.grain), |old| old.tracker.clone()),
@@ -308,6 +318,22 @@ impl Disks {
     pub fn steady_for(&self, disk: DiskId) -> Duration {
         let turned_at = self.routes().ok().and_then(|it| Some(it.links.get(&disk)?.turned_at));
         turned_at.map(|at| self.runtime.now() - at).unwrap_or_default()
+    }
+
+    /// Whether `zone` has data, and all of that has been offline for so long that the cluster settles in without it.
+    pub fn has_lost_zone(&self, view: &View, zone: u16) -> bool {
+        let Some(patience) = self.settings.vote_patience else { return false };
+        let is_overdue = |disk| {
+            !view.disks[&disk].in_group()
+                && self.steady_for(disk) >= patience * ZONE_PATIENCE_FACTOR
+        };
+        let mut disks = view.data_disks_in(zone).peekable();
+        disks.peek().is_some() && disks.all(is_overdue)
+    }
+
+    /// Then no pair may be whole for days. Runs could not wait so long for their compaction.
+    pub fn has_lost_a_zone(&self, view: &View) -> bool {
+        view.disks_away().any(|disk| self.has_lost_zone(view, view.zone_of(disk)))
     }
 
     /// For a disk that every member has heard of.

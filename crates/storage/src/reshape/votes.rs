@@ -181,7 +181,8 @@ pub(crate) fn mended_votes(
     };
     let Some((.., old, new)) = moves.filter_map(rank).min() else {
         // With three seats, every commit would wait for the far zone.
-        let five = with_more_seats(geometry, votes, 5, candidates)?;
+        let settled = Vec::from_iter(candidates.iter().copied().filter(|it| it.has_settled));
+        let five = with_more_seats(geometry, votes, 5, &settled)?;
         return is_spread(five.iter().map(|&disk| view.zone_of(disk)).collect()).then_some(five);
     };
     Some(view.vote_disks().filter(|disk| *disk != old).chain([new]).collect())
@@ -207,7 +208,7 @@ fn with_more_seats(
                 shape.holds_data,
             )
         };
-        let free = candidates.iter().filter(|new| new.has_settled && !votes.contains(&new.disk));
+        let free = candidates.iter().filter(|new| !votes.contains(&new.disk));
         votes.insert(free.min_by_key(demerit)?.disk);
     }
     are_too_few.then_some(votes)

@@ -2,6 +2,7 @@
 
 mod absences;
 mod budget;
+mod errands;
 mod files;
 mod lanes;
 mod mayhem;

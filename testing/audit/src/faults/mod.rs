@@ -202,7 +202,7 @@ pub enum Fault {
     KillMachine,
     /// The same, and the hub's log has lost its last writes on the disks that are left
     KillMachineAndLoseWrites,
-    /// A site with data loses power, and returns once its votes have moved
+    /// A site with data loses power, and returns once a vote has moved
     LoseSite,
     /// It is cut off from the other two
     CutOffSite,
