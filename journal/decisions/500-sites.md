@@ -25,4 +25,7 @@ What is given up is a copy that could not have been opened by itself.
 
 **A wrong guess.** The planted bug that pairs within a site was not caught at first: the control node had paired the disks anew before the test took the site away.
 
+**Measured,** once each, with a debug build on a machine at a load of 85. `scripts/sites.py` at 1,500 a second: the hub's site lost power, and the longest wait was 2.9 s. p99 was first back under 25 ms about a minute later,
+and any site could be lost again 17 s after the return. In the audit no payment was settled for 3.3 s at most. **Nothing has run at 40,000 a second,** nor with a full log, whose check delays a vote's move by a round trip for each 2 MiB.
+
 **Not built.** Four copies. While a site is lost all data has one, and a disk that is away keeps the other site from being lost.

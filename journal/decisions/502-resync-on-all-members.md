@@ -16,4 +16,6 @@ An errand can outlive its control node, and put an old block over a newer one af
 **A disk that was lost together with a member** was compared in full, since the member had made no will. That is every lost machine and every lost site. The mirrors already remember in which epoch each part was written,
 so it is now compared wherever they were written since the last epoch in which it was online. After weeks without an epoch that is still much.
 
+The simulator shows three disks each keeping its rate. No rate was measured on real devices.
+
 **Not built.** A resync has no bookmark: after an interruption it reads again what it had copied. Moves, the scrub and `check` still run on one member. Only the scrub's rate grows with the disks.
