@@ -13,6 +13,8 @@ const SCHEMA: &str = "
     create index on b (j desc nulls last, t);
     create table c (k int, i int, j bigint, n numeric(6,2), t text);
     create index on c (k nulls first, i desc);
+    create index on a ((i + j), k); create index on b (upper(t)); create index on c (t); create index on c (j) where j is not null;
+    create index on c (n) where i in (1, 2, 3); create unique index on a ((k + 1));
     create view v as select a.k, b.i, a.j + b.k as j, a.n, b.t from a left join b on a.i = b.i and b.k < 3";
 
 const COMPARISONS: &str = "=|=|=|<|<=|>|>=|<>";
@@ -61,6 +63,9 @@ impl Generator {
             "text" => self.expand(depth, "{t}|{t}|'a#'::text|'b'::text||concat({text}, {integer})|upper({text})|left({text}, 1)"),
             "condition" => self.expand(depth, "{column} {compare} {constant}|{column} {compare} {constant}|{constant} {compare} {column}|\
                 {column} {compare} {column}|{n} {compare} {constant}|{t} {compare} 'a#'|{column} is null|{t} is not null|{t} like 'a%'|\
+                {t} like 'a#%'|{t} like {t}|upper({t}) {compare} 'A#'|{column} + {column} {compare} #|{column} + 1 in (#, {constant})|\
+                ({column} = {constant} or {column} = #)|({column} = # and {column} > # or {t} = 'a#' or {column} is null)|({constant} is null or {column} = #)|\
+                ({column}, {column}) in ((#, #), ({constant}, #), (#, {constant}), (#, #))|\
                 {column} between {constant} and {constant}|{column} in ({constant}, #, #)|({column}, {column}) {compare} (#, #)||\
                 {condition} and {condition}|{condition} and {condition}|{condition} and {condition}|({condition} or {condition})|\
                 not ({condition})|{integer} {compare} {integer}|{integer} is distinct from {integer}|{column} not in ({constant}, #)|\
@@ -140,7 +145,7 @@ impl Generator {
         let forms = "{column}, {column}, {t} from FROM where {condition}|{integer}, {text}, {n} from FROM where {condition}|\
             distinct {column}, {text}, {integer} from FROM where {condition}|{column}, {aggregate}, {aggregate} from FROM where {condition} group by 1|\
             {t}, {column}, {aggregate} from FROM group by 1, 2 having count({column}) > 1|{aggregate}, {aggregate}, {aggregate} from FROM where {condition}|\
-            {column}, {window}, {window} from FROM where {condition}";
+            min({column}), max({column}), max({t}) from FROM where {condition}|{column}, {window}, {window} from FROM where {condition}";
         // A table read by its whole key gives one row, which a planner may make too much of.
         let forms = &forms.replace("where", self.random.pick("where|where|where {key} and"));
         let joins = self.random.pick("0|0|0|1|1|2").parse().unwrap();

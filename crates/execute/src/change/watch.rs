@@ -162,14 +162,15 @@ pub(super) fn may_all_hold(conditions: &[Expression], slots: &[Value], context: 
     verdicts.find(|it| !it.as_ref().is_ok_and(Value::is_true)).is_none_or(|it| it.is_err())
 }
 
-/// The scan's bounds are in its filter too, but its equalities are not.
+/// The scan's bounds are in its filter too, but its equalities on columns are not.
 fn prefixes(scan: &Scan, frame: &Frame, context: &Context) -> Option<Vec<Vec<u8>>> {
     let mut prefixes = vec![Vec::new()];
-    for choices in &scan.access.equal {
+    for choices in scan.access.equal.iter().take(scan.table.columns_of(scan.access.path).len()) {
         let values = match choices {
             Choices::One(value) => std::slice::from_ref(value),
             Choices::List(values) => values,
-            Choices::Subquery(_) => return None,
+            Choices::Null => &[Expression::default()],
+            Choices::Subquery(_) | Choices::Paired(_) => return None,
         };
         let mut longer = Vec::new();
         for value in values {

@@ -403,22 +403,35 @@ async fn prefixes(
     frame: &mut Frame,
 ) -> Flow<Vec<Vec<u8>>> {
     let access = &scan.access;
-    let mut prefixes = vec![Vec::new()];
+    // Nothing equals a null, but a list keeps its places for the values that are paired with it.
+    let mut prefixes = vec![Some(Vec::new())];
     for choices in &access.equal {
         let values = match choices {
             Choices::One(value) => vec![executor.value(value, frame).await?],
-            Choices::List(values) => executor.values(values, frame).await?,
+            Choices::Null => vec![Value::Null],
+            Choices::List(values) | Choices::Paired(values) => {
+                executor.values(values, frame).await?
+            }
             Choices::Subquery(task) => members(executor, task, frame).await?,
         };
-        let present = || values.iter().filter(|value| !value.is_null());
-        prefixes = prefixes
-            .iter()
-            .flat_map(|prefix| present().map(|value| extended(prefix, value)))
-            .collect();
+        let extend = |(prefix, value): (&Option<Vec<u8>>, &Value)| {
+            prefix
+                .as_ref()
+                .filter(|_| !value.is_null() || matches!(choices, Choices::Null))
+                .map(|it| extended(it, value))
+        };
+        prefixes = match choices {
+            Choices::Paired(_) => prefixes.iter().zip(&values).map(extend).collect(),
+            _ => prefixes
+                .iter()
+                .flat_map(|it| values.iter().map(move |value| (it, value)))
+                .map(extend)
+                .collect(),
+        };
         // They are sorted too, however few rows the scan then gives.
         executor.note_copied(256 * prefixes.len().max(values.len()).saturating_sub(4));
     }
-    Ok(prefixes)
+    Ok(prefixes.into_iter().flatten().collect())
 }
 
 /// Nothing is within a bound that is null.

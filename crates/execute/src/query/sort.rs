@@ -52,7 +52,17 @@ impl Sink for Sorter {
         frame: &mut Frame,
     ) -> Flow<()> {
         let (mut key, mut payload) = (Vec::new(), Vec::new());
+        let limit = sort.limit.as_ref().filter(|_| sort.presorted > 0);
+        let (mut lacking, mut group) = (rows_needed(executor, limit, frame).await?, Vec::new());
         while cursor.next(&sort.input, executor, frame).await? {
+            if let Some(lacking) = &mut lacking {
+                executor.encode_order(&sort.keys[..sort.presorted], frame, &mut key).await?;
+                if *lacking == 0 && key != group {
+                    break;
+                }
+                std::mem::swap(&mut key, &mut group);
+                *lacking = lacking.saturating_sub(1);
+            }
             executor.encode_order(&sort.keys, frame, &mut key).await?;
             if self.wants(&key) {
                 executor.pack(&sort.carried, frame, &mut payload);

@@ -126,7 +126,7 @@ pub struct Index {
     pub tree: TreeId,
     /// Empty if there are `expressions`.
     pub columns: Vec<usize>,
-    /// All the parts of the key, if any is more than a column. Such an index only enforces uniqueness.
+    /// All the parts of the key, if any is more than a column.
     pub expressions: Vec<Formula>,
     /// Only the rows that meet it have entries.
     pub predicate: Option<Formula>,
@@ -507,6 +507,12 @@ impl Table {
         }
     }
 
+    /// How many columns or expressions its keys have.
+    #[inline]
+    pub fn key_length(&self, path: Path) -> usize {
+        self.index(path).map_or(self.key.len(), |it| it.columns.len() + it.expressions.len())
+    }
+
     pub fn name_of(&self, path: Path) -> &str {
         match path {
             Path::Primary => &self.key_name,
@@ -686,6 +692,9 @@ impl Table {
         }
         for &column in &index.columns {
             key::decode(self.columns[column].declared.base, &mut key)?;
+        }
+        for part in &index.expressions {
+            key::decode(part.bound.base(), &mut key)?;
         }
         Ok(key)
     }

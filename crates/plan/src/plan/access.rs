@@ -1,10 +1,10 @@
 //! Chooses which keys of which tree a scan reads.
 
 use conclave_transaction::Direction;
-use conclave_value::Comparison;
+use conclave_value::{Comparison, Type, Value, resolve_function};
 
 use super::estimate::{Sizes, cost};
-use super::{Access, Choices, Expression, Operation, Scan, Slot, SortKey, SubqueryKind, Task};
+use super::{Access, Choices, Expression, Operation, Scan, SortKey, SubqueryKind, Task};
 use crate::catalog::Path;
 
 /// An order that a node's consumer would like its rows in.
@@ -17,7 +17,7 @@ pub(super) struct Order<'a> {
 
 /// How well a path suits a scan: the greater the better. By the rules, a whole key
 /// beats a longer prefix, which beats a range, which beats the right order, which beats not having
-/// to look each row up.
+/// to look each row up, which beats a column that is likely to have many values.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Merit {
     is_whole_key: bool,
@@ -25,6 +25,7 @@ pub(super) struct Merit {
     bounds: usize,
     pub is_ordered: bool,
     is_primary: bool,
+    variety: u8,
 }
 
 impl Merit {
@@ -91,79 +92,124 @@ impl Scan {
         best
     }
 
-    /// A partial index serves only if the conditions include each of its own.
+    /// A partial index serves only if the conditions imply each of its own.
     fn has_all_wanted_rows(&self, path: Path, conditions: &[Expression]) -> bool {
         let Some(index) = self.table.index(path) else { return true };
-        let moved = |slot, it: &Expression| Some(Expression::slot(self.base + slot, it.declared));
-        let is_known =
-            |own: Expression| own.substitute(&moved).is_some_and(|it| conditions.contains(&it));
+        let is_known = |own: Expression| {
+            self.of_row(&own).is_some_and(|own| conditions.iter().any(|it| it.implies(&own)))
+        };
         let mut own = index.predicate.iter().flat_map(|it| it.bound.clone().into_conjuncts());
-        index.expressions.is_empty() && own.all(is_known)
+        let is_readable = !index.is_inverted()
+            && index.expressions.iter().all(|it| it.bound.base().is_indexable());
+        is_readable && own.all(is_known)
+    }
+
+    /// An expression of the table's row, as one of this scan's slots.
+    fn of_row(&self, formula: &Expression) -> Option<Expression> {
+        formula.substitute(&|slot, it| Some(Expression::slot(self.base + slot, it.declared)))
+    }
+
+    /// What the keys of `path` are made of.
+    pub(super) fn key_parts(&self, path: Path) -> Vec<Expression> {
+        let column =
+            |&at: &usize| Expression::slot(self.base + at, self.table.columns[at].declared);
+        let formulas = self.table.index(path).into_iter().flat_map(|it| &it.expressions);
+        let formulas = formulas.map(|it| self.of_row(&it.bound).expect("a formula has no task"));
+        self.table.columns_of(path).iter().map(column).chain(formulas).collect()
     }
 
     fn candidate(&self, path: Path, conditions: &[Expression], order: Order) -> Candidate {
-        let mut access = Access::whole(path);
-        let mut implied = Vec::new();
-        let columns = self.table.columns_of(path);
-        for &column in columns {
-            let slot = self.base + column;
-            // One list at most, or the number of ranges would be a product.
-            let has_list = access.equal.iter().any(|choices| !matches!(choices, Choices::One(_)));
-            let found = (conditions.iter().enumerate())
-                .filter_map(|(at, condition)| Some((at, self.choices(slot, condition)?)))
-                .filter(|(_, choices)| !has_list || matches!(choices, Choices::One(_)))
-                .min_by_key(|(_, choices)| !matches!(choices, Choices::One(_)));
+        let (mut access, parts) = (Access::whole(path), self.key_parts(path));
+        // One condition at most gives lists, or the number of ranges would be a product.
+        let (mut used, mut listing) = (Vec::new(), None);
+        for part in &parts {
+            let choices = |(at, condition)| match (self.choices(part, condition)?, listing) {
+                (Choices::List(values), Some(first)) if first == at => {
+                    Some((at, Choices::Paired(values)))
+                }
+                (choices, _) => (choices.is_one() || listing.is_none()).then_some((at, choices)),
+            };
+            let found = conditions
+                .iter()
+                .enumerate()
+                .filter_map(choices)
+                .min_by_key(|(_, it)| !it.is_one());
             let Some((position, choices)) = found else {
-                self.bound(slot, conditions, &mut access);
+                self.bound(part, conditions, &mut access);
                 break;
             };
-            implied.push(position);
+            listing = listing.or((!choices.is_one()).then_some(position));
+            // An index may have one column twice.
+            used.extend((!parts[..access.equal.len()].contains(part)).then_some(position));
             access.equal.push(choices);
         }
-        let direction = self.direction_for(&access, order);
+        // Whoever watches a scan's rows knows only the columns of its path.
+        let is_implied = |&at: &usize| {
+            let count = used.iter().filter(|it| **it == at).count();
+            conditions[at].alternatives().iter().all(|it| it.conjuncts().len() == count)
+                && !self.table.columns_of(path).is_empty()
+        };
+        let implied = used.iter().copied().filter(is_implied).collect();
+        let direction = self.direction_for(&access, &parts, order);
         access.direction = direction.unwrap_or(Direction::Forward);
         let merit = Merit {
-            is_whole_key: self.table.is_unique(path) && access.equal.len() == columns.len(),
-            equalities: access.equal.len(),
-            bounds: usize::from(access.lower.is_some()) + usize::from(access.upper.is_some()),
+            is_whole_key: access.has_whole_keys(&self.table),
+            // Many rows may have a null, so it counts only as a way to the next column.
+            equalities: access.equal.iter().filter(|it| !matches!(it, Choices::Null)).count(),
+            bounds: usize::from(access.lower.is_some())
+                + usize::from(access.upper.is_some())
+                + usize::from(
+                    direction.is_some() && matches!(access.equal.last(), Some(Choices::Null)),
+                ),
             is_ordered: direction.is_some(),
             is_primary: path == Path::Primary,
+            variety: parts[..access.equal.len()].iter().map(variety).max().unwrap_or(0),
         };
         Candidate { access, implied, merit }
     }
 
     /// Whether the expression has one value for the whole scan.
-    fn is_fixed(&self, expression: &Expression) -> bool {
+    pub(super) fn is_fixed(&self, expression: &Expression) -> bool {
         !expression.reads(|slot| self.row().contains(&slot)) && !expression.is_volatile()
     }
 
-    /// Reads `condition` as "the column in `slot` compares so with a fixed value".
+    /// Reads `condition` as "this part of the key compares so with a fixed value".
     fn comparison<'e>(
         &self,
-        slot: Slot,
+        part: &Expression,
         condition: &'e Expression,
     ) -> Option<(Comparison, &'e Expression)> {
         match condition.as_comparison()? {
-            (comparison, column, value) if column.as_slot() == Some(slot) => {
-                Some((comparison, value))
-            }
-            (comparison, value, column) if column.as_slot() == Some(slot) => {
-                Some((comparison.commuted(), value))
-            }
+            (comparison, own, value) if own == part => Some((comparison, value)),
+            (comparison, value, own) if own == part => Some((comparison.commuted(), value)),
             _ => None,
         }
         .filter(|(_, value)| self.is_fixed(value))
     }
 
-    /// The only values that `condition` allows the column in `slot`, if it says nothing else.
-    fn choices(&self, slot: Slot, condition: &Expression) -> Option<Choices> {
-        if let Some((Comparison::Equal, value)) = self.comparison(slot, condition) {
-            return Some(Choices::One(value.clone()));
+    fn only_value(&self, part: &Expression, condition: &Expression) -> Option<Expression> {
+        let truth = |it| Some(Expression::constant(Value::Bool(it), Type::Bool));
+        match (&condition.operation, &condition.operands[..]) {
+            _ if condition == part => truth(true),
+            (Operation::Not, [own]) if own == part => truth(false),
+            (Operation::In, [own, value]) if own == part && self.is_fixed(value) => {
+                Some(value.clone())
+            }
+            _ => self
+                .comparison(part, condition)
+                .filter(|it| it.0 == Comparison::Equal)
+                .map(|it| it.1.clone()),
+        }
+    }
+
+    /// The only values that `condition` allows this part of the key.
+    fn choices(&self, part: &Expression, condition: &Expression) -> Option<Choices> {
+        if let Some(value) = self.only_value(part, condition) {
+            return Some(Choices::One(value));
         }
         if let Operation::Or = condition.operation {
-            let value_of = |branch| match self.choices(slot, branch)? {
-                Choices::One(value) => Some(value),
-                _ => None,
+            let value_of = |branch: &Expression| {
+                branch.conjuncts().iter().find_map(|it| self.only_value(part, it))
             };
             return condition
                 .operands
@@ -172,11 +218,9 @@ impl Scan {
                 .collect::<Option<_>>()
                 .map(Choices::List);
         }
-        let (column, rest) = condition.operands.split_first()?;
-        if column.as_slot() != Some(slot) {
-            return None;
-        }
+        let (_, rest) = condition.operands.split_first().filter(|(own, _)| *own == part)?;
         match &condition.operation {
+            Operation::IsNull => Some(Choices::Null),
             Operation::In if rest.iter().all(|value| self.is_fixed(value)) => {
                 Some(Choices::List(rest.to_vec()))
             }
@@ -188,9 +232,9 @@ impl Scan {
     }
 
     /// The conditions that give bounds stay in the filter, which takes care of nulls.
-    fn bound(&self, slot: Slot, conditions: &[Expression], access: &mut Access) {
+    fn bound(&self, part: &Expression, conditions: &[Expression], access: &mut Access) {
         use Comparison::*;
-        for (comparison, value) in conditions.iter().filter_map(|c| self.loose_bound(slot, c)) {
+        for (comparison, value) in conditions.iter().filter_map(|c| self.loose_bound(part, c)) {
             let edge = match comparison {
                 Greater | GreaterOrEqual => &mut access.lower,
                 Less | LessOrEqual => &mut access.upper,
@@ -198,20 +242,61 @@ impl Scan {
             };
             edge.get_or_insert((value.clone(), matches!(comparison, GreaterOrEqual | LessOrEqual)));
         }
+        if let Some([low, high]) = conditions.iter().find_map(|it| self.span_of_pattern(part, it)) {
+            access.lower.get_or_insert((low, true));
+            access.upper.get_or_insert((high, true));
+        }
+    }
+
+    /// Two texts between which lie all that `LIKE` or `starts_with` can accept.
+    fn span_of_pattern(
+        &self,
+        part: &Expression,
+        condition: &Expression,
+    ) -> Option<[Expression; 2]> {
+        let (Operation::Function(function), [own, pattern]) =
+            (&condition.operation, &condition.operands[..])
+        else {
+            return None;
+        };
+        if own != part
+            || !matches!(part.base(), Type::Text | Type::Varchar)
+            || !self.is_fixed(pattern)
+        {
+            return None;
+        }
+        let call = |name, text| {
+            let function = resolve_function(name, &[Type::Text]).expect("it is built in").function;
+            Expression::new(Operation::Function(function), vec![text], Type::Text)
+        };
+        let mut first = pattern;
+        while matches!(first.operation, Operation::Function(it) if it.name() == "||") {
+            first = &first.operands[0];
+        }
+        let is_open = first
+            .as_constant()
+            .and_then(Value::as_str)
+            .is_some_and(|it| it.starts_with(['%', '_']));
+        let prefix = match function.name() {
+            "~~" if !is_open => call("prefix of pattern", pattern.clone()),
+            "starts_with" => pattern.clone(),
+            _ => return None,
+        };
+        Some([prefix.clone(), call("end of prefix", prefix)])
     }
 
     /// Also finds `a >= x` in `a > x OR (a = x AND …)`, which is what `(a, b) > (x, y)` means.
     fn loose_bound<'e>(
         &self,
-        slot: Slot,
+        part: &Expression,
         condition: &'e Expression,
     ) -> Option<(Comparison, &'e Expression)> {
         let (Operation::Or, [strict, tie]) = (&condition.operation, &condition.operands[..]) else {
-            return self.comparison(slot, condition);
+            return self.comparison(part, condition);
         };
-        let (comparison, value) = self.comparison(slot, strict)?;
+        let (comparison, value) = self.comparison(part, strict)?;
         let Operation::And = tie.operation else { return None };
-        if self.comparison(slot, tie.operands.first()?)? != (Comparison::Equal, value) {
+        if self.comparison(part, tie.operands.first()?)? != (Comparison::Equal, value) {
             return None;
         }
         match comparison {
@@ -222,12 +307,21 @@ impl Scan {
     }
 
     /// The direction in which `access` gives rows in `order`, if it does.
-    fn direction_for(&self, access: &Access, order: Order) -> Option<Direction> {
-        let mut columns = self.table.columns_of(access.path).to_vec();
+    fn direction_for(
+        &self,
+        access: &Access,
+        parts: &[Expression],
+        order: Order,
+    ) -> Option<Direction> {
+        // An expression counts as a column of its own, which no order names.
+        let column = |(at, part): (usize, &Expression)| {
+            part.as_slot().map_or(usize::MAX - at, |it| it - self.base)
+        };
+        let mut columns = Vec::from_iter(parts.iter().enumerate().map(column));
         if matches!(access.path, Path::Index(_)) {
             columns.extend(&self.table.key);
         }
-        let is_pinned = |at: usize| matches!(access.equal.get(at), Some(Choices::One(_)));
+        let is_pinned = |at: usize| access.equal.get(at).is_some_and(Choices::is_one);
         let pinned: Vec<_> =
             (0..columns.len()).filter(|&at| is_pinned(at)).map(|at| columns[at]).collect();
         columns.retain(|column| !pinned.contains(column));
@@ -260,6 +354,15 @@ impl Scan {
     }
 }
 
+/// A guess from its type at how many values it has. States and kinds are mostly texts.
+fn variety(part: &Expression) -> u8 {
+    match part.base() {
+        Type::Bool | Type::User(_) | Type::Int2 | Type::Char => 0,
+        base if base.is_string() => 1,
+        _ => 2,
+    }
+}
+
 fn is_membership(task: &Task) -> bool {
     let Task::Subquery(subquery) = task else { return false };
     let SubqueryKind::Quantified { tests, all: false } = &subquery.kind else { return false };
@@ -268,6 +371,37 @@ fn is_membership(task: &Task) -> bool {
 }
 
 impl Expression {
+    pub(super) fn alternatives(&self) -> &[Self] {
+        if let Operation::Or = self.operation { &self.operands } else { std::slice::from_ref(self) }
+    }
+
+    fn conjuncts(&self) -> &[Self] {
+        if let Operation::And = self.operation {
+            &self.operands
+        } else {
+            std::slice::from_ref(self)
+        }
+    }
+
+    /// Whether `other` is plainly true of every row of which this is.
+    fn implies(&self, other: &Self) -> bool {
+        let listed = match self.as_comparison() {
+            Some((Comparison::Equal, ..)) => self.operands.split_first(),
+            _ => self.operands.split_first().filter(|_| matches!(self.operation, Operation::In)),
+        };
+        match (&other.operation, &other.operands[..]) {
+            _ if self == other => true,
+            (Operation::Or, branches) => branches.iter().any(|it| self.implies(it)),
+            (Operation::In, [sought, all @ ..]) => listed
+                .is_some_and(|(own, some)| own == sought && some.iter().all(|it| all.contains(it))),
+            (Operation::Not, [Self { operation: Operation::IsNull, operands, .. }]) => {
+                self.as_comparison().is_some_and(|(_, a, b)| [a, b].contains(&&operands[0]))
+                    || listed.is_some_and(|(own, _)| *own == operands[0])
+            }
+            _ => false,
+        }
+    }
+
     /// A comparison that agrees with the order of keys, and its two sides.
     pub(crate) fn as_comparison(&self) -> Option<(Comparison, &Self, &Self)> {
         match (&self.operation, &self.operands[..]) {

@@ -128,6 +128,9 @@ impl Planner<'_> {
         match node {
             Node::Filter { input, conditions } => {
                 let mut added = Vec::new();
+                added.extend(
+                    conditions.iter().find_map(|it| self.keys_from_exists(it, input, conditions)),
+                );
                 conditions.retain(|condition| self.join_members(condition, input).is_none());
                 conditions.retain(|it| self.join_condition(it, input, &mut added).is_none());
                 conditions.iter_mut().for_each(|condition| self.apply_all(condition, input));
@@ -154,6 +157,37 @@ impl Planner<'_> {
         self.joins_left.inspect(|left| left.set(left.get() - 1));
         self.decorrelate(&mut right);
         *input = Node::Join(Box::new(Join::new(take(input), right, conditions, kind)));
+    }
+
+    /// `EXISTS (… WHERE own = outer)` implies `outer IN (SELECT own …)`, which may give a scan its keys.
+    fn keys_from_exists(
+        self,
+        condition: &Expression,
+        input: &Node,
+        all: &[Expression],
+    ) -> Option<Expression> {
+        let candidate = Candidate::of(condition, self).filter(|it| {
+            self.sizes.is_none() && matches!(it.subquery.kind, SubqueryKind::Exists)
+        })?;
+        let (rows, tied) =
+            candidate.split(candidate.logical).filter(|(rows, _)| rows.is_repeatable())?;
+        let before = input.merit(all).narrowing();
+        tied.iter().filter(|it| !it.has_task() && it.is_harmless()).find_map(|tie| {
+            let (Operation::Function(test), (outer, own)) =
+                (&tie.operation, hash_key(tie, &candidate.outer, &rows.slots())?)
+            else {
+                return None;
+            };
+            let node = optimize(rows.clone(), None, &[], true);
+            let may_be_long = node
+                .any_scan(&|it| it.access.equal.len() < it.table.key_length(it.access.path).max(1));
+            let kind = SubqueryKind::Quantified { tests: vec![test], all: false };
+            let subquery = Subquery::new(kind, Query { node, outputs: vec![own.clone()] }, false);
+            let is_member =
+                Expression::task(Task::Subquery(subquery), vec![outer.clone()], Type::Bool);
+            let after = input.merit(&[all, std::slice::from_ref(&is_member)].concat()).narrowing();
+            (!may_be_long && after > before).then_some(is_member)
+        })
     }
 
     /// Makes an uncorrelated `IN` one more input of an inner join, which may then lead it.

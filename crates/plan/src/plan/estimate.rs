@@ -152,14 +152,16 @@ impl Sizes {
     /// Of reading the rows that meet `conditions` by `access`.
     pub(super) fn scan(&self, scan: &Scan, access: &Access, conditions: &[Expression]) -> Estimate {
         let is_bounded = access.lower.is_some() || access.upper.is_some();
-        let used =
-            &scan.table.columns_of(access.path)[..access.equal.len() + usize::from(is_bounded)];
-        let is_unused = |slot| scan.row().contains(&slot) && !used.contains(&(slot - scan.base));
+        let (parts, mut used) = (scan.key_parts(access.path), Vec::new());
+        parts[..access.equal.len() + usize::from(is_bounded)]
+            .iter()
+            .for_each(|it| it.add_reads(&mut used));
+        let is_unused = |slot| scan.row().contains(&slot) && !used.contains(&slot);
         let narrows = |condition: &&Expression| {
             condition.reads(|slot| scan.row().contains(&slot)) && !condition.reads(is_unused)
         };
         let seeks = access.equal.iter().fold(1.0, |seeks, choices| match choices {
-            Choices::One(_) => seeks,
+            Choices::One(_) | Choices::Null | Choices::Paired(_) => seeks,
             Choices::List(values) => seeks * values.len() as f64,
             Choices::Subquery(task) => {
                 seeks * task.as_subquery().map_or(1.0, |it| self.estimate_subquery(it).rows)
@@ -167,14 +169,13 @@ impl Sizes {
         });
         let total = self.row_count(&scan.table);
         let mut read = total * self.fraction(scan, conditions.iter().filter(narrows));
-        if scan.table.is_unique(access.path)
-            && access.equal.len() == scan.table.columns_of(access.path).len()
-        {
+        if access.has_whole_keys(&scan.table) {
             read = read.min(seeks);
         }
         // A long list is not tried on the sample.
         if seeks > LONG_LIST {
-            let columns = &used[..access.equal.len()];
+            let columns =
+                scan.table.columns_of(access.path).get(..access.equal.len()).unwrap_or_default();
             read = read.min(total * seeks / self.distinct_columns(&scan.table, columns).0);
         }
         let rows = (total * self.fraction(scan, conditions.iter())).min(read);

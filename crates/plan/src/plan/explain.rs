@@ -121,11 +121,17 @@ fn describe_join(join: &Join) -> String {
 
 fn describe_scan(scan: &Scan) -> String {
     let (table, access) = (&scan.table, &scan.access);
-    let mut names = table.columns_of(access.path).iter().map(|&column| &table.columns[column].name);
+    let parts = scan.key_parts(access.path);
+    let mut names = parts
+        .iter()
+        .map(|it| it.as_slot().map_or("expr", |slot| &table.columns[slot - scan.base].name));
     let mut conditions: Vec<_> = (access.equal.iter().zip(&mut names))
         .map(|(choices, name)| match choices {
             Choices::One(_) => format!("{name} = ?"),
-            Choices::List(_) | Choices::Subquery(_) => format!("{name} IN (?)"),
+            Choices::Null => format!("{name} IS NULL"),
+            Choices::List(_) | Choices::Subquery(_) | Choices::Paired(_) => {
+                format!("{name} IN (?)")
+            }
         })
         .collect();
     if let Some(name) = names.next() {

@@ -2,6 +2,8 @@
 //!
 //! The binder cannot: a plan is shared by statements with other parameters, and other time zones.
 
+use conclave_value::Value;
+
 use super::*;
 
 impl Node {
@@ -35,6 +37,14 @@ impl Expression {
             return;
         }
         self.operands.iter_mut().for_each(|operand| operand.fold(sizes));
+        if let Operation::Or = self.operation {
+            self.operands.retain(|it| it.as_constant() != Some(&Value::Bool(false)));
+            if self.operands.len() <= 1 {
+                *self =
+                    self.operands.pop().unwrap_or(Self::constant(Value::Bool(false), Type::Bool));
+                return;
+            }
+        }
         let constants = || self.operands.iter().filter_map(Self::as_constant);
         let is_costly = matches!(self.operation, Operation::Function(function) if effort::is_costly(function, constants()));
         if constants().count() == self.operands.len()

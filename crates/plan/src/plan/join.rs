@@ -5,7 +5,7 @@ use std::mem::take;
 use conclave_transaction::{Direction, Intent};
 use conclave_value::{Comparison, Type, Value, fuel};
 
-use super::access::{Merit, Order};
+use super::access::Order;
 use super::estimate::{UNKNOWN_FRACTION, cost};
 use super::optimize::{ABANDONED, Planner, is_movable};
 use super::*;
@@ -88,23 +88,42 @@ impl Planner<'_> {
         conditions.iter().for_each(|condition| condition.visit(&mut |_| size += 1));
         while !inputs.is_empty() {
             let slots: Vec<_> = inputs.iter().map(Node::slots).collect();
-            let is_ready = |condition: &Expression, next: usize| {
-                let mut others = slots.iter().enumerate().filter(|(position, _)| *position != next);
+            let is_ready_after = |condition: &Expression, added: &[usize]| {
+                let mut others =
+                    slots.iter().enumerate().filter(|(position, _)| !added.contains(position));
                 is_movable(condition) && !others.any(|(_, slots)| condition.reads_any(slots))
             };
+            let ready = |added: &[usize]| {
+                Vec::from_iter(conditions.iter().filter(|it| is_ready_after(it, added)).cloned())
+            };
             let promise = |&next: &usize| {
-                let ready: Vec<_> =
-                    conditions.iter().filter(|c| is_ready(c, next)).cloned().collect();
-                let is_connected = ready.iter().any(|condition| condition.reads_any(&slots[next]));
+                let (own, utmost) = (ready(&[next]), inputs[next].merit(conditions));
+                let is_connected = own.iter().any(|condition| condition.reads_any(&slots[next]));
+                let narrowing = inputs[next].merit(&own).narrowing();
+                let narrows = |other: usize| {
+                    let [after, before] = [&[next, other][..], &[other]]
+                        .map(|it| inputs[other].merit(&ready(it)).narrowing());
+                    (after.0, after.1) > (before.0, before.1) && !before.0
+                };
+                // A list costs nothing to read, and may complete another input's key.
+                let is_guide = !inputs[next].any_scan(&|_| true)
+                    && fuel::paced(0..inputs.len(), size).any(narrows);
                 // What no key will ever reach must be read whole anyway, so it had better lead.
-                let is_unreachable = !merit(&inputs[next], conditions).is_lookup();
-                let narrowing = merit(&inputs[next], &ready).narrowing();
-                (narrowing, is_connected, is_unreachable, std::cmp::Reverse(next))
+                let gains_nothing = (!utmost.is_lookup(), utmost.narrowing() <= narrowing);
+                (
+                    narrowing.0,
+                    is_guide,
+                    narrowing,
+                    is_connected,
+                    gains_nothing,
+                    std::cmp::Reverse(next),
+                )
             };
             let Some(next) = fuel::paced(0..inputs.len(), size).max_by_key(promise) else {
                 return ABANDONED;
             };
-            let ready = conditions.extract_if(.., |condition| is_ready(condition, next)).collect();
+            let ready =
+                conditions.extract_if(.., |condition| is_ready_after(condition, &[next])).collect();
             let input = inputs.remove(next);
             joined = Some(match joined {
                 None => self.place_leading(input, ready, order),
@@ -191,9 +210,14 @@ impl Planner<'_> {
         }
         let Some(sizes) = self.sizes else {
             let local = join.conditions.iter().filter(|it| is_local(it, left)).cloned();
-            let narrowing = |conditions: &[_]| merit(&join.right, conditions).narrowing();
+            let narrowing = |conditions: &[_]| join.right.merit(conditions).narrowing();
             if narrowing(&join.conditions) <= narrowing(&local.collect::<Vec<_>>()) {
                 return self.as_hash(left, join, alone);
+            }
+            if !matches!(join.right, Node::Scan(_)) {
+                let by_loop =
+                    Some(self.as_loop(join.clone())).filter(|it| !it.right.reads_a_whole_table());
+                return by_loop.unwrap_or_else(|| self.as_hash(left, join, alone));
             }
             // Fetching all the rows of a prefix may be far more than is needed.
             let lookup = self.as_lookup(left, &join).filter(|it| it.right.is_single());
@@ -458,13 +482,6 @@ fn factor_disjunctions(conditions: &mut Vec<Expression>, inputs: &[Node]) {
         implied.extend(common);
     }
     conditions.extend(implied);
-}
-
-fn merit(node: &Node, conditions: &[Expression]) -> Merit {
-    match node {
-        Node::Scan(scan) => scan.merit(conditions),
-        _ => Merit::default(),
-    }
 }
 
 fn is_local(condition: &Expression, left: &Outline) -> bool {

@@ -7,6 +7,7 @@
 
 mod access;
 mod advisory;
+mod alternatives;
 mod common;
 mod decorrelate;
 pub mod effort;
@@ -22,6 +23,7 @@ mod node;
 mod optimize;
 mod pairing;
 mod prediction;
+mod pushdown;
 mod row_lock;
 mod sample;
 mod trim;

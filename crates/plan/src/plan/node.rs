@@ -161,6 +161,9 @@ pub enum Choices {
     List(Vec<Expression>),
     /// A task that is `column IN (subquery)`, whose subquery is not correlated.
     Subquery(Expression),
+    /// One for each value of the list of an earlier column.
+    Paired(Vec<Expression>),
+    Null,
 }
 
 #[derive(Clone, Serialize)]
@@ -350,6 +353,8 @@ pub struct Sort {
     pub limit: Option<Limit>,
     /// Rows with equal keys must keep their order, even if workers make them.
     pub is_stable: bool,
+    /// Its input is in the order of so many of the first keys, so under a limit not all of that is read.
+    pub presorted: usize,
     pub carried: Vec<Slot>,
 }
 
@@ -408,8 +413,7 @@ impl Scan {
     /// Whether each choice of values is the whole of a unique key.
     #[inline]
     pub fn has_whole_keys(&self) -> bool {
-        let path = self.access.path;
-        self.access.equal.len() == self.table.columns_of(path).len() && self.table.is_unique(path)
+        self.access.has_whole_keys(&self.table)
     }
 
     /// Whether it reads one row by its primary key.
@@ -467,7 +471,20 @@ impl Join {
     }
 }
 
+impl Choices {
+    pub fn is_one(&self) -> bool {
+        matches!(self, Self::One(_) | Self::Null)
+    }
+}
+
 impl Access {
+    #[inline]
+    pub(super) fn has_whole_keys(&self, table: &Table) -> bool {
+        self.equal.len() == table.key_length(self.path)
+            && table.is_unique(self.path)
+            && !self.equal.iter().any(|it| matches!(it, Choices::Null))
+    }
+
     /// The values of its equalities, which must have one each.
     pub fn values(&self) -> Vec<Expression> {
         self.expressions().take(self.equal.len()).cloned().collect()
@@ -476,7 +493,8 @@ impl Access {
     pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
         let equal = self.equal.iter().flat_map(|choices| match choices {
             Choices::One(value) | Choices::Subquery(value) => std::slice::from_ref(value),
-            Choices::List(values) => values,
+            Choices::List(values) | Choices::Paired(values) => values,
+            Choices::Null => &[],
         });
         equal.chain(self.lower.iter().chain(&self.upper).map(|(bound, _)| bound))
     }
@@ -511,6 +529,7 @@ impl Node {
             keys,
             limit: None,
             is_stable: false,
+            presorted: 0,
             carried: Vec::new(),
         }))
     }

@@ -15,6 +15,7 @@ use conclave_value::{Type, fuel};
 
 use super::access::Order;
 use super::effort::BINDING_FUEL;
+use super::pushdown::restate;
 use super::*;
 
 /// Of the conditions that are copied into every branch of a union, of which there may be hundreds.
@@ -23,6 +24,7 @@ const COPIED_PARTS_MAX: usize = 8192;
 /// Planning cannot pause, so it takes on only so many subqueries, and by cost so many parts.
 const DECORRELATED_MAX: usize = 32;
 const COSTED_PARTS_MAX: usize = 8192;
+const PRESORTED_MAX: usize = 3;
 
 /// What planning gives once it has been stopped, and its result will be thrown away (see [`fuel`]).
 pub(super) const ABANDONED: (Node, bool) = (Node::Once, true);
@@ -114,8 +116,14 @@ impl Planner<'_> {
         if !fuel::note(BINDING_FUEL * (8 + conditions.len())) {
             return ABANDONED;
         }
-        let is_unordered = order.keys.is_empty();
+        let (is_unordered, below) = (order.keys.is_empty(), node.take_below(&mut conditions));
         let (node, is_ordered) = match node {
+            Node::Scan(scan)
+                if let Some(placed) = self.by_alternatives(&scan, &conditions, order) =>
+            {
+                conditions.clear();
+                placed
+            }
             Node::Scan(mut scan) => {
                 let is_ordered = scan.restrict(take(&mut conditions), order, self.sizes);
                 if let Some(sizes) = self.sizes.filter(|_| self.may_divide) {
@@ -128,15 +136,18 @@ impl Planner<'_> {
                 self.place(*input, own, order)
             }
             Node::Project { input, assignments, hides_input } => {
-                let (input, is_ordered) =
-                    self.place_below(*input, &assignments, &mut conditions, order);
+                let (input, is_ordered) = self.place_below(*input, &assignments, below, order);
                 (input.projected(assignments, hides_input), is_ordered)
             }
             Node::Join(join) => self.place_join(*join, &mut conditions, order),
-            Node::Aggregate(grouping) => self.place_grouping(*grouping, &mut conditions, order),
+            Node::Aggregate(grouping) => self.place_grouping(*grouping, below, order),
             Node::Sort(sort) => self.place_sort(*sort, take(&mut conditions), order),
-            Node::Window(window) => self.place_window(*window, &mut conditions, order),
-            Node::Distinct { input, keys } => (self.place_distinct(*input, keys), false),
+            Node::Window(mut window) => {
+                let is_ordered;
+                (window.input, is_ordered) = self.place(take(&mut window.input), below, order);
+                (Node::Window(window), is_ordered)
+            }
+            Node::Distinct { input, keys } => (self.place_distinct(*input, keys, below), false),
             Node::Limit { input, limit } => (self.place_limit(*input, *limit), false),
             Node::Append(branches) => {
                 let mut size = 0;
@@ -166,35 +177,37 @@ impl Planner<'_> {
 
     fn place_sort(self, mut sort: Sort, conditions: Vec<Expression>, order: Order) -> (Node, bool) {
         let is_ordered = !order.is_grouping && sort.keys.starts_with(order.keys);
-        let own = Order { keys: &sort.keys, is_grouping: false };
-        let (input, is_needless) = self.place(take(&mut sort.input), conditions, own);
-        sort.input = input;
-        (if is_needless { sort.input } else { Node::Sort(Box::new(sort)) }, is_ordered)
+        let by_first = |count| Order { keys: &sort.keys[..count], is_grouping: false };
+        // Each try copies the input, so that must have no sort of its own.
+        let is_plain = || !sort.input.any(&|it| matches!(it, Node::Sort(_) | Node::Aggregate(_)));
+        let spare = (sort.limit.is_some()
+            && self.sizes.is_none()
+            && sort.keys.len() > 1
+            && is_plain()
+            && sort.input.is_steady())
+        .then(|| (sort.input.clone(), conditions.clone()));
+        let (mut input, is_needless) =
+            self.place(take(&mut sort.input), conditions, by_first(sort.keys.len()));
+        if is_needless {
+            return (input, is_ordered);
+        }
+        let partly = |count| {
+            let (input, conditions) = spare.clone()?;
+            let (input, is_ordered) = self.place(input, conditions, by_first(count));
+            is_ordered.then_some((input, count))
+        };
+        if let Some(found) = (1..sort.keys.len().min(PRESORTED_MAX + 1)).rev().find_map(partly) {
+            (input, sort.presorted) = found;
+        }
+        (Node::Sort(Box::new(Sort { input, ..sort })), is_ordered)
     }
 
-    fn place_window(
-        self,
-        mut window: Window,
-        conditions: &mut Vec<Expression>,
-        order: Order,
-    ) -> (Node, bool) {
-        // A condition on the partition's columns keeps or drops whole partitions.
-        let keys: Vec<_> = window.partition.iter().filter_map(whole_value_slot).collect();
-        let row = [window.input.slots(), vec![window.call.slot]].concat();
-        let below = conditions.extract_if(.., |condition| {
-            is_movable(condition) && !condition.reads(|s| row.contains(&s) && !keys.contains(&s))
-        });
-        let (input, is_ordered) = self.place(take(&mut window.input), below.collect(), order);
-        window.input = input;
-        (Node::Window(Box::new(window)), is_ordered)
-    }
-
-    fn place_distinct(self, input: Node, keys: Vec<Expression>) -> Node {
+    fn place_distinct(self, input: Node, keys: Vec<Expression>, below: Vec<Expression>) -> Node {
         // `DISTINCT ON` sorts by its keys first, and the rest of that order must be kept.
         let is_sorted = matches!(input, Node::Sort(_));
         let order: Vec<_> = keys.iter().map(|key| SortKey::natural(key.clone(), false)).collect();
         let (input, is_grouped) =
-            self.place(input, Vec::new(), Order { keys: &order, is_grouping: true });
+            self.place(input, below, Order { keys: &order, is_grouping: true });
         let keys =
             keys.into_iter().map(|key| (key.as_slot().expect("it is a slot"), key)).collect();
         let (carried, is_streamed) = (input.slots(), is_sorted || is_grouped);
@@ -202,7 +215,10 @@ impl Planner<'_> {
     }
 
     /// A plan that can stop early is better than one that is cheaper in full.
-    fn place_limit(self, input: Node, limit: Limit) -> Node {
+    fn place_limit(self, mut input: Node, limit: Limit) -> Node {
+        if let Node::Sort(_) = input {
+            pass_limit(&mut input, &limit);
+        }
         let early = self.sizes.map(|_| self.by_rules().plain(input.clone(), Vec::new()));
         let mut input = match early.filter(Node::can_stop_early) {
             Some(early) => early,
@@ -212,38 +228,17 @@ impl Planner<'_> {
         input.limited(limit)
     }
 
-    /// Restates conditions and an order in terms of a projection's input, and places them there.
-    /// Conditions that cannot be restated are left in `conditions`.
+    /// Places a projection's input, in the order that is wanted of the projection.
     fn place_below(
         self,
         input: Node,
         assignments: &[(Slot, Expression)],
-        conditions: &mut Vec<Expression>,
+        below: Vec<Expression>,
         order: Order,
     ) -> (Node, bool) {
-        let restate = |expression: &Expression| {
-            expression.substitute(&|slot, original| {
-                match assignments.iter().find(|(assigned, _)| *assigned == slot) {
-                    // Only names are followed, so that nested views cannot multiply an expression.
-                    Some((_, value)) => value.operands.is_empty().then(|| value.clone()),
-                    None => Some(original.clone()),
-                }
-                .filter(|value| !value.has_task())
-            })
+        let restate_key = |key: &SortKey| {
+            Some(SortKey { expression: restate(&key.expression, assignments)?, ..*key })
         };
-        let mut below = Vec::new();
-        // `x = ANY (array)` and `x IN (query)` read the row only through their left side.
-        let restate_condition = |condition: &Expression| match condition.as_subquery() {
-            Some(subquery) if !subquery.is_correlated && is_movable(condition) => {
-                let operands = condition.operands.iter().map(restate).collect::<Option<_>>()?;
-                Some(Expression { operands, ..condition.clone() })
-            }
-            _ => restate(condition),
-        };
-        conditions
-            .retain(|it| restate_condition(it).map(|restated| below.push(restated)).is_none());
-        let restate_key =
-            |key: &SortKey| Some(SortKey { expression: restate(&key.expression)?, ..*key });
         match order.keys.iter().map(restate_key).collect::<Option<Vec<_>>>() {
             Some(keys) => self.place(input, below, Order { keys: &keys, ..order }),
             None => (self.place(input, below, Order::default()).0, false),
@@ -253,26 +248,20 @@ impl Planner<'_> {
     fn place_grouping(
         self,
         mut grouping: Grouping,
-        conditions: &mut Vec<Expression>,
+        below: Vec<Expression>,
         order: Order,
     ) -> (Node, bool) {
         let keys: Vec<_> = grouping.keys.iter().map(|(_, key)| key.clone()).collect();
-        let key_slots: Vec<_> = keys.iter().filter_map(whole_value_slot).collect();
+
         let input = take(&mut grouping.input);
         // It may be placed twice, and so may each grouping within it.
         fuel::note(BINDING_FUEL * input.size());
-        let row = Node::Aggregate(Box::new(grouping.clone())).slots();
-        let is_on_keys = |condition: &mut Expression| {
-            !keys.is_empty()
-                && is_movable(condition)
-                && !condition.reads(|slot| row.contains(&slot) && !key_slots.contains(&slot))
-        };
-        let below: Vec<_> = conditions.extract_if(.., is_on_keys).collect();
+
         let streamed = |input, grouping| {
             Node::Aggregate(Box::new(Grouping { input, is_streamed: true, ..grouping }))
         };
 
-        if let Some(first) = first_of_extreme(&grouping, &input) {
+        if let Some(first) = extremes(&grouping, &input) {
             return (streamed(first, grouping), true);
         }
         if keys.is_empty() {
@@ -307,18 +296,19 @@ fn sort_into_groups(input: Node, mut grouping: Grouping) -> Node {
     let is_stable =
         grouping.calls.iter().any(|call| !call.is_distinct && !call.function.is_divisible());
     let (input, keys) = (input.projected(assignments, false), order.collect());
-    let input =
-        Node::Sort(Box::new(Sort { input, keys, limit: None, is_stable, carried: Vec::new() }));
+    let input = Node::Sort(Box::new(Sort {
+        input,
+        keys,
+        limit: None,
+        is_stable,
+        presorted: 0,
+        carried: Vec::new(),
+    }));
     Node::Aggregate(Box::new(Grouping { input, is_streamed: true, ..grouping }))
 }
 
 pub(super) fn is_movable(condition: &Expression) -> bool {
     !condition.is_volatile()
-}
-
-/// The slot, if equal values in it cannot be told apart, as 1.0 and 1.00 can.
-fn whole_value_slot(expression: &Expression) -> Option<Slot> {
-    expression.as_slot().filter(|_| expression.base().key_is_lossless())
 }
 
 fn pass_limit(node: &mut Node, limit: &Limit) {
@@ -340,9 +330,21 @@ fn pass_limit(node: &mut Node, limit: &Limit) {
     }
 }
 
-/// For a lone `min` or `max`, the one row that decides it, if a key leads straight to that.
-fn first_of_extreme(grouping: &Grouping, input: &Node) -> Option<Node> {
-    let ([], [call]) = (&grouping.keys[..], &grouping.calls[..]) else { return None };
+/// If all aggregates are `min` or `max`: the rows that decide them, if keys lead straight to those.
+fn extremes(grouping: &Grouping, input: &Node) -> Option<Node> {
+    const CALLS_MAX: usize = 8;
+    let rows = || grouping.calls.iter().map(|call| extreme(call, input)).collect::<Option<_>>();
+    match &grouping.calls[..] {
+        _ if !grouping.keys.is_empty() => None,
+        [call] => extreme(call, input),
+        calls if (2..=CALLS_MAX).contains(&calls.len()) && input.is_repeatable() => {
+            rows().map(Node::Append)
+        }
+        _ => None,
+    }
+}
+
+fn extreme(call: &AggregateCall, input: &Node) -> Option<Node> {
     if !matches!(&*call.name, "min" | "max") || call.filter.is_some() {
         return None;
     }

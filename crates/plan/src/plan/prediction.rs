@@ -330,7 +330,7 @@ impl Walk<'_> {
             }
         }
         let mut keys = vec![Vec::new()];
-        for (choices, column) in access.equal.iter().zip(scan.table.columns_of(access.path)) {
+        for (at, choices) in access.equal.iter().enumerate() {
             let values = match choices {
                 Choices::One(value) => std::slice::from_ref(value),
                 Choices::List(values) if values.len() <= TOUCHES_MAX => values,
@@ -338,7 +338,9 @@ impl Walk<'_> {
             };
             let resolved = values.iter().map(|value| resolve(value, known));
             let Some(values) = resolved.collect::<Option<Vec<_>>>() else { return };
-            if let [value] = &values[..] {
+            if let ([value], Some(column)) =
+                (&values[..], scan.table.columns_of(access.path).get(at))
+            {
                 learn(known, scan.base + column, Some(value.clone()));
             }
             let extend = |key: Vec<_>| {

@@ -11,6 +11,8 @@ fn everyday_queries_read_by_key_and_do_not_sort() {
         let mut connection = connect(&cluster, 1).await;
         connection.run(include_str!("../../../../workload/schema.sql")).await;
         connection.run("CREATE INDEX ON transfers (payer); CREATE VIEW rich AS SELECT id, balance FROM accounts").await;
+        connection.run("CREATE INDEX ON transfers (payee); CREATE TABLE slips (name text UNIQUE, extra jsonb, batch int);
+            CREATE INDEX ON slips (lower(name)); CREATE INDEX ON slips ((extra ->> 'order')); CREATE INDEX ON slips (batch) WHERE batch IS NOT NULL").await;
         let by_key = [
             "SELECT * FROM entries WHERE account = 1 ORDER BY number DESC LIMIT 10",
             "SELECT max(number) FROM entries WHERE account = 1",
@@ -21,6 +23,18 @@ fn everyday_queries_read_by_key_and_do_not_sort() {
             "SELECT * FROM rich WHERE id = 1 OR id = 2",
             "SELECT * FROM rich WHERE id = ANY (string_to_array(now()::text, '')::bigint[]) ORDER BY id",
             "DELETE FROM accounts WHERE id IN (SELECT payee FROM transfers WHERE payer = 1)",
+            "SELECT * FROM unnest(ARRAY[1, 2]) l (id) JOIN rich r ON r.id = l.id",
+            "SELECT * FROM transfers t LEFT JOIN rich r ON r.id = t.payee WHERE payer = 1",
+            "UPDATE entries SET amount = 1 FROM unnest(ARRAY[1, 2]) n WHERE account = 1 AND number = n",
+            "SELECT * FROM transfers WHERE payer = 1 OR payee = 1",
+            "SELECT * FROM transfers WHERE (bank, reference) IN ((1, 2), (3, 4))",
+            "UPDATE accounts a SET balance = 0 WHERE EXISTS (SELECT FROM transfers WHERE payer = 1 AND payee = a.id)",
+            "SELECT * FROM (SELECT DISTINCT ON (account) * FROM entries ORDER BY account, number DESC) l WHERE account = 1",
+            "SELECT * FROM slips WHERE lower(name) = 'a'",
+            "SELECT * FROM slips WHERE extra ->> 'order' = 'a'",
+            "SELECT * FROM slips WHERE name LIKE 'a%'",
+            "SELECT * FROM slips WHERE name IS NULL",
+            "SELECT * FROM slips WHERE batch = 1",
         ];
         for text in by_key {
             let plan = connection.run(&format!("EXPLAIN {text}")).await;

@@ -15,6 +15,8 @@ static LIKE: &[Function] = overloads! {
     "!~~*"(text: Text, pattern: Text) -> Bool = !like(&lowercase(text), &lowercase(pattern))?;
     "!~~*"(text: Char, pattern: Text) -> Bool = !like(&lowercase(text), &lowercase(pattern))?;
     "like_escape"(pattern: Text, escape: Text) -> Text = with_backslashes(pattern, escape)?;
+    "prefix of pattern"(pattern: Text) -> Text = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
+    "end of prefix"(prefix: Text) -> Text = end_of_prefix(prefix);
 };
 
 pub(super) static FOR_NAMES: &[Function] = overloads! {
@@ -86,6 +88,17 @@ fn like(text: &str, pattern: &str) -> Result<bool> {
         SqlState::PROGRAM_LIMIT_EXCEEDED,
         "LIKE pattern is too complex for a text this long",
     ))
+}
+
+/// A text that no key with this prefix comes after.
+fn end_of_prefix(prefix: &str) -> String {
+    /// It takes more bytes than any key has.
+    const BEYOND_KEYS: usize = 1024;
+    let mut kept = prefix.trim_end_matches(char::MAX).chars();
+    match kept.next_back().and_then(|last| (last..=char::MAX).nth(1)) {
+        Some(next) => format!("{}{next}", kept.as_str()),
+        None => String::from_iter([char::MAX; BEYOND_KEYS]),
+    }
 }
 
 /// Rewrites a pattern that has another escape character, or none.
