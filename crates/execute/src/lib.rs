@@ -91,6 +91,7 @@ pub mod lifetimes;
 mod loader;
 pub mod locks;
 pub mod lowered;
+pub mod notify;
 pub mod query;
 pub mod replay;
 pub mod routine;

@@ -25,6 +25,8 @@ pub struct Request {
     pub patience: Duration,
     /// It is a call of a chain, so the answers of others may wait for it.
     pub is_chained: bool,
+    /// Only its last step runs anything.
+    pub is_one_statement: bool,
     pub answered_steps: usize,
     /// The client has been asked for the data of a `COPY`.
     pub has_copied: bool,
@@ -81,6 +83,8 @@ pub struct Attempt {
     pub drawn: Drawn,
     pub effects: Effects,
     pub deferred: Deferred,
+    /// A routine has ended the transaction, and has this left to do.
+    pub continuation: Option<Arc<crate::routine::Continuation>>,
     /// The session's cursors that outlive transactions, if this one has changed them.
     pub held_cursors: Option<HeldCursors>,
 }
@@ -122,6 +126,7 @@ impl Attempt {
             effects: Effects::default(),
             deferred: Deferred::default(),
             held_cursors: None,
+            continuation: None,
         }
     }
 }

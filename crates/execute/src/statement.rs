@@ -61,6 +61,11 @@ impl Template {
     fn fingerprint(&self) -> Hash {
         let mut hasher = Hasher::default();
         hasher.add(&codec::encode(self));
+        if let Some(order) =
+            self.read_at.as_ref().map(|it| it.date_order).filter(|it| *it != Default::default())
+        {
+            hasher.add(&[order as u8]);
+        }
         hasher.finish()
     }
 }

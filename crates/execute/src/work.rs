@@ -237,6 +237,7 @@ impl Work {
         let current = &self.attempt.configuration;
         (self.context.zone, self.context.interval_style) =
             (current.zone.clone(), current.interval_style);
+        (self.context.date_order, self.context.encoding) = (current.date_order, current.encoding);
         self.follow_path();
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_runtime::Keepalive;
 use conclave_syntax::ast::Privilege;
-use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
+use conclave_value::{Context, DateOrder, Encoding, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
@@ -75,7 +75,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("client_encoding", "UTF8", Kind::Special, true),
     ("client_min_messages", "notice", Kind::Special, false),
     ("data_directory_mode", "0700", Kind::Fixed, false),
-    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "iso,us", "mdy"]), true),
+    ("DateStyle", "ISO, MDY", Kind::Special, true),
     ("deadlock_timeout", "1s", Kind::Free, false),
     // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
     // nobody. It is off because two open transactions can then both be told that they have changed a row. Turn
@@ -164,6 +164,11 @@ pub struct Configuration {
     shown: BTreeMap<String, String>,
     pub zone: TimeZone,
     pub interval_style: IntervalStyle,
+    pub date_order: DateOrder,
+    pub encoding: Encoding,
+    /// Those that it listens on, each with the position of the first notification that it may get.
+    #[serde(skip)]
+    pub channels: Arc<BTreeMap<String, u64>>,
     pub path: SearchPath,
     temporary_schema: Option<Arc<str>>,
     /// What `$user` stands for in `path`.
@@ -476,10 +481,17 @@ impl Configuration {
             .filter_map(|(name, ..)| self.show(name).ok())
     }
 
+    /// Whether [`Self::borrowed`] has all that its statements depend on.
+    #[inline]
+    pub fn can_be_borrowed(&self) -> bool {
+        (self.date_order, self.encoding) == Default::default()
+    }
+
     /// For a transaction that begins `now`.
     pub fn context_at(&self, now: i64) -> Context {
         let (zone, interval_style) = (self.zone.clone(), self.interval_style);
-        Context { zone, now, interval_style, is_called_with_name: false }
+        let (date_order, encoding) = (self.date_order, self.encoding);
+        Context { zone, now, interval_style, date_order, encoding, is_called_with_name: false }
     }
 
     #[inline]
@@ -623,11 +635,30 @@ impl Configuration {
                 };
                 Some(lower)
             }
-            "client_encoding" => match &*lower.replace(['-', '_', '\''], "") {
-                "utf8" | "unicode" => Some("UTF8".to_owned()),
-                "sqlascii" => Some("SQL_ASCII".to_owned()),
-                _ => unsupported!("the client encoding {value}"),
-            },
+            "client_encoding" if lower.replace(['-', '_', '\''], "") == "sqlascii" => {
+                self.encoding = Encoding::Utf8;
+                Some("SQL_ASCII".to_owned())
+            }
+            "client_encoding" => {
+                self.encoding = Encoding::named(value)?;
+                Some(self.encoding.name())
+            }
+            "DateStyle" => {
+                let mut named = None;
+                for word in lower.split(',').map(str::trim).filter(|it| *it != "iso") {
+                    let order = match word {
+                        "mdy" | "us" | "noneuro" | "noneuropean" => DateOrder::Mdy,
+                        "dmy" | "euro" | "european" => DateOrder::Dmy,
+                        "ymd" => DateOrder::Ymd,
+                        _ => unsupported!("setting {name} to \"{value}\""),
+                    };
+                    if named.replace(order).is_some_and(|it| it != order) {
+                        return Ok(None);
+                    }
+                }
+                self.date_order = named.unwrap_or(self.date_order);
+                Some(format!("ISO, {:?}", self.date_order).to_uppercase())
+            }
             "client_min_messages" => {
                 let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
                 (is_level || lower.starts_with("debug")).then_some(lower)

@@ -4,10 +4,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_value::{DeclaredType, SqlError, Type};
+use conclave_value::{DeclaredType, Encoding, SqlError, Type};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+/// The message of the error after which a driver prepares its statement again.
+pub const STALE_PLAN: &str = "cached plan must not change result type";
 
 /// One message from a client. Names and texts exclude their terminating zero, and need not have
 /// been checked to be UTF-8.
@@ -32,6 +35,21 @@ pub enum Request {
     Sync,
     /// A message that could not be decoded. It fails the transaction, as any error does.
     Invalid(SqlError),
+}
+
+impl Request {
+    /// The same with its statement's text converted. Parameters are converted as they are read.
+    pub fn in_utf8(mut self, encoding: Encoding) -> Self {
+        if let Self::Query(text) | Self::Parse { text, .. } = &mut self
+            && encoding != Encoding::Utf8
+        {
+            // What is no UTF-8 gets its error where any bad text does.
+            *text = encoding
+                .decode(text)
+                .map_or(Bytes::from_static(&[0xFF]), |it| it.into_owned().into());
+        }
+        self
+    }
 }
 
 /// Makes a portal from a prepared statement and values for its parameters.
@@ -132,6 +150,11 @@ pub enum Response<'a> {
     ParameterStatus {
         name: &'a str,
         value: &'a str,
+    },
+    Notification {
+        pid: u32,
+        channel: &'a str,
+        payload: &'a str,
     },
 }
 

@@ -6,6 +6,7 @@ use conclave_execute::change::Changer;
 use conclave_execute::define::Definer;
 use conclave_execute::executor::Executor;
 use conclave_execute::lifetimes::Attempt;
+use conclave_execute::routine::Continuation;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::{Mark, Work};
 use conclave_plan::configuration::{Configuration, Isolation};
@@ -152,7 +153,11 @@ impl Block {
                     Some(planned) => {
                         executor.work.attempt.has_queried |=
                             !matches!(planned, ast::Statement::Lock { .. });
-                        run_planned(run, executor).await
+                        run_planned(run, executor).await?;
+                        if executor.work.attempt.continuation.is_none() {
+                            return Ok(());
+                        }
+                        Box::pin(self.end_for_routine(executor)).await
                     }
                     None => Box::pin(self.command(run, executor)).await,
                 }
@@ -162,22 +167,12 @@ impl Block {
                 executor.begin_statement()?;
                 Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await
             }
+            Step::Continue(run, rest) => Box::pin(self.go_on(run, rest, executor)).await,
             Step::Fail(error) => {
                 executor.work.attempt.statement += 1;
                 Err(error.clone().into())
             }
-            _ if let Some(name) = step.described_cursor() => {
-                let fields = Responder::new(executor).cursor_fields(name)?;
-                if let Step::Describe(_, None) = step {
-                    executor.work.answers.put(&Response::ParameterDescription(Vec::new()))?;
-                }
-                let formats = if let Step::Describe(_, Some(it)) = step {
-                    it.clone()
-                } else {
-                    Formats::default()
-                };
-                executor.work.answers.put(&Response::RowDescription(fields, formats))
-            }
+            _ if let Some(name) = step.described_cursor() => describe_cursor(step, name, executor),
             framing => {
                 if let Some(prepared) = framing.to_be_planned() {
                     Box::pin(executor.work.read_catalog(executor.engine)).await?;
@@ -188,6 +183,37 @@ impl Block {
                     .try_for_each(|response| executor.work.answers.put(&response))
             }
         }
+    }
+
+    async fn go_on(
+        &mut self,
+        run: &Execute,
+        rest: &Continuation,
+        executor: &mut Executor<'_>,
+    ) -> Flow<()> {
+        executor.work.attempt.statement += 1;
+        executor.work.read_catalog(executor.engine).await?;
+        executor.begin_statement()?;
+        executor.heed_revocations().await?;
+        let (plan, _) = run.bound.as_ref().expect("it has been run");
+        Responder::new(executor).answer_rest(plan, rest, &run.formats).await?;
+        self.end_for_routine(executor).await
+    }
+
+    /// Does the `COMMIT` or `ROLLBACK` at which a routine has stopped, if it has.
+    async fn end_for_routine(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
+        match &executor.work.attempt.continuation {
+            Some(rest) => self.end(rest.commits, executor).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn end(&mut self, commits: bool, executor: &mut Executor<'_>) -> Flow<()> {
+        if commits && self.has_duties(executor.work) {
+            Box::pin(self.discharge(executor)).await?;
+        }
+        self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });
+        Ok(())
     }
 
     async fn command(&mut self, run: &Execute, executor: &mut Executor<'_>) -> Flow<()> {
@@ -282,10 +308,7 @@ impl Block {
                     executor.notice(Severity::Warning, idle)?;
                 }
                 let commits = *control == Commit && !self.is_failed;
-                if commits && self.has_duties(executor.work) {
-                    Box::pin(self.discharge(executor)).await?;
-                }
-                self.verdict = Some(if commits { Ending::Committed } else { Ending::RolledBack });
+                self.end(commits, executor).await?;
                 if commits { "COMMIT" } else { "ROLLBACK" }
             }
             Savepoint(name) => self.add_savepoint(name, executor).await.map(|()| "SAVEPOINT")?,
@@ -360,12 +383,26 @@ impl Block {
     }
 }
 
+fn describe_cursor(step: &Step, name: &str, executor: &mut Executor) -> Flow<()> {
+    let fields = Responder::new(executor).cursor_fields(name)?;
+    if let Step::Describe(_, None) = step {
+        executor.work.answers.put(&Response::ParameterDescription(Vec::new()))?;
+    }
+    let formats =
+        if let Step::Describe(_, Some(it)) = step { it.clone() } else { Formats::default() };
+    executor.work.answers.put(&Response::RowDescription(fields, formats))
+}
+
 fn reset_all(executor: &mut Executor, keeps_role: bool) -> Flow<()> {
     let temporary_schema = executor.catalog().temporary_schema();
     let mut lasting = executor.identity()?.startup.with_temporary_schema(temporary_schema);
     let (mut current, work) = (lasting.clone(), &mut *executor.work);
     current.is_read_only = work.attempt.configuration.is_read_only;
     if keeps_role {
+        (current.channels, lasting.channels) = (
+            work.attempt.configuration.channels.clone(),
+            work.attempt.configuration.channels.clone(),
+        );
         current.take_role_of(&work.attempt.configuration);
         lasting.take_role_of(work.attempt.lasting.as_ref().unwrap_or(&work.attempt.configuration));
     }

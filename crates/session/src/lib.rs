@@ -25,6 +25,7 @@ mod chain;
 mod command;
 mod deposit;
 mod forward;
+mod listen;
 mod names;
 mod read_committed;
 mod remote;
@@ -87,6 +88,9 @@ pub struct Session {
     /// Messages are passed over until the next `Sync`.
     is_skipping: bool,
     was_blocked: bool,
+    /// How far it has got in the queue of notifications.
+    heard: u64,
+    has_more_to_hear: bool,
     /// That of the last engine, for the time without one.
     clock: Option<Runtime>,
 
@@ -115,6 +119,8 @@ struct Progress {
     has_copied: bool,
     /// The failure says nothing about the statement: the instance could not serve it.
     is_refusal: bool,
+    /// The last has yet to end.
+    continuation: Option<Box<Step>>,
 }
 
 impl Session {
@@ -167,6 +173,8 @@ impl Session {
             state: State::Idle,
             is_skipping: false,
             was_blocked: false,
+            heard: 0,
+            has_more_to_hear: false,
             clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
@@ -289,7 +297,7 @@ impl Session {
         // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
         let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
         let closes = query_start.is_some() || (has_sync && !expects_copy);
-        let Progress { failed, has_copied, is_refusal } =
+        let Progress { failed, has_copied, is_refusal, .. } =
             self.run_steps(engine, &mut steps, closes, client).await?;
         // A client may go on after an error. What it meant for one block must not commit piece by piece.
         if opens_block && (is_refusal || !is_paid) && matches!(self.state, State::Idle) {
@@ -312,6 +320,10 @@ impl Session {
         self.end_trial();
         if is_ready {
             self.chaining.count_answered(1);
+            if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
+                // Its own come before the end of its request, as in PostgreSQL. An error will show again.
+                _ = Box::pin(self.hear(engine, client)).await;
+            }
             self.report_changes(client);
             client.ready(self.status());
         }
@@ -326,7 +338,7 @@ impl Session {
         steps: &mut Vec<Step>,
     ) -> Option<usize> {
         let (identity, timeout) = (&self.identity, self.current_configuration().statement_timeout);
-        let mut query_start = None;
+        let (mut query_start, encoding) = (None, self.current_configuration().encoding);
         for request in requests.drain(..) {
             if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
                 break;
@@ -338,7 +350,7 @@ impl Session {
                 Some(engine) => Interrupts::Session { identity, engine, deadline },
                 None => Interrupts::Unserved(&identity.canceller, clock.zip(deadline)),
             };
-            self.names.resolve(request, Reader { engine, interrupts }, steps);
+            self.names.resolve(request.in_utf8(encoding), Reader { engine, interrupts }, steps);
         }
         query_start
     }
@@ -408,12 +420,24 @@ impl Session {
             let end = rest.as_slice().iter().position(Step::ends_transaction);
             let length = end.map_or(rest.len(), |end| end + 1);
             let segment = rest.by_ref().take(length);
-            let progress = match (engine, &self.state) {
+            let mut progress = match (engine, &self.state) {
                 (Some(engine), State::Idle | State::Open(..)) => {
                     self.advance(engine, segment, closes, client).await?
                 }
                 _ => self.refuse(engine, segment.collect(), client),
             };
+            while let (Some(step), Some(engine)) = (progress.continuation.take(), engine) {
+                engine.runtime().yield_now().await;
+                client.flush().await?;
+                progress = Box::pin(self.advance(
+                    engine,
+                    vec![*step].drain(..).by_ref().take(1),
+                    closes,
+                    client,
+                ))
+                .await?;
+                progress.failed = progress.failed.map(|it| it + length - 1);
+            }
             has_copied |= progress.has_copied;
             if let Some(failed) = progress.failed {
                 return Ok(Progress { failed: Some(done + failed), has_copied, ..progress });
@@ -426,7 +450,12 @@ impl Session {
                 let is_between = rest.len() > 0 && matches!(self.state, State::Idle);
                 if let Some(reason) = self.identity.canceller.reason().filter(|_| is_between) {
                     client.send(Response::Error(reason));
-                    return Ok(Progress { failed: Some(done), has_copied, is_refusal: true });
+                    return Ok(Progress {
+                        failed: Some(done),
+                        has_copied,
+                        is_refusal: true,
+                        continuation: None,
+                    });
                 }
             }
         }
@@ -481,7 +510,11 @@ impl Session {
             }
             Err(Stop::Abort(Abort::Disconnected)) => return Err(Disconnected),
             Err(stop) => {
-                let error = script.work.explained(script.work.redacted(stop.into_error()));
+                let mut error = script.work.explained(script.work.redacted(stop.into_error()));
+                if blames_a_failure(&error) && matches!(script.steps[..], [Step::Continue(..)]) {
+                    // Its client must not take it that nothing has happened.
+                    error = Stop::from(Error::Unknown).into_error();
+                }
                 is_refusal = blames_a_failure(&error);
                 self.was_blocked = is_refusal
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
@@ -499,6 +532,7 @@ impl Session {
             script.work.deliver(client, true);
             ending = script.ending_when_lost();
         }
+        let mut continuation = None;
         if ending == Ending::Stays {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
@@ -508,8 +542,9 @@ impl Session {
                 client.send(Response::Error(release_is_blocked()));
                 (failed, is_refusal) = (Some(script.new_steps().len()), true);
             }
+            continuation = script.take_continuation().filter(|_| failed.is_none()).map(Box::new);
         }
-        Ok(Progress { failed, has_copied, is_refusal })
+        Ok(Progress { failed, has_copied, is_refusal, continuation })
     }
 
     /// Returns whether the locks have been released in time.
@@ -603,7 +638,7 @@ impl Session {
             client.send(Response::Error(error));
             position
         });
-        Progress { failed, has_copied: false, is_refusal }
+        Progress { failed, has_copied: false, is_refusal, continuation: None }
     }
 
     fn is_in_implicit_transaction(&self) -> bool {

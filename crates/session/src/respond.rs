@@ -76,11 +76,30 @@ impl<'e, 'a> Responder<'e, 'a> {
                 let mut rows = RowStore::default();
                 let outcome =
                     run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
+                if self.executor.work.attempt.continuation.is_some() {
+                    return Ok(outcome);
+                }
                 self.put_rows(fields, formats, &rows).await?;
                 outcome
             }
         };
         self.complete(outcome).map(|()| outcome)
+    }
+
+    /// For a `CALL` or a `DO` that has ended a transaction.
+    pub async fn answer_rest(
+        &mut self,
+        plan: &Plan,
+        rest: &conclave_execute::routine::Continuation,
+        formats: &Formats,
+    ) -> Flow<()> {
+        let mut rows = RowStore::default();
+        rest.run(self.executor, &mut rows).await?;
+        if self.executor.work.attempt.continuation.is_some() {
+            return Ok(());
+        }
+        self.put_rows(plan.fields.as_deref().unwrap_or_default(), formats, &rows).await?;
+        self.complete(Outcome::of(if matches!(plan.body, Body::Call(_)) { "CALL" } else { "DO" }))
     }
 
     pub fn complete(&mut self, outcome: Outcome) -> Flow<()> {
@@ -149,6 +168,11 @@ impl<'e, 'a> Responder<'e, 'a> {
                     Format::Binary => value.write_binary(field.declared.base, body),
                 }
             })?;
+            match formats.of(position) {
+                Format::Text => context.encoding,
+                Format::Binary => context.encoding.of_binary(field.declared.base)?,
+            }
+            .convert_from(start, body)?;
             if body.len() > self.executor.engine.settings().operator_memory_bytes {
                 fail!(PROGRAM_LIMIT_EXCEEDED, "a row of the result is too long");
             }
@@ -168,13 +192,15 @@ impl<'e, 'a> Responder<'e, 'a> {
         self.executor.enter(&plan.uses, frame)?;
         let columns =
             plan.fields.iter().flatten().map(|field| (field.name.clone(), field.declared.base));
-        let encoder = CopyEncoder::new(options.clone(), columns.collect());
+        let encoding = options.encoding_in(&self.executor.work.context)?;
+        let encoder = CopyEncoder::new(options.clone(), columns.collect())?;
         let (format, columns) = (copy_format(options), query.outputs.len() as u16);
         self.executor.work.answers.put(&Response::CopyOut { format, columns })?;
         let (mut cursor, mut row, mut data, mut count) = (Cursor::Fresh, Vec::new(), Vec::new(), 0);
         encoder.write_header(&mut data);
         // Clients take each message of text for one line, but expect a binary header with a row.
         if format == Format::Text {
+            encoding.convert_from(0, &mut data)?;
             self.put_copy_data(&mut data)?;
         }
         while self.next_output(query, &mut cursor, frame, &mut row).await? {
@@ -183,6 +209,7 @@ impl<'e, 'a> Responder<'e, 'a> {
                 data.truncate(start);
                 encoder.write_row(&row, &self.executor.work.context, &mut data)
             })?;
+            encoding.convert_from(start, &mut data)?;
             self.put_copy_data(&mut data)?;
             self.executor.relieve(plan.uses.scans).await?;
             count += 1;

@@ -41,6 +41,8 @@ pub(super) enum Step {
         portal: u64,
         limit: u32,
     },
+    /// Goes on with a statement whose routine has ended its last transaction.
+    Continue(Box<Execute>, Arc<conclave_execute::routine::Continuation>),
     Fail(SqlError),
 }
 
@@ -100,8 +102,8 @@ pub(super) struct Execute {
     pub portal: Option<u64>,
     /// The plan last used, and the arguments as it wants them.
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
-    /// The time zone in which those arguments were read.
-    pub zone: TimeZone,
+    /// The time zone in which those arguments were read, unless dates or texts had another form than the default.
+    pub zone: Option<TimeZone>,
     /// A role's, for those arguments.
     pub payment: Option<Box<Reservation>>,
 }
@@ -154,7 +156,7 @@ impl Step {
                 prepared.statement.tree.as_ref()
             }
             Self::Execute(run) => run.prepared.statement.tree.as_ref(),
-            Self::Close | Self::Resume { .. } | Self::Fail(_) => None,
+            Self::Close | Self::Resume { .. } | Self::Continue(..) | Self::Fail(_) => None,
         }
     }
 
@@ -213,7 +215,7 @@ impl Step {
 
     /// Whether it is known to change nothing.
     pub fn only_reads(&self) -> bool {
-        let Self::Execute(run) = self else { return true };
+        let Self::Execute(run) = self else { return !matches!(self, Self::Continue(..)) };
         run.prepared.statement.planned().is_none() || run.prepared.statement.is_unchanging_query()
     }
 
@@ -451,7 +453,7 @@ impl Prepared {
                 if !Arc::ptr_eq(told, &plan)
                     && (told.fields != plan.fields || told.parameters != plan.parameters) =>
             {
-                fail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                fail!(FEATURE_NOT_SUPPORTED, "{}", conclave_plan::protocol::STALE_PLAN)
             }
             _ => Ok(plan),
         }
@@ -468,7 +470,7 @@ impl Execute {
             limit: None,
             portal: None,
             bound: None,
-            zone: TimeZone::UTC,
+            zone: Some(TimeZone::UTC),
             payment: None,
         }
     }
@@ -490,8 +492,10 @@ impl Execute {
     /// Makes `bound` fit this catalog and context.
     pub fn bind(&mut self, around: Surroundings) -> Flow<(&Arc<Plan>, &[Value])> {
         let Surroundings { catalog, context, interrupts, .. } = around;
+        let is_usual = (context.date_order, context.encoding) == Default::default();
         // A stand-in's plan outlives a change of schema that has its literals read again.
-        let may_keep = self.zone.name() == context.zone.name()
+        let may_keep = is_usual
+            && self.zone.as_ref().is_some_and(|it| it.name() == context.zone.name())
             && self.prepared.statement.template.read_at.is_none();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
@@ -510,9 +514,15 @@ impl Execute {
                 Err(Stop::Error(_)) if matches!(self.arguments, Arguments::Lifted { .. }) => {
                     self.bind_unlifted(around)?
                 }
+                Ok((plan, _))
+                    if plan.uses.needs_literals
+                        && matches!(self.arguments, Arguments::Lifted { .. }) =>
+                {
+                    self.bind_unlifted(around)?
+                }
                 bound => bound?,
             });
-            self.zone = context.zone.clone();
+            self.zone = is_usual.then(|| context.zone.clone());
         }
         let (plan, arguments) = self.bound.as_ref().expect("it was just bound");
         Ok((plan, arguments))
@@ -644,8 +654,13 @@ pub(super) fn wire_argument(
 ) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
-        (Some(bytes), Format::Text) => Value::from_text(base, client_text(bytes)?, context),
-        (Some(bytes), Format::Binary) => Value::from_binary(base, bytes),
+        (Some(bytes), Format::Text) => {
+            Value::from_text(base, &context.encoding.decode(bytes)?, context)
+        }
+        (Some(bytes), Format::Binary) => match context.encoding.of_binary(base)? {
+            conclave_value::Encoding::Utf8 => Value::from_binary(base, bytes),
+            other => Value::from_binary(base, other.decode(bytes)?.as_bytes()),
+        },
     }
 }
 

@@ -99,7 +99,7 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
         (Kind::Collection, _) => {
             parameters[0].array().ok_or_else(crate::array::several_dimensions)?
         }
-        (Kind::Spread { .. }, [Float8]) | (Kind::Concatenation, [Bytea, _]) => {
+        (Kind::Spread { .. }, [Float8]) => {
             return Err(SqlError::unsupported(format_args!("{name} of {}", parameters[0])));
         }
         (Kind::Sum | Kind::Average | Kind::Spread { .. }, [Int2 | Int4 | Int8]) => Numeric,
@@ -175,6 +175,14 @@ impl Accumulator {
                 if ordering.is_gt() || (ordering.is_eq() && !matches!(value, Value::Char(_))) {
                     self.running = value.clone();
                 }
+            }
+            (Kind::Concatenation, [Value::Bytes(next), separator]) => {
+                let Value::Bytes(bytes) = &mut self.running else { return Err(mismatch()) };
+                if let Value::Bytes(separator) = separator {
+                    bytes.extend_from_slice(separator);
+                }
+                bytes.extend_from_slice(next);
+                checked_size(bytes.len())?;
             }
             (Kind::Concatenation, [Value::Text(next), separator]) => {
                 let Value::Text(text) = &mut self.running else { return Err(mismatch()) };

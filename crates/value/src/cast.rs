@@ -229,10 +229,13 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Int(integer), Type::Numeric) => Value::Numeric(integer.into()),
         (Value::Int(integer), Type::Float8) => Value::Float(integer as f64),
         (Value::Numeric(number), Type::Float8) => Value::Float(number.to_float()?),
-        (Value::Numeric(number), _) if to.is_integer() && number.is_nan() => {
+        (Value::Numeric(number), _) if to.is_integer() && !number.is_finite() => {
             return Err(SqlError::new(
                 SqlState::FEATURE_NOT_SUPPORTED,
-                format!("cannot convert NaN to {to}"),
+                format!(
+                    "cannot convert {} to {to}",
+                    if number.is_nan() { "NaN" } else { "infinity" }
+                ),
             ));
         }
         (Value::Numeric(number), _) if to.is_integer() => checked_integer(to, number.to_i64())?,

@@ -9,7 +9,7 @@ use crate::functions::checked_size;
 use crate::{Context, Numeric, Result, SqlError, SqlState, Type, Value, fuel, key};
 
 /// Everything here recurses, and reads a text once for each level.
-const DEPTH_MAX: usize = 64;
+pub(crate) const DEPTH_MAX: usize = 64;
 
 /// The top level of a JSON text. What is nested stays text.
 pub(crate) enum Node<'a> {

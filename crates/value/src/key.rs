@@ -13,7 +13,7 @@
 //! | bytea | `80`, the bytes with `00` written as `00 FF`, then `00 01` |
 //! | uuid, float | `80`, then 16 or 8 bytes |
 //! | enum, time | as an integer |
-//! | array, row | each part after `02`, then `01`. These and JSON are never decoded |
+//! | array, row | each part after `02`, then `01`. A row is never decoded |
 //! | interval | whole days and the remaining microseconds, as integers |
 //! | numeric | a class; then the exponent, pairs of digits plus one, and `00`, complemented if negative |
 
@@ -31,6 +31,7 @@ const NO_MORE_PARTS: u8 = 0x01;
 const ANOTHER_PART: u8 = 0x02;
 const TEXT_END: u8 = 0x01;
 const TEXT_SHIFT: u8 = 2;
+const NUMERIC_NEGATIVE_INFINITY: u8 = 0x7E;
 const NUMERIC_NEGATIVE: u8 = 0x7F;
 const NUMERIC_ZERO: u8 = 0x80;
 const NUMERIC_POSITIVE: u8 = 0x81;
@@ -148,6 +149,14 @@ fn encode_numeric(number: &Numeric, output: &mut Vec<u8>) {
     if number.is_nan() || number.is_zero() {
         return output.push(if number.is_nan() { NUMERIC_NAN } else { NUMERIC_ZERO });
     }
+    // No class is free below NaN's, so the positive one has a null for its exponent.
+    if !number.is_finite() {
+        return output.extend_from_slice(if number.is_negative() {
+            &[NUMERIC_NEGATIVE_INFINITY]
+        } else {
+            &[NUMERIC_POSITIVE, NULL]
+        });
+    }
     let Scientific { negative, digits, exponent } = number.scientific();
     output.push(if negative { NUMERIC_NEGATIVE } else { NUMERIC_POSITIVE });
     let start = output.len();
@@ -236,6 +245,36 @@ impl Reader<'_, '_> {
                     i128::from(self.integer()?) * i128::from(DAY) + i128::from(self.integer()?);
                 Value::Interval(Interval::of_span(span).ok()?)
             }
+            Type::Array(element) => {
+                let mut items = Vec::new();
+                while self.byte()? == ANOTHER_PART {
+                    items.push(self.value(*element)?);
+                }
+                crate::Array::new(items, self.integer()?.try_into().ok()?, false).checked().ok()?
+            }
+            Type::Jsonb => Value::Jsonb(self.json(0)?.into()),
+            _ => return None,
+        })
+    }
+
+    /// Undoes [`crate::json::sort_key`].
+    fn json(&mut self, depth: usize) -> Option<String> {
+        use crate::json::{DEPTH_MAX, array, object, quote};
+        Some(match self.byte().filter(|_| depth <= DEPTH_MAX)? {
+            1 => "[]".to_owned(),
+            2 => self.byte().map(|_| "null".to_owned())?,
+            3 => quote(&self.text()?),
+            4 => self.numeric().filter(Numeric::is_finite)?.to_string(),
+            5 => (self.integer()? != 0).to_string(),
+            6 => array(
+                (0..self.integer()?).map(|_| self.json(depth + 1)).collect::<Option<Vec<_>>>()?,
+                ", ",
+            ),
+            7 => {
+                let members = (0..self.integer()?)
+                    .map(|_| Some((self.text()?.to_string(), self.json(depth + 1)?)));
+                object(members.collect::<Option<Vec<_>>>()?, [": ", ", "])
+            }
             _ => return None,
         })
     }
@@ -290,6 +329,10 @@ impl Reader<'_, '_> {
         let negative = match self.byte()? {
             NUMERIC_NAN => return Some(Numeric::NAN),
             NUMERIC_ZERO => return Some(0.into()),
+            NUMERIC_NEGATIVE_INFINITY => return Some(Numeric::infinity(true)),
+            NUMERIC_POSITIVE if self.input.first()? ^ self.mask == NULL => {
+                return self.byte().map(|_| Numeric::infinity(false));
+            }
             class => class == NUMERIC_NEGATIVE,
         };
         if negative {
@@ -299,6 +342,9 @@ impl Reader<'_, '_> {
         let mut digits = Vec::new();
         while let Some(pair) = self.byte()?.checked_sub(1) {
             digits.extend([b'0' + pair / 10 % 10, b'0' + pair % 10]);
+        }
+        if negative {
+            self.mask = !self.mask;
         }
         digits.pop_if(|digit| *digit == b'0');
         Numeric::from_scientific(&Scientific { negative, digits, exponent }, 0).ok()

@@ -19,6 +19,7 @@ mod array;
 mod cast;
 mod conform;
 pub mod copy;
+mod encoding;
 mod error;
 mod format;
 pub mod fuel;
@@ -41,6 +42,7 @@ mod value;
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use array::Array;
 pub use cast::{Cast, Coercion};
+pub use encoding::Encoding;
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};
 pub use functions::{
@@ -52,7 +54,7 @@ pub use numeric::Numeric;
 pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};
 pub use state::SqlState;
-pub use time::{Interval, IntervalStyle, TimeZone, timestamp_of};
+pub use time::{DateOrder, Interval, IntervalStyle, TimeZone, timestamp_of};
 pub use types::{DeclaredType, Modifier, Type};
 pub use user::{Labeled, Shape, UserType};
 pub use value::{Blob, Text, Value};
@@ -96,6 +98,14 @@ impl Collation {
     }
 }
 
+impl Context {
+    /// Whether both read and write times alike.
+    pub fn has_styles_of(&self, other: &Self) -> bool {
+        (&self.zone, self.interval_style, self.date_order)
+            == (&other.zone, other.interval_style, other.date_order)
+    }
+}
+
 /// All that a value's text or a function's result may depend on, besides its arguments.
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -103,6 +113,9 @@ pub struct Context {
     /// When the transaction began, as in [`Value::TimestampTz`].
     pub now: i64,
     pub interval_style: IntervalStyle,
+    pub date_order: DateOrder,
+    /// The client's.
+    pub encoding: Encoding,
     /// The running routine was called with a `name`, so its variables have the collation "C".
     pub is_called_with_name: bool,
 }

@@ -18,6 +18,8 @@ const NULL: u8 = 0xC8;
 const FALSE: u8 = 0xC9;
 const TRUE: u8 = 0xCA;
 const NAN: u8 = 0xCB;
+const INFINITY: u8 = 0xE0;
+const NEGATIVE_INFINITY: u8 = 0xE1;
 // Then a length and the bytes.
 const TEXT: u8 = 0xCC;
 const CHAR: u8 = 0xCD;
@@ -85,6 +87,9 @@ fn encode_any(value: &Value, output: &mut Vec<u8>) {
             output,
         ),
         Value::Numeric(number) if number.is_nan() => output.push(NAN),
+        Value::Numeric(number) if !number.is_finite() => {
+            output.push(if number.is_negative() { NEGATIVE_INFINITY } else { INFINITY })
+        }
         Value::Numeric(number) => match number.small_coefficient() {
             Some(coefficient) => {
                 encode_tagged(SMALL_NUMERIC, &[number.scale().into(), coefficient], &[], output)
@@ -218,6 +223,8 @@ fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
         FALSE => Value::Bool(false),
         TRUE => Value::Bool(true),
         NAN => Value::Numeric(Numeric::NAN),
+        INFINITY => Value::Numeric(Numeric::infinity(false)),
+        NEGATIVE_INFINITY => Value::Numeric(Numeric::infinity(true)),
         TEXT => Value::Text(text(take_counted(input)?)?),
         CHAR => Value::Char(text(take_counted(input)?)?),
         BYTES => Value::Bytes(take_counted(input)?.into()),

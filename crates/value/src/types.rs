@@ -202,13 +202,29 @@ impl Type {
         )
     }
 
+    pub const fn is_polymorphic(self) -> bool {
+        matches!(self, Self::AnyElement | Self::AnyArray)
+    }
+
+    /// What it stands for where `anyelement` stands for `element`.
+    pub fn instantiated(self, element: Self) -> Self {
+        match self {
+            Self::AnyElement => element,
+            Self::AnyArray => element.array().unwrap_or(self),
+            other => other,
+        }
+    }
+
     pub fn is_row(self) -> bool {
         self == Self::Record || self.fields().is_some()
     }
 
     /// Whether [`crate::key::decode`] reads it, so that an index can have it.
     pub fn is_indexable(self) -> bool {
-        !(self.element().is_some() || self.is_row() || self.is_reference() || self.is_json())
+        if let Self::Array(element) = self {
+            return element.is_indexable();
+        }
+        !(self.element().is_some() || self.is_row() || self.is_reference() || self == Self::Json)
             && self != Self::Lsn
     }
 
@@ -228,8 +244,16 @@ impl Type {
     /// an equal one that may print otherwise: 1.5 for 1.50, 'a' for 'a  ', 0 for -0, 30 days for
     /// 1 month.
     pub fn key_is_lossless(self) -> bool {
-        !matches!(self, Self::Numeric | Self::Char | Self::Float4 | Self::Float8 | Self::Interval)
-            && self.is_indexable()
+        !matches!(
+            self,
+            Self::Numeric
+                | Self::Char
+                | Self::Float4
+                | Self::Float8
+                | Self::Interval
+                | Self::Jsonb
+                | Self::Array(_)
+        ) && self.is_indexable()
     }
 
     pub(crate) const fn category(self) -> Category {

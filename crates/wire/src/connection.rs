@@ -137,10 +137,13 @@ impl Connection {
     async fn answer_calls(&mut self, pace: &Pace) -> Result<bool, End> {
         loop {
             self.require_welcome()?;
+            let (period, runtime) =
+                (self.session.listening_period().filter(|_| self.engine.is_some()), &self.runtime);
             tokio::select! {
                 biased;
                 () = self.registration.signal.notified() => self.catch_up(),
                 received = self.socket.receive() => break received?,
+                () = async { runtime.sleep(period.unwrap_or_default()).await }, if period.is_some() => Box::pin(self.hear()).await?,
             }
         }
         let Self { socket, session, engine: Some(engine), registration, .. } = self else {
@@ -170,6 +173,13 @@ impl Connection {
             // A client that reads nothing must not keep its transaction by that.
             self.session.canceller().termination().map_or(Ok(()), Err)?;
         }
+    }
+
+    async fn hear(&mut self) -> Result<(), End> {
+        if let Some(engine) = &self.engine {
+            self.session.hear(engine, &mut self.socket).await?;
+        }
+        self.write_out().await
     }
 
     /// Reads messages until the client waits for answers, or the batch is full, and counts their bytes.

@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use conclave_session::{Field, Format, Formats, Response, Severity, TransactionStatus};
-use conclave_value::SqlError;
+use conclave_value::{Encoding, SqlError};
 
 /// Writes a tag, a length, and what `body` adds.
 #[inline]
@@ -20,7 +20,14 @@ pub(crate) fn string(text: &str, output: &mut Vec<u8>) {
     output.push(0);
 }
 
-pub(crate) fn response(response: &Response<'_>, output: &mut Vec<u8>) {
+/// It is too late to fail for a character that the client's encoding lacks.
+fn encoded(text: &str, encoding: Encoding, output: &mut Vec<u8>) {
+    let start = output.len();
+    string(text, output);
+    _ = encoding.convert_from(start, output);
+}
+
+pub(crate) fn response(response: &Response<'_>, encoding: Encoding, output: &mut Vec<u8>) {
     match response {
         Response::Row(body) => message(b'D', output, |output| output.extend_from_slice(body)),
         Response::Complete(tag) => message(b'C', output, |output| string(tag, output)),
@@ -31,7 +38,7 @@ pub(crate) fn response(response: &Response<'_>, output: &mut Vec<u8>) {
         Response::PortalSuspended => message(b's', output, |_| {}),
         Response::EmptyQuery => message(b'I', output, |_| {}),
         Response::RowDescription(fields, formats) => {
-            message(b'T', output, |output| describe(fields, formats, output))
+            message(b'T', output, |output| describe(fields, formats, encoding, output))
         }
         Response::ParameterDescription(types) => message(b't', output, |output| {
             output.put_u16(types.len() as u16);
@@ -41,13 +48,22 @@ pub(crate) fn response(response: &Response<'_>, output: &mut Vec<u8>) {
         Response::CopyOut { format, columns } => begin_copy(b'H', *format, *columns, output),
         Response::CopyData(data) => message(b'd', output, |output| output.extend_from_slice(data)),
         Response::CopyDone => message(b'c', output, |_| {}),
-        Response::Error(error) => report(b'E', "ERROR", error, output),
-        Response::Notice(Severity::Info, notice) => report(b'N', "INFO", notice, output),
-        Response::Notice(Severity::Notice, notice) => report(b'N', "NOTICE", notice, output),
-        Response::Notice(Severity::Warning, notice) => report(b'N', "WARNING", notice, output),
+        Response::Error(error) => report(b'E', "ERROR", error, encoding, output),
+        Response::Notice(Severity::Info, notice) => report(b'N', "INFO", notice, encoding, output),
+        Response::Notice(Severity::Notice, notice) => {
+            report(b'N', "NOTICE", notice, encoding, output)
+        }
+        Response::Notice(Severity::Warning, notice) => {
+            report(b'N', "WARNING", notice, encoding, output)
+        }
+        Response::Notification { pid, channel, payload } => message(b'A', output, |output| {
+            output.put_u32(*pid);
+            encoded(channel, encoding, output);
+            encoded(payload, encoding, output);
+        }),
         Response::ParameterStatus { name, value } => message(b'S', output, |output| {
             string(name, output);
-            string(value, output);
+            encoded(value, encoding, output);
         }),
     }
 }
@@ -62,17 +78,17 @@ pub(crate) fn ready(status: TransactionStatus, output: &mut Vec<u8>) {
 }
 
 pub(crate) fn fatal(error: &SqlError, output: &mut Vec<u8>) {
-    report(b'E', "FATAL", error, output);
+    report(b'E', "FATAL", error, Encoding::Utf8, output);
 }
 
 fn format_code(format: Format) -> u8 {
     (format == Format::Binary).into()
 }
 
-fn describe(fields: &[Field], formats: &Formats, output: &mut Vec<u8>) {
+fn describe(fields: &[Field], formats: &Formats, encoding: Encoding, output: &mut Vec<u8>) {
     output.put_u16(fields.len() as u16);
     for (index, field) in fields.iter().enumerate() {
-        string(&field.name, output);
+        encoded(&field.name, encoding, output);
         // The table and the column that it comes from, which a server need not tell.
         output.put_bytes(0, 4 + 2);
         output.put_u32(field.declared.base.oid());
@@ -90,7 +106,7 @@ fn begin_copy(tag: u8, format: Format, columns: u16, output: &mut Vec<u8>) {
     });
 }
 
-fn report(tag: u8, severity: &str, error: &SqlError, output: &mut Vec<u8>) {
+fn report(tag: u8, severity: &str, error: &SqlError, encoding: Encoding, output: &mut Vec<u8>) {
     let position = error.position.map(|position| position.to_string());
     let fields = [
         (b'S', Some(severity)),
@@ -105,12 +121,14 @@ fn report(tag: u8, severity: &str, error: &SqlError, output: &mut Vec<u8>) {
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
         (b'n', error.constraint.as_deref()),
+        // Drivers know that error by the name of the routine that raises it in PostgreSQL.
+        (b'R', (error.message == conclave_session::STALE_PLAN).then_some("RevalidateCachedQuery")),
     ];
     message(tag, output, |output| {
         for (code, text) in fields {
             if let Some(text) = text {
                 output.push(code);
-                string(text, output);
+                encoded(text, encoding, output);
             }
         }
         output.push(0);

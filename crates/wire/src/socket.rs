@@ -75,6 +75,8 @@ pub(crate) struct Socket {
     /// What the session has asked for.
     keepalive: Keepalive,
     has_sent_much: bool,
+    /// That which the client was last told of.
+    encoding: conclave_value::Encoding,
     input: BytesMut,
     /// Doubles while reads fill the buffer.
     read_bytes: usize,
@@ -119,6 +121,7 @@ impl Socket {
             stream,
             keepalive: Keepalive::default(),
             has_sent_much: false,
+            encoding: Default::default(),
             input: BytesMut::new(),
             read_bytes: BUFFER_BYTES_IDLE,
             budget: None,
@@ -415,8 +418,10 @@ impl Client for Socket {
             {
                 self.shared.audit.denied(self.runtime.now(), user, *pid, error);
             }
+        } else if let Response::ParameterStatus { name: "client_encoding", value } = response {
+            self.encoding = conclave_value::Encoding::named(value).unwrap_or_default();
         }
-        encode::response(&response, &mut self.output);
+        encode::response(&response, self.encoding, &mut self.output);
     }
 
     fn ready(&mut self, status: TransactionStatus) {

@@ -168,6 +168,7 @@ fn sysbench_reads_and_writes() {
 fn drivers_pass_their_checks() {
     let cluster = start_cluster(false);
     run(&cluster, 1, PYTHON, &[&format!("{DRIVER_CHECKS}/check.py")]);
+    run(&cluster, 1, PYTHON, &[&format!("{DRIVER_CHECKS}/files.py")]);
     run(&cluster, 1, "node", &[&format!("{DRIVER_CHECKS}/check.js")]);
     run(
         &cluster,

@@ -18,7 +18,7 @@ const VALUES: &[(&str, &str)] = &[
     ),
     (
         "numeric",
-        "0|0.000|1|-1|#|#.5|-#.5|#.##|-####.##|0.000####|10000|9999.9999|####################.##########|-#e#|#.#e-1#|1e100|NaN|.|1e",
+        "0|0.000|1|-1|#|#.5|-#.5|#.##|-####.##|0.000####|10000|9999.9999|####################.##########|-#e#|#.#e-1#|1e100|NaN|inf|-Infinity|.|1e",
     ),
     (
         "float8",
@@ -77,11 +77,11 @@ const WORDS: &[(&str, &str)] = &[
 const OPERATORS: &str = "+ - * / % ^ || = <> < >= & | # << >> like ilike";
 
 const UNARY_FUNCTIONS: &str = "- + ~ @ not abs sign sqrt exp ln log round trunc ceil floor scale trim_scale to_hex \
-    length char_length octet_length bit_length upper lower initcap btrim ltrim rtrim reverse ascii chr md5 sha256 \
+    length char_length octet_length bit_length upper lower initcap btrim ltrim rtrim reverse ascii chr md5 sha256 sha224 hashtext hashint8 \
     quote_literal isfinite date justify_hours justify_days justify_interval to_timestamp count sum avg min max bool_and stddev_pop";
 
 const BINARY_FUNCTIONS: &str = "mod div gcd lcm log power round trunc substr left right strpos btrim rtrim starts_with age concat \
-    coalesce nullif greatest least string_agg";
+    coalesce nullif greatest least string_agg hashtextextended";
 
 const CAST_TARGETS: &str = "int2 int4 int8 numeric numeric(6,2) numeric(3,-2) float8 bool text varchar(2) char char(5) bytea \
     uuid date timestamp timestamp(1) timestamptz timestamptz(0) interval";

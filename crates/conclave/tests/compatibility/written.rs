@@ -41,6 +41,16 @@ fn syntax() {
 }
 
 #[test]
+fn applications() {
+    compare(include_str!("cases/applications.sql"));
+}
+
+#[test]
+fn routine_cursors() {
+    compare(include_str!("cases/routine_cursors.sql"));
+}
+
+#[test]
 fn tables() {
     compare(include_str!("cases/tables.sql"));
 }

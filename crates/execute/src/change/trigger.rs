@@ -307,6 +307,10 @@ impl Changer<'_, '_> {
         loop {
             let duties = self.executor.work.attempt.deferred.take();
             self.discharge_all(duties, is_last_chance).await?;
+            let deferred = &self.executor.work.attempt.deferred;
+            if is_last_chance && !deferred.is_empty() && deferred.duties().next().is_none() {
+                Box::pin(crate::notify::enqueue(self.executor)).await?;
+            }
             // A trigger may have deferred more.
             if !is_last_chance || self.executor.work.attempt.deferred.is_empty() {
                 return Ok(());

@@ -76,10 +76,13 @@ impl Definer<'_, '_> {
             (Some(kind), [AlterAction::Rename(to)]) => {
                 return self.rename(kind, &alter.name, ast::unqualified(to), false).await;
             }
-            (
-                Some(ObjectKind::View),
-                [AlterAction::SetDefault { .. } | AlterAction::RenameColumn { .. }, ..],
-            ) => {
+            (_, [AlterAction::RenameColumn { from, to }])
+                if let Ok(Object::View(view)) = self.catalog().relation(&alter.name) =>
+            {
+                let view = View::clone(view);
+                return self.types().rename_view_column(view, from, to).await;
+            }
+            (Some(ObjectKind::View), [AlterAction::SetDefault { .. }, ..]) => {
                 conclave_plan::stop::unsupported!("changing a column of a view")
             }
             _ => {}
@@ -258,7 +261,11 @@ impl Definer<'_, '_> {
         }
     }
 
-    async fn add_constraint(&mut self, old: &Arc<Table>, constraint: &ast::Constraint) -> Flow<()> {
+    pub(super) async fn add_constraint(
+        &mut self,
+        old: &Arc<Table>,
+        constraint: &ast::Constraint,
+    ) -> Flow<()> {
         let mut new = Table::clone(old);
         append_constraint(self.catalog(), &mut new, constraint, &self.executor.work.context)?;
         match &constraint.kind {
@@ -418,8 +425,11 @@ impl Definer<'_, '_> {
             .filter(|key| key.columns.contains(&position))
             .map(|key| key.oid);
         let checks = old.checks.iter().filter(|check| check.condition.reads(position));
-        let reads =
-            |path| old.index(path).map_or(old.key.contains(&position), |it| it.reads(position));
+        let reads = |path| {
+            old.index(path).map_or(old.key.contains(&position), |it| {
+                it.reads(position) || it.included.contains(&position)
+            })
+        };
         let paths = old.paths().filter(|&path| reads(path));
         let parts: Vec<_> = keys
             .chain(checks.map(|check| check.oid))
@@ -435,15 +445,14 @@ impl Definer<'_, '_> {
         self.claim_name(name, false)?;
         // Its lockers know it by its name, which another table may get.
         self.executor.work.transaction.outwait_lockers_of(old.storage_id());
-        let has_row_type = |it: &&Object| {
-            matches!(it, Object::Routine(_)) && it.prerequisites().contains(&&*old.name)
-        };
-        if let Some(user) = self.catalog().dependents(&old.name).find(has_row_type) {
-            conclave_plan::stop::unsupported!(
-                "renaming a table whose row type {} uses",
-                user.title()
-            );
-        }
+        let routines = Vec::from_iter(
+            self.catalog()
+                .dependents(&old.name)
+                .filter(|it| {
+                    matches!(it, Object::Routine(_)) && it.prerequisites().contains(&&*old.name)
+                })
+                .cloned(),
+        );
         let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
         let tables: Vec<_> = referrers.chain([old.clone()]).collect();
         self.executor.work.remove_object(&Object::Table(old.clone())).await?;
@@ -466,6 +475,10 @@ impl Definer<'_, '_> {
                     ..Sequence::clone(&sequence)
                 })))
                 .await?;
+        }
+        let row = self.catalog().relation(name)?.own_type().expect("a table has one");
+        for routine in routines {
+            self.executor.work.put_object(routine.retyped(row)).await?;
         }
         self.follow_rename(&old.name, name).await
     }

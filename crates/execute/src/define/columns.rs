@@ -117,6 +117,7 @@ impl Definer<'_, '_> {
                 *own = always.unwrap_or(*own);
                 self.alter_sequence(sequence, false, options).await?;
             }
+            AlterAction::SetRowSecurity(is_on) => new.has_row_security = *is_on,
             AlterAction::SetDeferral(name, deferral) => {
                 match new.foreign_keys.iter_mut().find(|it| it.name == *name) {
                     Some(key) => key.deferral = *deferral,
@@ -126,7 +127,7 @@ impl Definer<'_, '_> {
                     None => return Err(no_constraint(old, name).into()),
                 }
             }
-            AlterAction::AdoptIndex { name, index } => {
+            AlterAction::AdoptIndex { name, index, is_primary } => {
                 let part = match new.indexes.iter_mut().find(|it| it.name == *index) {
                     Some(it) if it.is_unique && it.is_plain() && !it.is_constraint => {
                         it.is_constraint = true;
@@ -135,7 +136,24 @@ impl Definer<'_, '_> {
                     Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{index}\" is not a plain unique index"),
                     None => fail!(UNDEFINED_OBJECT, "index \"{index}\" does not exist"),
                 };
-                if name != index {
+                if *is_primary {
+                    // Rows lie in the order of their primary key, so the table is written anew all the same.
+                    let adopted = new.indexes.remove(
+                        new.indexes.iter().position(|it| it.oid == part).expect("it was found"),
+                    );
+                    let columns =
+                        adopted.columns.iter().map(|&at| old.columns[at].name.clone()).collect();
+                    let (interim, kind) =
+                        (format!("key of {part}"), ast::ConstraintKind::PrimaryKey(columns));
+                    Box::pin(self.add_constraint(
+                        old,
+                        &ast::Constraint { name: Some(interim), kind, is_unproven: false },
+                    ))
+                    .await?;
+                    Box::pin(self.drop_part(&old.name, part, false)).await?;
+                    let keyed = self.catalog().table(&old.name)?.clone();
+                    return self.rename_part(&keyed, keyed.key_oid, name).await;
+                } else if name != index {
                     return self.rename_part(&new, part, name).await;
                 }
             }

@@ -134,6 +134,17 @@ impl Definer<'_, '_> {
                     Box::pin(self.drop_index(&table, ast::unqualified(&wanted.name), cascade))
                         .await?;
                 }
+                Ok(Object::Routine(it))
+                    if kind == ObjectKind::Function
+                        && it.aggregate.is_some() != statement.says_aggregate =>
+                {
+                    fail!(
+                        WRONG_OBJECT_TYPE,
+                        "{} is {}an aggregate",
+                        it.name,
+                        if statement.says_aggregate { "not " } else { "" }
+                    )
+                }
                 Ok(object) => {
                     self.remove(&object).await?;
                     dropped.push(object);
@@ -195,6 +206,12 @@ impl Definer<'_, '_> {
     /// Those that are not texts, which are left to [`Definer::keep_meanings`].
     pub(super) async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
         let what = object.title();
+        for aggregate in self.catalog().aggregates_using(object) {
+            if !cascade {
+                return Err(depended_on(&what, &aggregate.title()).into());
+            }
+            self.remove(&aggregate).await?;
+        }
         match object {
             Object::Table(table) => {
                 for referrer in self.catalog().referrers(table).to_vec() {

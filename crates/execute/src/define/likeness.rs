@@ -105,6 +105,7 @@ impl Definer<'_, '_> {
                 name: index_name(self.catalog(), table, None, &words, suffix)?,
                 tree: Table::NO_TREE,
                 columns: positions(table, &index.columns)?,
+                included: positions(table, &index.included)?,
                 expressions: expressions.collect::<Flow<_>>()?,
                 predicate: predicate.transpose()?,
                 ..index.clone()

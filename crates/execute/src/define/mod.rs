@@ -1,6 +1,7 @@
 //! Statements that change the catalog. Each is part of its transaction like any other write.
 
 mod alter;
+mod alter_type;
 mod columns;
 mod database;
 mod domains;
@@ -32,6 +33,7 @@ use self::meanings::Fate;
 pub use self::names::{TextKind, resolve_text};
 use crate::change::Changer;
 use crate::executor::{Executor, Frame};
+use crate::notify;
 
 /// Runs one statement that changes the schema.
 pub struct Definer<'e, 'a> {
@@ -93,6 +95,26 @@ impl Definer<'_, '_> {
                     .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
                 let is_vacuum = matches!(statement, Statement::Vacuum(_));
                 return Ok(Outcome::of(if is_vacuum { "VACUUM" } else { "ANALYZE" }));
+            }
+            Statement::Reindex(name) => {
+                self.require_administrator()?;
+                if let Some(name) = name.as_ref().filter(|it| !self.catalog().is_name_taken(it)) {
+                    fail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
+                }
+                return Ok(Outcome::of("REINDEX"));
+            }
+            Statement::Notify { channel, payload } => {
+                return notify::notify(self.executor, channel, payload)
+                    .map(|()| Outcome::of("NOTIFY"));
+            }
+            Statement::Listen(channel) => {
+                let listening: futures::future::BoxFuture<_> =
+                    Box::pin(notify::listen(self.executor, channel));
+                return listening.await.map(|()| Outcome::of("LISTEN"));
+            }
+            Statement::Unlisten(channel) => {
+                return notify::unlisten(self.executor, channel.as_deref())
+                    .map(|()| Outcome::of("UNLISTEN"));
             }
             Statement::Set { name, value, local } => {
                 return self
@@ -189,9 +211,9 @@ impl Definer<'_, '_> {
             Statement::CreateTable(create) => {
                 self.create_table(create).await.map(|()| "CREATE TABLE")
             }
-            Statement::AlterTable(alter) => {
-                Box::pin(self.alter_table(alter)).await.map(|()| "ALTER TABLE")
-            }
+            Statement::AlterTable(alter) => Box::pin(self.alter_table(alter))
+                .await
+                .map(|()| if alter.says_view { "ALTER VIEW" } else { "ALTER TABLE" }),
             Statement::CreateIndex(create) => {
                 self.create_index(create).await.map(|()| "CREATE INDEX")
             }
@@ -208,10 +230,19 @@ impl Definer<'_, '_> {
                 self.create_view(name, *or_replace, columns, query).await.map(|()| "CREATE VIEW")
             }
             Statement::CreateRoutine(create) => {
-                let verb = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
+                let verb = if create.aggregate.is_some() {
+                    "CREATE AGGREGATE"
+                } else if create.is_procedure {
+                    "CREATE PROCEDURE"
+                } else {
+                    "CREATE FUNCTION"
+                };
                 self.create_routine(create).await.map(|()| verb)
             }
-            Statement::Drop(drop) => self.drop_objects(drop).await,
+            Statement::Drop(drop) => self
+                .drop_objects(drop)
+                .await
+                .map(|tag| if drop.says_aggregate { "DROP AGGREGATE" } else { tag }),
             Statement::Truncate { tables, restart_identity, cascade } => {
                 self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")
             }
@@ -235,6 +266,9 @@ impl Definer<'_, '_> {
             }
             Statement::AlterDomain { name, action } => {
                 self.types().alter_domain(name, action).await.map(|()| "ALTER DOMAIN")
+            }
+            Statement::AlterType { name, action } => {
+                self.types().alter_type(name, action).await.map(|()| "ALTER TYPE")
             }
             Statement::AddLabel(add) => self.types().add_label(add).await.map(|()| "ALTER TYPE"),
             Statement::CreateTrigger(create) => {

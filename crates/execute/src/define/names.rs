@@ -171,11 +171,8 @@ impl Resolver<'_> {
             }
             CreateRoutine(create) => {
                 self.place(&mut create.name)?;
-                create
-                    .parameters
-                    .iter_mut()
-                    .flat_map(|it| &mut it.default)
-                    .try_for_each(|it| self.text(it))?;
+                let mut defaults = create.parameters.iter_mut().flat_map(|it| &mut it.default);
+                defaults.try_for_each(|it| self.text(it))?;
             }
             CreateTrigger(create) => {
                 self.old(&mut create.table);
@@ -198,7 +195,10 @@ impl Resolver<'_> {
                 self.options(options);
                 self.old(name)
             }
-            AddLabel(self::AddLabel { name, .. }) | Rename { from: name, .. } => self.old(name),
+            AddLabel(self::AddLabel { name, .. })
+            | Rename { from: name, .. }
+            | AlterType { name, .. }
+            | Reindex(Some(name)) => self.old(name),
             Comment { kind, object, .. } | SetOwner { kind, object, .. } => {
                 self.object(*kind, object)?
             }

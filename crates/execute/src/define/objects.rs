@@ -181,10 +181,25 @@ impl Definer<'_, '_> {
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
         let mut routine = routine_of(self.catalog(), create)?;
+        if let Some(options) = &create.aggregate {
+            make_aggregate(self.catalog(), &mut routine, options)?;
+        }
+        if create.keeps_current_path {
+            routine.search_path =
+                Some(self.executor.work.attempt.configuration.search_path().to_owned());
+        }
         routine.grants.set(Grants::EVERYONE, Privilege::Execute, true);
         let (name, kind) = (&create.name, routine.kind());
         if !routine.is_procedure && routine.results().is_empty() {
             fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
+        }
+        if self
+            .catalog()
+            .overloads(name)
+            .iter()
+            .any(|it| it.aggregate.is_some() != routine.aggregate.is_some())
+        {
+            unsupported!("an aggregate and a function of one name");
         }
         let is_same = |other: &&Arc<Routine>| other.input_types() == routine.input_types();
         if let Some(old) = self.catalog().overloads(name).iter().find(is_same) {
@@ -220,7 +235,11 @@ impl Definer<'_, '_> {
         }
         require_sound_signature(&routine)?;
         let routine = Arc::new(routine);
-        let validate = || Source::parse(routine.clone()).validate(self.catalog());
+        let validate = || match routine.aggregate {
+            Some(_) => Ok(()),
+            None if routine.is_polymorphic() => routine.only_query().map(drop),
+            None => Source::parse(routine.clone()).validate(self.catalog()),
+        };
         self.executor.interrupts().run(validate)??;
         self.executor.work.put_object(Object::Routine(routine)).await
     }
@@ -231,6 +250,40 @@ impl Definer<'_, '_> {
         view.uses = bound.map(|()| basis.names().cloned().collect())?;
         self.executor.work.put_object(Object::View(Arc::new(view))).await
     }
+}
+
+fn make_aggregate(
+    catalog: &Catalog,
+    routine: &mut Routine,
+    options: &ast::AggregateOptions,
+) -> Flow<()> {
+    let Some(group) = (match &routine.parameters[..] {
+        [only] if !only.is_output => only.base.instantiated(Type::Numeric).array(),
+        _ => None,
+    }) else {
+        unsupported!("an aggregate of an array, or of more or less than one argument,")
+    };
+    let in_full = |name: &String| match catalog.visible_routines(name).first() {
+        Some(own) => ast::qualified(schema_name(&own.name), ast::unqualified(name)),
+        None => name.clone(),
+    };
+    let (step, finish, initial) =
+        (in_full(&options.step), options.finish.as_ref().map(in_full), options.initial.clone());
+    let definition = AggregateDefinition {
+        step,
+        finish,
+        state: catalog.declared(&options.state)?.base,
+        initial,
+    };
+    routine.returns = Some(match (routine.is_polymorphic(), &definition.finish) {
+        (true, Some(_)) => unsupported!("a polymorphic aggregate with a final function"),
+        (true, None) => definition.state,
+        (false, _) => Binder::new(catalog, Vec::new())
+            .fold_group(&definition, conclave_plan::plan::Expression::null(group))?
+            .base(),
+    });
+    routine.aggregate = Some(definition);
+    Ok(())
 }
 
 fn require_sound_signature(routine: &Routine) -> Flow<()> {
@@ -318,6 +371,7 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
         parameters,
         returns: returned.map(|it| it.base),
         domains,
+        aggregate: None,
         returns_set: create.returns_set,
         is_sql: create.language == Language::Sql,
         body: create.body.clone(),

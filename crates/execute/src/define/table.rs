@@ -194,7 +194,9 @@ impl Definer<'_, '_> {
             };
             matches!(kind, ast::ExprKind::Column { .. })
         };
-        create.included.iter().try_for_each(|name| old.column(name).map(drop))?;
+        let mut included =
+            create.included.iter().map(|name| old.column(name)).collect::<Result<Vec<_>>>()?;
+        included.retain(|_| self.executor.work.transaction.level() >= conclave_types::Level::V0_4);
         if expressions.iter().any(|it| it.bound.base() == Type::Json) {
             fail!(UNDEFINED_OBJECT, "data type json has no default operator class");
         }
@@ -229,6 +231,7 @@ impl Definer<'_, '_> {
             // A tree can be read either way, so the directions change no answer.
             remarks: create.columns.iter().map(remark).chain(method).collect(),
             is_unique: create.unique,
+            included,
             is_constraint: false,
         });
         if create.is_inverted {
@@ -409,6 +412,7 @@ pub(super) fn append_constraint(
                 columns,
                 is_unique: true,
                 is_constraint: true,
+                included: Vec::new(),
             });
         }
         ConstraintKind::Check(source) => {

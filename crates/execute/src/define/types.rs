@@ -16,7 +16,7 @@ use crate::large::draft::Filler;
 /// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
 const RANK_GAP: i64 = 1 << 32;
 
-fn labeled(number: i64, label: &str) -> Flow<Arc<Labeled>> {
+pub(super) fn labeled(number: i64, label: &str) -> Flow<Arc<Labeled>> {
     if label.len() > 63 {
         fail!(INVALID_NAME, "invalid enum label \"{label}\"");
     }

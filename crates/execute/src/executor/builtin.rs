@@ -61,6 +61,15 @@ impl Executor<'_> {
                     Some(outputs) => Value::record(Default::default(), outputs.to_vec())?,
                 })
             }
+            Task::Inlined { first, .. } => {
+                let (body, arguments) = operands.split_last().expect("it has a body");
+                let arguments = self.values(arguments, frame).await?;
+                frame.restore(*first.., &arguments);
+                self.value(body, frame).await
+            }
+            Task::Fold { first, is_strict } => {
+                Box::pin(self.fold((*first, *is_strict), operands, frame)).await
+            }
             Task::Identity => unreachable!("its sequence is a constant"),
             Task::IsUnchanged(table) => {
                 let key = self.values(operands, frame).await?;
@@ -86,6 +95,27 @@ impl Executor<'_> {
         }
     }
 
+    async fn fold(
+        &mut self,
+        (first, is_strict): (usize, bool),
+        operands: &[Expression],
+        frame: &mut Frame,
+    ) -> Flow<Value> {
+        let (group, mut state) =
+            (self.value(&operands[0], frame).await?, self.value(&operands[1], frame).await?);
+        let mut items =
+            group.items().unwrap_or_default().iter().filter(|it| !(is_strict && it.is_null()));
+        if is_strict && state.is_null() {
+            state = items.next().cloned().unwrap_or_default();
+        }
+        for item in Vec::from_iter(items) {
+            self.tick().await?;
+            frame.restore(first.., &[state, item.clone()]);
+            state = self.value(&operands[2], frame).await?;
+        }
+        Ok(state)
+    }
+
     pub fn random(&mut self) -> u64 {
         let runtime = self.engine.runtime();
         self.work.tape.draws.random(|| runtime.random().cast_signed()).cast_unsigned()
@@ -95,7 +125,9 @@ impl Executor<'_> {
         // `set_config` takes a null for `RESET`.
         if builtin == Builtin::SetSetting && arguments[0].is_null() {
             fail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
-        } else if builtin != Builtin::SetSetting && arguments.iter().any(Value::is_null) {
+        } else if !matches!(builtin, Builtin::SetSetting | Builtin::Notify)
+            && arguments.iter().any(Value::is_null)
+        {
             return Ok(Value::Null);
         }
         let text = |position: usize| match &arguments[position] {
@@ -136,18 +168,10 @@ impl Executor<'_> {
                 Value::Int(Box::pin(self.drawing().set_value(text(0), value, is_called)).await?)
             }
             Builtin::CurrentSetting | Builtin::SetSetting => {
-                self.identity()?;
-                if builtin == Builtin::SetSetting {
-                    self.set_parameter(
-                        &text(0).to_lowercase(),
-                        arguments[1].as_str(),
-                        arguments[2].is_true(),
-                    )?;
-                }
-                match self.work.show(&text(0).to_lowercase()) {
-                    Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
-                    shown => Value::text(shown?.1),
-                }
+                self.setting(builtin, &text(0).to_lowercase(), arguments)?
+            }
+            Builtin::Notify => {
+                crate::notify::notify(self, text(0), text(1)).map(|()| Value::text(""))?
             }
             Builtin::CurrentUser => self.current_user()?,
             Builtin::Lock(request) => {
@@ -159,6 +183,17 @@ impl Executor<'_> {
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
             Builtin::CancelBackend => Box::pin(signal(self, pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(signal(self, pid(), Signal::Terminate)).await?,
+        })
+    }
+
+    fn setting(&mut self, builtin: Builtin, name: &str, arguments: &[Value]) -> Flow<Value> {
+        self.identity()?;
+        if builtin == Builtin::SetSetting {
+            self.set_parameter(name, arguments[1].as_str(), arguments[2].is_true())?;
+        }
+        Ok(match self.work.show(name) {
+            Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
+            shown => Value::text(shown?.1),
         })
     }
 

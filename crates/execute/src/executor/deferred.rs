@@ -1,4 +1,4 @@
-//! The checks of constraints that a transaction has put off until its end.
+//! What a transaction has put off until its end: checks of constraints, and notifications.
 
 use conclave_plan::catalog::Oid;
 use conclave_plan::memory::size_of_values;
@@ -13,6 +13,9 @@ pub struct Deferred {
     modes: ListSync<(Option<Oid>, bool)>,
     duties: ListSync<Duty>,
     duty_bytes: usize,
+    /// Channels and payloads, the latest first.
+    notifications: ListSync<(String, String)>,
+    notified_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -27,7 +30,20 @@ pub struct Duty {
 
 impl Deferred {
     pub fn is_empty(&self) -> bool {
-        self.duties.is_empty()
+        self.duties.is_empty() && self.notifications.is_empty()
+    }
+
+    /// Returns the size of them all.
+    pub(crate) fn add_notification(&mut self, channel: &str, payload: &str) -> usize {
+        self.notifications.push_front_mut((channel.to_owned(), payload.to_owned()));
+        self.notified_bytes += 8 + channel.len() + payload.len();
+        self.notified_bytes
+    }
+
+    /// In the order in which they were sent.
+    pub(crate) fn take_notifications(&mut self) -> ListSync<(String, String)> {
+        self.notified_bytes = 0;
+        std::mem::take(&mut self.notifications).reverse()
     }
 
     pub(crate) fn has_modes(&self) -> bool {
@@ -57,7 +73,7 @@ impl Deferred {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.duty_bytes
+        self.duty_bytes + 16 * self.notified_bytes
     }
 
     /// In the order in which they arose.

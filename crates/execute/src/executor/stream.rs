@@ -70,9 +70,9 @@ impl Portal {
     pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
         let now = &executor.work.context;
         if let Some(then) = &self.bound_to
-            && (then.zone != now.zone || then.interval_style != now.interval_style)
+            && !then.has_styles_of(now)
         {
-            unsupported!("reading on in this cursor under another TimeZone or IntervalStyle");
+            unsupported!("reading on in this cursor under another time zone or style of times");
         }
         match self.stored {
             Some(_) => Ok(()),

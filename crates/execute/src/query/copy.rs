@@ -44,7 +44,12 @@ pub(super) async fn next_of_copy(
                 "A table changed while the data was being loaded.",
             ))));
         }
-        let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
+        let decoder = CopyDecoder::new(
+            copy.options.clone(),
+            &copy.table,
+            copy.columns.clone(),
+            &executor.work.context,
+        )?;
         let spilled =
             executor.work.tape.copy_data(executor.work.attempt.statement).spilled.reader();
         let may_have_numbers = |base: Type| {

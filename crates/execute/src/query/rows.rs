@@ -291,8 +291,12 @@ async fn next_of_series(
     if current.is_null() || stop.is_null() || step.is_null() {
         return Ok(false);
     }
-    if [&*current, stop, step].iter().any(|it| matches!(it, Value::Numeric(it) if it.is_nan())) {
-        fail!(INVALID_PARAMETER_VALUE, "a series cannot have NaN as a bound or a step");
+    if [&*current, stop, step].iter().any(|it| matches!(it, Value::Numeric(it) if !it.is_finite()))
+    {
+        fail!(
+            INVALID_PARAMETER_VALUE,
+            "a series cannot have NaN or an infinity as a bound or a step"
+        );
     }
     let zero = match step {
         Value::Int(_) => Value::Int(0),

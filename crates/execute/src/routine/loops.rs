@@ -24,6 +24,8 @@ pub(crate) struct Loop {
     pub shape: Vec<Field>,
     pub has_turned: bool,
     rows: RowStore,
+    /// These take their place once it has outlived a transaction.
+    held: Option<Arc<RowStore>>,
     next: usize,
     /// That of the row after `rows`, and how many of those PostgreSQL gives before it reads so far.
     failure: Option<(usize, Box<SqlError>)>,
@@ -77,6 +79,7 @@ impl Loop {
             shape,
             has_turned: false,
             rows,
+            held: None,
             next: 0,
             failure,
             context,
@@ -117,6 +120,11 @@ impl Loop {
         if let Some((_, error)) = self.failure.take_if(|(given, _)| *given == self.next) {
             return Err((*error).into());
         }
+        if self.held.is_some() {
+            let row = self.held.as_ref().and_then(|it| it.get(self.next));
+            self.next += 1;
+            return Ok(row);
+        }
         if self.next == self.rows.len() {
             (self.rows, self.next) = (RowStore::default(), 0);
             if let Some(rest) = self.rest.take() {
@@ -127,10 +135,10 @@ impl Loop {
             }
         }
         if let (Some(then), now) = (&self.context, &executor.work.context)
-            && (then.zone != now.zone || then.interval_style != now.interval_style)
+            && !then.has_styles_of(now)
             && batch_start(executor, self.next) == self.next
         {
-            unsupported!("going on with this loop under another TimeZone or IntervalStyle");
+            unsupported!("going on with this loop under another time zone or style of times");
         }
         (self.next, self.has_turned) = (self.next + 1, true);
         if self.locked.is_some() {
@@ -139,18 +147,61 @@ impl Loop {
         Ok(self.rows.get(self.next - 1))
     }
 
-    async fn read_on(&mut self, executor: &mut Executor<'_>, mut rest: Box<Unread>) -> Flow<()> {
-        let Unread { plan, frame, cursor, is_lazy, catalog, .. } = &mut *rest;
+    /// For a cursor, which PostgreSQL does not read ahead.
+    pub(crate) fn fail_at_the_row(&mut self) {
+        self.failure.iter_mut().for_each(|it| it.0 = self.rows.len());
+    }
+
+    /// Works out the rest of its rows, so that it can outlive its transaction.
+    pub(crate) async fn hold(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
+        if let Some((_, error)) = self.failure.take() {
+            return Err((*error).into());
+        }
+        if let Some(mut rest) = self.rest.take() {
+            self.read_up_to(usize::MAX, executor, &mut rest).await?;
+        }
+        self.held.get_or_insert_with(|| std::mem::take(&mut self.rows).into());
+        Ok(())
+    }
+
+    /// For one run of the next transaction, once it is held.
+    pub(crate) fn duplicate(&self) -> Self {
+        let (turns, shape, held) = (self.turns.clone(), self.shape.clone(), self.held.clone());
+        Self {
+            turns,
+            shape,
+            held,
+            rows: RowStore::default(),
+            failure: None,
+            locked: None,
+            context: None,
+            rest: None,
+            ..*self
+        }
+    }
+
+    async fn read_up_to(
+        &mut self,
+        count: usize,
+        executor: &mut Executor<'_>,
+        rest: &mut Unread,
+    ) -> Flow<()> {
+        let Unread { plan, frame, cursor, catalog, .. } = rest;
         let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
         executor.require_schema_of_cursor(&plan.uses, catalog)?;
-        let count = match (executor.runs_alone || *is_lazy, self.has_turned) {
+        while self.rows.len() < count && cursor.next(&query.node, executor, frame).await? {
+            executor.add_row(&query.outputs, frame, &mut self.rows).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_on(&mut self, executor: &mut Executor<'_>, mut rest: Box<Unread>) -> Flow<()> {
+        let count = match (executor.runs_alone || rest.is_lazy, self.has_turned) {
             (true, _) => 1,
             (false, false) => FIRST_BATCH,
             (false, true) => LATER_BATCH,
         };
-        while self.rows.len() < count && cursor.next(&query.node, executor, frame).await? {
-            executor.add_row(&query.outputs, frame, &mut self.rows).await?;
-        }
+        self.read_up_to(count, executor, &mut rest).await?;
         if let Some((_, read_at)) = &mut self.locked {
             *read_at = executor.work.transaction.savepoint();
         }

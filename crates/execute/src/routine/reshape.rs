@@ -6,8 +6,10 @@ use std::sync::Arc;
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::Slot;
 use conclave_plan::routine::variables::Record;
-use conclave_plan::routine::{Findings, Program};
+use conclave_plan::routine::{Findings, Program, Source};
 use conclave_plan::stop::{Flow, unsupported};
+
+use conclave_value::DeclaredType;
 
 use crate::executor::{Executor, Frame};
 
@@ -46,9 +48,20 @@ impl Reshaping {
             found.retain(|record| record.slot != slot);
             found.push(Record { slot, fields: program.source.shapes.fields(shape), shape });
         }
-        let new = recompile(program, executor, position, &self.findings)?;
+        let new = recompile(
+            (&program.source, &program.borrowed_types),
+            executor,
+            position,
+            &self.findings,
+        )?;
         executor.note_copied(new.memory_bytes);
         self.charge.resize_for_role(new.memory_bytes, executor.engine)?;
+        if !new.is_within(program) && program.records[position].iter().any(|it| it.1 == 0) {
+            let refusal = conclave_value::SqlError::unsupported(
+                "choosing a routine by the columns of an EXECUTE or a cursor",
+            );
+            return Err(refusal.with_hint("Cast the record's fields.").into());
+        }
         // Otherwise the old one stays, and refuses to read the record.
         Ok(Some(new).filter(|new| new.is_within(program)))
     }
@@ -56,15 +69,15 @@ impl Reshaping {
 
 /// The same routine for another catalog or other records, to go on from `position`.
 pub(super) fn recompile(
-    old: &Program,
+    (source, borrowed_types): (&Arc<Source>, &[(usize, DeclaredType)]),
     executor: &Executor,
     position: usize,
     findings: &Findings,
 ) -> Flow<Arc<Program>> {
-    let compile = || Program::for_records(executor.catalog(), &old.source, findings);
+    let compile = || Program::for_records(executor.catalog(), source, findings);
     let program = executor.interrupts().run(compile)?;
     executor.check_interrupts()?;
-    let mut pairs = old.borrowed_types.iter().zip(&program.borrowed_types);
+    let mut pairs = borrowed_types.iter().zip(&program.borrowed_types);
     if pairs.any(|((declared_at, before), (_, after))| {
         *declared_at < position && !(before == after && before.base.is_same_version(after.base))
     }) {

@@ -3,16 +3,12 @@
 use std::mem::replace;
 use std::sync::Arc;
 
-use conclave_plan::bind::bind;
 use conclave_plan::catalog::{NEW_OID, Routine};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::effort::PART_FUEL;
-use conclave_plan::plan::{Body, Expression, Moment, Plan, Slot};
+use conclave_plan::plan::{Body, Expression, Plan, Slot};
 use conclave_plan::protocol::{Field, Outcome, Severity};
-use conclave_plan::routine::{
-    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Target, Targets,
-    compile,
-};
+use conclave_plan::routine::{Instruction, Program, Protection, Raise, Readings, Target, Targets};
 use conclave_plan::stop::{Abort, Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_value::{Record, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
@@ -35,11 +31,13 @@ const FAILED_CONVERSION_BYTES: usize = 64 << 10;
 /// What one running routine has, besides its frame.
 #[derive(Default)]
 pub(crate) struct Activation {
-    position: usize,
+    pub(super) position: usize,
     /// Those over rows that are around `position`, the innermost last.
-    loops: Vec<Loop>,
+    pub(super) loops: Vec<Loop>,
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Arc<Protection>, Mark)>,
+    /// The client itself has called it.
+    pub is_outermost: bool,
     /// Its caller can ask for one row at a time.
     pub may_pause: bool,
     /// So it stops after each.
@@ -51,16 +49,17 @@ pub(crate) struct Activation {
 
 /// What few calls need.
 #[derive(Default)]
-struct Rare {
-    caught: Vec<(Slot, SqlError)>,
-    reshaping: Reshaping,
+pub(super) struct Rare {
+    pub caught: Vec<(Slot, SqlError)>,
+    pub reshaping: Reshaping,
+    pub cursors: Vec<super::cursors::OpenCursor>,
     /// Those of a `DO`, or of a routine in SQL, which PostgreSQL plans anew each time.
     readings: Readings,
     charge: Charge,
 }
 
 impl Activation {
-    fn rare(&mut self) -> &mut Rare {
+    pub(super) fn rare(&mut self) -> &mut Rare {
         self.rare.get_or_insert_default()
     }
 
@@ -82,7 +81,7 @@ impl Activation {
     fn confines(&self, program: &Program, position: usize) -> bool {
         match program.instructions[position] {
             Instruction::Execute(_) => true,
-            Instruction::Run { .. } => {
+            Instruction::Run { .. } | Instruction::EndTransaction { .. } => {
                 self.guards.iter().any(|(it, _)| it.body.contains(&position))
             }
             _ => false,
@@ -129,7 +128,12 @@ fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
     }
 }
 
-fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+pub(super) fn store(
+    executor: &mut Executor,
+    targets: &Targets,
+    row: &[Value],
+    frame: &mut Frame,
+) -> Flow<()> {
     executor.note_copied(4 * PART_FUEL * targets.len());
     for target @ Target { slot, field, value } in targets {
         match (field, value.integer(row)) {
@@ -217,6 +221,7 @@ impl Interpreter<'_, '_> {
     ) -> Flow<()> {
         let (outer_depth, depth) =
             (self.executor.depth, depth_of_call(self.executor.depth, nesting)?);
+        self.activation.is_outermost = outer_depth == 0;
         let mut catalog_changes = self.executor.work.attempt.catalog_changes;
         let mut own = self.activation.own_program.take();
         let mut program = own.as_deref().unwrap_or(shared);
@@ -249,7 +254,12 @@ impl Interpreter<'_, '_> {
                 && !program.is_for(self.executor.catalog())
             {
                 let (position, rare) = (self.activation.position, self.activation.rare());
-                let new = recompile(program, self.executor, position, &rare.reshaping.findings)?;
+                let new = recompile(
+                    (&program.source, &program.borrowed_types),
+                    self.executor,
+                    position,
+                    &rare.reshaping.findings,
+                )?;
                 program = own.insert(new);
                 frame.widen(program.slot_count);
             }
@@ -385,6 +395,12 @@ impl Interpreter<'_, '_> {
             Instruction::Execute(command) => {
                 Box::pin(self.run_dynamic(program, command, frame, rows)).await?
             }
+            Instruction::Cursor(slot, action) => {
+                Box::pin(self.use_cursor(program, *slot, action, frame)).await?
+            }
+            Instruction::EndTransaction { commits } => {
+                Box::pin(self.suspend(program, *commits, frame)).await?
+            }
             Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
             Instruction::Reraise(state) => {
                 return Err(self.activation.error(*state).clone().into());
@@ -428,76 +444,8 @@ impl Interpreter<'_, '_> {
         self.activation.weigh(self.executor.engine)
     }
 
-    async fn run_dynamic(
-        &mut self,
-        program: &Program,
-        command: &Dynamic,
-        frame: &mut Frame,
-        rows: &mut RowStore,
-    ) -> Flow<()> {
-        let (text, mut arguments) = (self.executor.value(&command.text, frame).await?, Vec::new());
-        let Some(text) = text.as_str() else {
-            fail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
-        };
-        for argument in &command.using {
-            arguments.push(self.executor.value(argument, frame).await?);
-        }
-        // A role pays for the statement as for one that it sends.
-        let mut charge = Charge::default();
-        charge.resize(64 * text.len(), self.executor.engine)?;
-        let types: Vec<_> = command.using.iter().map(Expression::base).collect();
-        let (mut result, mut fields, routine) =
-            (RowStore::default(), Vec::new(), &program.source.routine);
-        let mut has_rows = false;
-        frame.slots[program.found + 1] = Value::Int(0);
-        for statement in self.executor.interrupts().run(|| conclave_syntax::parse_paced(text))?? {
-            self.executor.tick().await?;
-            let now = Moment::of(&self.executor.work.context);
-            let bind = || bind(self.executor.catalog(), &statement.tree, &types, Some(&now));
-            let plan = self.executor.interrupts().run(bind)??;
-            plan.pay(self.executor.engine)?;
-            if plan.writes() && !routine.volatile {
-                fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
-            }
-            (result, fields) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
-            has_rows = plan.fields.is_some();
-            let mut own = Frame::new(&arguments, plan.slot_count);
-            let outcome =
-                dispatch::run(self.executor, &plan, &mut own, &mut result, usize::MAX).await?;
-            frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
-        }
-        if !has_rows && !command.into.is_empty() {
-            fail!(SYNTAX_ERROR, "INTO used with a command that cannot return data");
-        }
-        let (catalog, into) = (self.executor.catalog(), &command.into);
-        let fill = || match command.mode {
-            DynamicMode::Return => compile::fill_result(catalog, routine, into, &fields),
-            DynamicMode::First { .. } => compile::fill(catalog, into, &fields),
-        };
-        let targets = self.executor.interrupts().run(fill)??;
-        match (command.mode, result.len()) {
-            (DynamicMode::First { strict }, count) => {
-                require_row_count(count, strict, !strict)?;
-                let nulls = vec![Value::Null; fields.len()];
-                store(self.executor, &targets, result.get(0).unwrap_or(&nulls), frame)
-            }
-            (DynamicMode::Return, count) => {
-                frame.slots[program.found] = Value::Bool(count > 0);
-                for row in (0..count).filter_map(|position| result.get(position)) {
-                    self.executor.tick().await?;
-                    store(self.executor, &targets, row, frame)?;
-                    rows.push(
-                        command.into.iter().map(|it| frame.slots[it.slot].clone()),
-                        self.executor.engine,
-                    )?;
-                }
-                Ok(())
-            }
-        }
-    }
-
     /// Returns how many of the loop's rows have been worked out.
-    async fn open_loop(
+    pub(super) async fn open_loop(
         &mut self,
         (program, plan): (&Program, &Arc<Plan>),
         returned: Option<&Targets>,
@@ -506,8 +454,9 @@ impl Interpreter<'_, '_> {
     ) -> Flow<usize> {
         let start = self.activation.position;
         let is_lazy = self.activation.may_pause;
+        let is_stepwise = is_lazy || super::cursors::is_stepwise(program, start);
         if (returned.is_none() || is_lazy) && self.executor.reach().loop_could_tell(plan, program) {
-            let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_lazy)?;
+            let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_stepwise)?;
             self.activation.loops.push(cursor);
             self.activation.pauses = is_lazy;
             return Ok(0);
@@ -529,7 +478,11 @@ impl Interpreter<'_, '_> {
             outcome => outcome.map(|_| None)?,
         };
         let count = rows.len();
-        self.activation.loops.push(Loop::over_rows(self.executor, start, plan, rows, failure));
+        let mut rows = Loop::over_rows(self.executor, start, plan, rows, failure);
+        if is_stepwise && !is_lazy {
+            rows.fail_at_the_row();
+        }
+        self.activation.loops.push(rows);
         Ok(count)
     }
 
@@ -615,6 +568,7 @@ impl Interpreter<'_, '_> {
                 self.activation.position = *start;
                 frame.slots[guard.state] = Value::text(error.state.as_str());
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
+                self.activation.rare().cursors.retain(|it| !guard.body.contains(&it.opened_at));
                 self.activation.rare().caught.retain(|(own, _)| *own != guard.state);
                 self.activation.rare().caught.push((guard.state, error));
                 return self.activation.weigh(self.executor.engine).map(|()| *start);

@@ -26,6 +26,7 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("gen_random_uuid", &[], Uuid, Builtin::RandomUuid),
         ("uuid_generate_v4", &[], Uuid, Builtin::RandomUuid),
         ("clock_timestamp", &[], TimestampTz, Builtin::Clock),
+        ("pg_notify", &[Text, Text], Void, Builtin::Notify),
         ("pg_sleep", &[Float8], Void, Builtin::Sleep),
         ("nextval", &[Text], Int8, Builtin::NextValue),
         ("currval", &[Text], Int8, Builtin::CurrentValue),
@@ -49,10 +50,13 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
     ]
 };
 
+/// PostgreSQL has these in extensions, which may be in any schema.
+const OF_EXTENSIONS: [&str; 4] = ["gen_random_uuid", "uuid_generate_v4", "digest", "hmac"];
+
 /// Whether a built-in function has this name and just these parameters.
 pub fn is_built_in(name: &str, parameters: &[Type]) -> bool {
     let is_system = system::function(name, parameters).ok().flatten();
-    conclave_value::has_function(name, parameters)
+    (conclave_value::has_function(name, parameters) && !OF_EXTENSIONS.contains(&name))
         || BUILTINS.iter().any(|it| (it.0, it.1) == (name, parameters))
         || is_system.is_some_and(|function| function.parameters == parameters)
 }
@@ -67,8 +71,10 @@ pub(super) enum Called {
 }
 
 /// A routine that a call might mean, and the parameter that each of its arguments would go to.
-struct Candidate {
-    routine: Arc<Routine>,
+pub(super) struct Candidate {
+    /// What `anyelement` stands for.
+    element: Type,
+    pub routine: Arc<Routine>,
     positions: Vec<usize>,
     /// The variadic parameter, if the call gives its elements one by one.
     spread: Option<usize>,
@@ -76,6 +82,9 @@ struct Candidate {
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &FunctionCall) -> Result<Expression> {
+        if let Some(value) = self.own_aggregate(call)? {
+            return Ok(value);
+        }
         if call.over.is_some() {
             return self.window_function(call);
         }
@@ -134,9 +143,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
+        require_plain(unqualified(&call.name), call)?;
+        let arguments = self.arguments(call)?;
+        self.function_of(call, arguments)
+    }
+
+    pub(super) fn function_of(
+        &mut self,
+        call: &FunctionCall,
+        mut arguments: Vec<Expression>,
+    ) -> Result<Called> {
         let name = unqualified(&call.name);
-        require_plain(name, call)?;
-        let mut arguments = self.arguments(call)?;
         // JDBC marks the place of a function's result with a parameter of this type.
         arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
         let types = types_of(&arguments);
@@ -147,6 +164,13 @@ impl Binder<'_> {
             let name = || (candidate.types() != types).then(|| call.name.clone());
             self.trace(|trace| trace.inexact_calls.extend(name()));
             return self.routine_function(candidate, arguments);
+        }
+        if built_in.is_err()
+            && let Some(target) = self.enum_cast(call, &types)
+        {
+            return self
+                .convert(arguments.remove(0), target, Coercion::Explicit)
+                .map(Called::Value);
         }
         require_built_in(call, &types)?;
         match (name, &types[..]) {
@@ -200,6 +224,21 @@ impl Binder<'_> {
             }
             None => return self.built_in(name, built_in?, arguments),
         }))
+    }
+
+    /// The name of an enum is a cast too.
+    fn enum_cast(
+        &self,
+        call: &FunctionCall,
+        types: &[Type],
+    ) -> Option<conclave_value::DeclaredType> {
+        let name =
+            conclave_syntax::ast::TypeName::Named { name: call.name.clone(), is_array: false };
+        let fits = matches!(types, [given] if given.is_string() || *given == Type::Unknown)
+            && call.named_arguments.is_empty()
+            && !conclave_value::is_built_in(unqualified(&call.name))
+            && !self.is_in_view;
+        self.catalog.declared(fits.then_some(&name)?).ok().filter(|it| it.base.labels().is_some())
     }
 
     /// Whether a call that both fit means the user's routine, and not the built-in function.
@@ -339,6 +378,8 @@ impl Binder<'_> {
             | Task::IsUnchanged(_)
             | Task::System(_)
             | Task::LockRow(_)
+            | Task::Inlined { .. }
+            | Task::Fold { .. }
             | Task::Size(_) => {}
         }
     }
@@ -384,7 +425,22 @@ impl Binder<'_> {
         Ok(Called::Rows(node, vec![("generate_series".to_owned(), value)]))
     }
 
-    fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
+    /// With the type of its parameter.
+    pub(super) fn choose_aggregate(
+        &self,
+        call: &FunctionCall,
+        given: Type,
+    ) -> Result<Option<(Arc<Routine>, Type)>> {
+        let chosen =
+            self.choose_routine(call, &[given])?.filter(|it| it.routine.aggregate.is_some());
+        Ok(chosen.map(|it| (it.routine.clone(), it.types()[0])))
+    }
+
+    pub(super) fn choose_routine(
+        &self,
+        call: &FunctionCall,
+        types: &[Type],
+    ) -> Result<Option<Candidate>> {
         // Stored text has the schema of each of the user's functions that it meant written in.
         if self.is_in_view && schema_of(&call.name).is_none() {
             return Ok(None);
@@ -392,7 +448,7 @@ impl Binder<'_> {
         let named = self.catalog.visible_routines(&call.name).into_iter();
         let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
         let mut candidates: Vec<_> =
-            named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
+            named.filter_map(|routine| Candidate::of(routine, call, types)).collect();
         // Of two that take the same types, the one in the earlier schema is meant.
         let homes = Vec::from_iter(candidates.iter().map(|it| (it.types(), it.routine.clone())));
         candidates.retain(|it| {
@@ -478,6 +534,16 @@ impl Binder<'_> {
         if routine.returns == Some(Type::Trigger) {
             unsupported!("calling a trigger function but as a trigger");
         }
+        if routine.is_polymorphic() {
+            let mut arguments = Vec::from_iter(
+                candidate.positions.iter().zip(self.convert_all(given, &candidate.types())?),
+            );
+            arguments.sort_by_key(|(position, _)| **position);
+            let result = routine.returns.unwrap_or(Type::Void).instantiated(candidate.element);
+            return self
+                .polymorphic_call(routine, arguments.into_iter().map(|it| it.1).collect(), result)
+                .map(Called::Value);
+        }
         let call = self.routine_call(&candidate, given)?;
         let (results, declarations) = (routine.results(), routine.result_declarations());
         let collation = call.collation;
@@ -536,9 +602,9 @@ impl Binder<'_> {
 }
 
 impl Candidate {
-    /// `count` is that of all the arguments, the named ones included.
-    fn of(routine: &Arc<Routine>, call: &FunctionCall, count: usize) -> Option<Self> {
-        let unnamed = count.checked_sub(call.named_arguments.len())?;
+    /// `types` are those of all the arguments, the named ones included.
+    fn of(routine: &Arc<Routine>, call: &FunctionCall, types: &[Type]) -> Option<Self> {
+        let unnamed = types.len().checked_sub(call.named_arguments.len())?;
         let leading = routine.arguments().take(unnamed);
         let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
         let variadic = routine.parameters.iter().position(|parameter| parameter.is_variadic);
@@ -558,18 +624,33 @@ impl Candidate {
                 free.find(|(_, parameter)| parameter.name.as_ref() == Some(name))?;
             positions.push(position);
         }
+        let element_of = |(&at, &given): (&usize, &Type)| match routine.parameters[at].base {
+            Type::AnyElement => Some(given).filter(|it| *it != Type::Unknown),
+            Type::AnyArray => given.element(),
+            _ => None,
+        };
+        let element = if routine.is_polymorphic() {
+            positions.iter().zip(types).find_map(element_of)?
+        } else {
+            Type::Unknown
+        };
         let mut parameters = routine.arguments();
         parameters
             .all(|(position, parameter)| {
                 positions.contains(&position) || parameter.default.is_some()
             })
-            .then(|| Self { routine: routine.clone(), positions: positions.clone(), spread })
+            .then(|| Self {
+                routine: routine.clone(),
+                positions: positions.clone(),
+                spread,
+                element,
+            })
     }
 
     fn types(&self) -> Vec<Type> {
         let base = |&position: &usize| match self.routine.parameters[position].base {
             array if self.spread == Some(position) => array.element().unwrap_or(array),
-            base => base,
+            base => base.instantiated(self.element),
         };
         self.positions.iter().map(base).collect()
     }
@@ -614,8 +695,6 @@ fn require_plain(name: &str, call: &FunctionCall) -> Result<()> {
 
 /// For a call that means none of the user's routines: nothing that it says may be passed over.
 fn require_built_in(call: &FunctionCall, types: &[Type]) -> Result<()> {
-    /// PostgreSQL has these in extensions, which may be in any schema.
-    const OF_EXTENSIONS: [&str; 2] = ["gen_random_uuid", "uuid_generate_v4"];
     let name = unqualified(&call.name);
     let is_known = conclave_value::is_built_in(name) || OF_EXTENSIONS.contains(&name);
     if (schema_of(&call.name).is_some() && !OF_EXTENSIONS.contains(&name))

@@ -79,13 +79,18 @@ impl Binder<'_> {
 
     /// Runs `bind` on a text from the catalog, with all the statement's names out of sight.
     pub(super) fn isolated<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let hidden = (take(&mut self.scopes), take(&mut self.common_tables), self.variables.take());
+        let hidden = (
+            take(&mut self.scopes),
+            take(&mut self.common_tables),
+            self.variables.take(),
+            self.inlined.take(),
+        );
         let (was_in_view, trace) = (replace(&mut self.is_in_view, true), self.trace.take());
         let bound = self.descend(1, bind).map_err(|mut error| {
             error.position = None;
             error
         })?;
-        (self.scopes, self.common_tables, self.variables) = hidden;
+        (self.scopes, self.common_tables, self.variables, self.inlined) = hidden;
         (self.is_in_view, self.trace) = (was_in_view, trace);
         Ok(bound)
     }
@@ -407,8 +412,12 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<(Node, Relation)> {
-        let called =
-            self.within(Scope::default(), "functions in FROM", |b| b.plain_function(call))?;
+        let called = self.within(Scope::default(), "functions in FROM", |b| {
+            match alias.filter(|it| !it.types.is_empty()) {
+                Some(alias) => b.rows_of_json(call, alias),
+                None => b.plain_function(call),
+            }
+        })?;
         let single = |slot, name, value: Expression| {
             let column = (name, value.kept_in(slot));
             (Node::Once.projected(vec![(slot, value)], false), vec![column])

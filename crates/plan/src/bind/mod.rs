@@ -7,6 +7,8 @@ mod call;
 mod feed;
 mod from;
 mod grouping;
+mod grouping_sets;
+mod inline;
 mod locks;
 mod modify;
 mod parts;
@@ -51,6 +53,8 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     /// Those of the routine that the statement is part of.
     variables: Option<&'a Variables>,
+    /// Within the body of a function that is bound in place of its call: the arguments.
+    inlined: Option<Vec<scope::Name>>,
     /// The types of the first slots. Those that are unknown are inferred from their use.
     parameters: Vec<Type>,
     slot_count: usize,
@@ -208,6 +212,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             variables: None,
+            inlined: None,
             slot_count: parameters.len(),
             parameters,
             scopes: Vec::new(),
@@ -261,6 +266,7 @@ impl<'a> Binder<'a> {
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
         plan.locked = self.locked;
+        plan.is_local = self.read_at.is_some_and(|it| it.date_order != Default::default());
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
                 INDETERMINATE_DATATYPE,
@@ -443,6 +449,7 @@ impl<'a> Binder<'a> {
         });
         let node = optimize(node, needed, outer, self.variables.is_some());
         self.uses.scans |= node.has_range_scan();
+        self.uses.needs_literals |= node.any_scan(&crate::plan::Scan::may_miss_an_index);
         Ok(node)
     }
 

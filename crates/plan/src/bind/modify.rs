@@ -299,7 +299,7 @@ impl Binder<'_> {
         let mut names = Names::of_table(table, alias, old);
         names.add(Names::of_table(table, "excluded", new))?;
         self.within(Scope::new(names), "ON CONFLICT", |binder| {
-            let assignments = Some(binder.assignments(assignments, table)?);
+            let assignments = Some(binder.assignments(assignments, table, old)?);
             let filter =
                 filter.as_ref().map(|filter| binder.condition(filter, "WHERE")).transpose()?;
             Ok(OnConflict { arbiters, assignments, filter })
@@ -310,10 +310,23 @@ impl Binder<'_> {
         &mut self,
         list: &[ast::Assignment],
         table: &Table,
+        old: Slot,
     ) -> Result<Vec<(usize, Expression)>> {
         let mut bound: Vec<(usize, Expression)> = Vec::new();
-        for ast::Assignment { column: name, value } in list {
+        for (at, ast::Assignment { column: name, field, value }) in list.iter().enumerate() {
             let position = table.column(name)?;
+            if let Some(field) = field
+                && list[..at]
+                    .iter()
+                    .all(|it| it.column != *name || it.field.as_ref().is_some_and(|it| it != field))
+            {
+                refuse_generated(&table.columns[position])?;
+                let earlier = bound.extract_if(.., |it| it.0 == position).next().map(|it| it.1);
+                let row = earlier
+                    .unwrap_or(Expression::slot(old + position, table.columns[position].declared));
+                bound.push((position, self.with_field(row, field, value)?));
+                continue;
+            }
             if bound.iter().any(|(other, _)| *other == position) {
                 fail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
             }
@@ -332,6 +345,23 @@ impl Binder<'_> {
             }
         }
         Ok(bound)
+    }
+
+    /// `row` with another value in one field.
+    fn with_field(&mut self, row: Expression, name: &str, value: &ast::Expr) -> Result<Expression> {
+        let (declared, mut fields) = (row.declared, super::fields(&row).unwrap_or_default());
+        let own = super::field(Expression::null(declared), name)?.declared;
+        if declared.domain().is_some() {
+            unsupported!("setting a field of a domain");
+        }
+        if let Operation::Row(_) = row.operation {
+            fields.iter_mut().zip(row.operands).for_each(|(field, value)| field.1 = value);
+        }
+        let value =
+            self.expression(value).and_then(|it| self.convert(it, own, Coercion::Assignment))?;
+        let values =
+            fields.into_iter().map(|(own, old)| if own == name { value.clone() } else { old });
+        self.convert_row(values.collect(), declared.base, Coercion::Assignment)
     }
 
     fn returning(
@@ -394,9 +424,10 @@ impl Binder<'_> {
             // A parameter has the type of its first use, and PostgreSQL begins here.
             let conditions = binder.filter(change.filter)?;
             let action = match change.assignments {
-                Some(list) => {
-                    Action::Update { assignments: binder.assignments(list, &table)?, is_joined }
-                }
+                Some(list) => Action::Update {
+                    assignments: binder.assignments(list, &table, old.start)?,
+                    is_joined,
+                },
                 None => Action::Delete { is_joined },
             };
             Ok((conditions, action))

@@ -234,6 +234,65 @@ impl Binder<'_> {
         Ok(if all { is_member.negated() } else { is_member })
     }
 
+    /// `ctid`: a text that tells a table's row from all others.
+    pub(super) fn row_identity(&mut self, alias: Option<&str>) -> Option<Result<Expression>> {
+        let mut tables =
+            self.scopes.last()?.names.relations.iter().filter(|it| !it.stored_key.is_empty());
+        let relation = match alias {
+            Some(alias) => self.find_relation(alias).filter(|it| !it.stored_key.is_empty()),
+            None => tables.next().filter(|_| tables.next().is_none()),
+        };
+        let key = relation?.stored_key.clone();
+        self.references.extend(&key);
+        let key = key.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect();
+        Some(
+            resolve_function("text of key", &[])
+                .map(|it| Expression::new(Operation::Function(it.function), key, Type::Text)),
+        )
+    }
+
+    /// `json_to_record` and its relatives, with the columns that `alias` defines.
+    pub(super) fn rows_of_json(
+        &mut self,
+        call: &ast::FunctionCall,
+        alias: &ast::Alias,
+    ) -> Result<Called> {
+        let ([json], []) = (&call.arguments[..], &call.named_arguments[..]) else {
+            fail!(UNDEFINED_FUNCTION, "function {} takes one argument", call.name);
+        };
+        let json = self.expression(json)?;
+        let json = self.argument_of(
+            &call.name,
+            json,
+            if call.name.starts_with("jsonb") { Type::Jsonb } else { Type::Json },
+        )?;
+        let json = vec![self.widen(json, Type::Json)?];
+        let objects = match call.name.ends_with("set") {
+            true => self.apply(resolve_function("json_array_elements", &[Type::Json])?, json)?,
+            false => Expression::new(Operation::Array, json, Type::Array(&Type::Json)),
+        };
+        let Called::Rows(node, object) =
+            self.unnest(ListSource::Array(objects), vec![(String::new(), Type::Json.into())])
+        else {
+            unreachable!("it gives rows")
+        };
+        let mut columns = Vec::new();
+        for (name, declared) in alias.columns.iter().zip(&alias.types) {
+            let declared = self.catalog.declared(declared)?;
+            let function = match declared.base.element() {
+                None if declared.base.is_json() => "member as json",
+                None if !declared.base.is_row() => "member as text",
+                Some(element) if !element.is_row() && !element.is_json() => "member as array",
+                _ => unsupported!("taking a column of type {declared} from JSON"),
+            };
+            let arguments =
+                vec![object[0].1.clone(), Expression::constant(Value::text(&**name), Type::Text)];
+            let text = self.apply(resolve_function(function, &types_of(&arguments))?, arguments)?;
+            columns.push((name.clone(), self.convert(text, declared, Coercion::Procedural)?));
+        }
+        Ok(Called::Rows(node, columns))
+    }
+
     /// A row is null if all its fields are, and not null if none is.
     pub(super) fn null_test(&mut self, operand: &Expr, is_null: bool) -> Result<Expression> {
         let test = |value| match Expression::condition(Operation::IsNull, vec![value]) {

@@ -8,6 +8,7 @@ use conclave_syntax::ast::{Distinct, ExprKind, QueryBody, SelectItem, SetOperato
 use conclave_value::{Result, Type, Value};
 
 use super::Binder;
+use super::grouping_sets::GroupingSets;
 use super::locks::LockMark;
 use super::scope::{BoundWindow, Name, Names, Scope};
 use crate::plan::*;
@@ -110,7 +111,9 @@ impl Binder<'_> {
         self.distinct(&select.distinct, &mut selection)?;
 
         let mut scope = self.scopes.pop().expect("it was pushed above");
-        let is_grouped = !keys.is_empty() || !scope.aggregates.is_empty() || having.is_some();
+        let has_sets = !select.grouping_sets.is_empty() || !scope.groupings.is_empty();
+        let is_grouped =
+            !keys.is_empty() || has_sets || !scope.aggregates.is_empty() || having.is_some();
         let is_merged = is_grouped || !scope.windows.is_empty() || selection.distinct.is_some();
         if is_merged && locking.is_some() {
             unsupported!("FOR UPDATE with DISTINCT, GROUP BY, aggregates or window functions");
@@ -119,7 +122,18 @@ impl Binder<'_> {
         if is_grouped {
             let in_windows = scope.windows.iter_mut().flat_map(|window| window.expressions());
             let after = selection.outputs.iter_mut().chain(&mut having).chain(in_windows);
-            node = self.group(node, keys, scope.aggregates, &scope.names, after)?;
+            node = match has_sets {
+                true => {
+                    let sets = GroupingSets {
+                        keys,
+                        sets: &select.grouping_sets,
+                        calls: scope.aggregates,
+                        groupings: scope.groupings,
+                    };
+                    self.group_by_sets(node, sets, &scope.names, after)?
+                }
+                false => self.group(node, keys, scope.aggregates, &scope.names, after)?,
+            };
             node = node.filtered(having.map_or(Vec::new(), Expression::into_conjuncts));
         }
         if let Some(rows) = scope.set_function {

@@ -91,6 +91,7 @@ impl Binder<'_> {
                 self.of_one_type(Operation::Greatest, operands, "GREATEST")
             }
             ExprKind::Least(operands) => self.of_one_type(Operation::Least, operands, "LEAST"),
+            ExprKind::Grouping(keys) => self.grouping_of(keys),
             ExprKind::NullIf(left, right) => self.null_if(left, right),
             ExprKind::Function(call) => self.function(call),
         }
@@ -129,7 +130,11 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    fn parameter(&self, position: usize) -> Result<Expression> {
+    fn parameter(&mut self, position: usize) -> Result<Expression> {
+        if let Some(arguments) = &self.inlined {
+            let missing = || error!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
+            return Ok(self.read(&arguments.get(position).ok_or_else(missing)?.clone()));
+        }
         let (slot, collation) = match self.variables {
             Some(variables) => (variables.numbered.get(position).copied(), Collation::OfCall),
             None => {
@@ -274,6 +279,16 @@ impl Binder<'_> {
                 folded
             }
             Some(Ok(_)) if is_literal => self.moment(converted),
+            Some(Err(_))
+                if is_literal
+                    && !self.is_in_view
+                    && !cast.is_immutable()
+                    && conclave_value::DateOrder::others()
+                        .iter()
+                        .any(|it| converted.evaluate(&[], it).is_ok()) =>
+            {
+                self.moment(converted)
+            }
             Some(Err(error)) if is_literal => return Err(error),
             _ => converted,
         }))

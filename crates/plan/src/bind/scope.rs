@@ -23,6 +23,8 @@ pub(super) struct Name {
 
 #[derive(Clone, Default)]
 pub(super) struct Relation {
+    /// If it is a table: the slots of its primary key, or of the hidden one.
+    pub stored_key: Vec<Slot>,
     pub alias: String,
     /// That of a table or a view which goes by its own name.
     pub schema: Option<String>,
@@ -55,6 +57,8 @@ pub(super) struct Scope {
     pub forbids_aggregates: Option<&'static str>,
     pub forbids_windows: Option<&'static str>,
     pub aggregates: Vec<AggregateCall>,
+    /// For each `GROUPING`, where its value goes, and its arguments.
+    pub groupings: Vec<(Slot, Vec<Expression>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<BoundWindow>,
     /// A function in the select list that returns a set.
@@ -150,6 +154,7 @@ impl Names {
                 .then(|| schema_name(&table.name).to_owned()),
             is_aliased: false,
             columns: columns.collect(),
+            stored_key: table.key_positions().map(|at| base + at).collect(),
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
             fields: Vec::new(),
@@ -291,6 +296,11 @@ impl Binder<'_> {
                     && let Some(column) = self.find_column(qualifier, &hidden(name))?.cloned() =>
                 {
                     Ok(self.read(&column))
+                }
+                _ if name == "ctid"
+                    && let Some(identity) = self.row_identity(qualifier) =>
+                {
+                    identity
                 }
                 _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
                     unsupported!("the system column {name}")

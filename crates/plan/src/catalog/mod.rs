@@ -9,6 +9,7 @@ mod database;
 mod domain;
 mod holds;
 mod identity;
+mod level;
 mod lookups;
 mod names;
 mod objects;
@@ -21,6 +22,7 @@ mod versions;
 
 use std::sync::Arc;
 
+pub use self::level::{require_finalized, require_former_values};
 pub use absences::{ABSENCES_MAX, Absence};
 use arc_swap::{ArcSwapOption, Guard};
 pub use basis::Basis;

@@ -520,6 +520,18 @@ pub struct Routine {
     pub grants: Grants,
     /// Those of the parameters, by their positions. That of the result follows them.
     pub domains: BTreeMap<usize, Oid>,
+    /// If it is an aggregate, it has this in place of a body. It is stored after all the rest (`store`).
+    #[serde(skip)]
+    pub aggregate: Option<AggregateDefinition>,
+}
+
+/// A function's name has a schema unless it is built in.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AggregateDefinition {
+    pub step: String,
+    pub finish: Option<String>,
+    pub state: Type,
+    pub initial: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

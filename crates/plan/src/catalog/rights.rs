@@ -82,7 +82,9 @@ impl<'c> Rights<'c> {
     }
 
     pub fn cover(self, object: &Object, privilege: Privilege) -> bool {
-        object.grants().is_none_or(|grants| self.allow(grants, privilege))
+        let is_hidden = matches!(object, Object::Table(it) if it.has_row_security)
+            && self.role().is_some_and(|it| Some(&*it.name) != object.owner());
+        !is_hidden && object.grants().is_none_or(|grants| self.allow(grants, privilege))
     }
 
     #[inline]
@@ -107,6 +109,7 @@ impl<'c> Rights<'c> {
         let Some(oid) = error.table_oid.filter(|_| self.are_limited()) else { return };
         let may_read = |table: &Table| {
             self.allow(&table.grants, Privilege::Select)
+                && !table.has_row_security
                 && self.cover_all(catalog.usage_for(&table.name).as_slice())
         };
         let is_readable = matches!(catalog.owner_of(oid), Some(Object::Table(table)) if {

@@ -9,6 +9,7 @@
 //! | `4`, an [`ObjectKey`] | a hold or an announcement |
 //! | `9`, … | when a table was last locked, which is none either |
 //! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
+//! | `15`, … | the queue of `NOTIFY`, which is none either |
 //! | `12`, … and `13`, … | a replication slot, which is none either |
 //!
 //! Any other format is refused. The encoding is positional, so an object can never gain a field: add a
@@ -56,22 +57,35 @@ fn bad_entry(cause: impl std::fmt::Display) -> Stop {
     error!(DATA_CORRUPTED, "bad catalog entry: {cause}").into()
 }
 
-/// What only some tables and roles have.
+/// What only some objects have.
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Extension {
     Retention(Retention),
     Publishing(super::Publishing),
     CanReplicate,
+    RowSecurity,
+    Aggregate(super::AggregateDefinition),
+    /// For each index.
+    Included(Vec<Vec<usize>>),
 }
 
 fn encode_object(object: &Object) -> Vec<u8> {
     let extensions = match object {
         Object::Table(table) => {
             let publishing = Some(table.publishing.clone()).filter(|it| *it != Default::default());
-            [table.retention.map(Extension::Retention), publishing.map(Extension::Publishing)]
+            let included = Vec::from_iter(table.indexes.iter().map(|it| it.included.clone()));
+            vec![
+                table.retention.map(Extension::Retention),
+                publishing.map(Extension::Publishing),
+                table.has_row_security.then_some(Extension::RowSecurity),
+                included.iter().any(|it| !it.is_empty()).then_some(Extension::Included(included)),
+            ]
         }
-        Object::Role(role) => [role.can_replicate.then_some(Extension::CanReplicate), None],
-        _ => [None, None],
+        Object::Role(role) => vec![role.can_replicate.then_some(Extension::CanReplicate)],
+        Object::Routine(routine) => {
+            vec![routine.aggregate.clone().map(Extension::Aggregate)]
+        }
+        _ => Vec::new(),
     };
     let mut bytes = codec::encode(object);
     extensions.iter().flatten().for_each(|it| codec::encode_into(it, &mut bytes));
@@ -93,6 +107,17 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
             }
             (Object::Role(role), Extension::CanReplicate) => {
                 Arc::make_mut(role).can_replicate = true
+            }
+            (Object::Table(table), Extension::Included(all)) => Arc::make_mut(table)
+                .indexes
+                .iter_mut()
+                .zip(all)
+                .for_each(|(index, it)| index.included = it),
+            (Object::Table(table), Extension::RowSecurity) => {
+                Arc::make_mut(table).has_row_security = true
+            }
+            (Object::Routine(routine), Extension::Aggregate(it)) => {
+                Arc::make_mut(routine).aggregate = Some(it)
             }
             _ => return Err(bad_entry("it is too long")),
         }
@@ -251,6 +276,16 @@ pub async fn write_change(
         prepare(object)?;
     }
     catalog.admit(&edit)?;
+    if let Edit::Put(object) = &edit
+        && transaction.level() < conclave_types::Level::V0_4
+        && object.may_need_release_0_4()
+        && !catalog.object(&object.key()).is_some_and(Object::may_need_release_0_4)
+    {
+        super::require_finalized(
+            transaction.level(),
+            &format!("this definition of {}", object.title()),
+        )?;
+    }
     if let Edit::Put(Object::Table(table)) = &edit {
         catalog.admit_retention(table)?;
     }
@@ -349,6 +384,23 @@ mod tests {
             Publishing { has_full_identity: true, publications: vec![publication.clone()] };
         let role = Role { can_replicate: true, ..codec::decode(b"\x04\x01r\x01\0\0\0").unwrap() };
         [Object::Publication(publication), Object::Table(table.into()), Object::Role(role.into())]
+    }
+
+    #[test]
+    fn golden_bytes_of_row_security_and_aggregates() {
+        let (step, state, initial) =
+            ("f".to_owned(), conclave_value::Type::Bool, Some("t".to_owned()));
+        let aggregate = Extension::Aggregate(crate::catalog::AggregateDefinition {
+            step,
+            finish: None,
+            state,
+            initial,
+        });
+        assert_eq!(codec::encode(&Extension::RowSecurity), b"\x03");
+        assert_eq!(
+            codec::encode(&aggregate),
+            [b"\x04\x01f\0", &codec::encode(&state)[..], b"\x01\x01t"].concat()
+        );
     }
 
     #[test]

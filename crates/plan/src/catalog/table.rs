@@ -47,6 +47,9 @@ pub struct Table {
     /// Likewise.
     #[serde(skip)]
     pub publishing: super::Publishing,
+    /// There are no policies, so only its owner and administrators may use its rows. It is stored after all the rest too.
+    #[serde(skip)]
+    pub has_row_security: bool,
     /// The generated columns, with their formulas converted to their types.
     #[serde(skip)]
     pub generated: Vec<(usize, Expression)>,
@@ -128,6 +131,9 @@ pub struct Index {
     pub columns: Vec<usize>,
     /// All the parts of the key, if any is more than a column.
     pub expressions: Vec<Formula>,
+    /// Those of `INCLUDE`. It has no copies of them, but is dropped with any. They are stored after the rest of the table.
+    #[serde(skip)]
+    pub included: Vec<usize>,
     /// Only the rows that meet it have entries.
     pub predicate: Option<Formula>,
     /// What was written after each part, such as ` DESC`. It is shown, and changes nothing.
@@ -266,6 +272,7 @@ impl Table {
         Self {
             on_commit,
             retention: None,
+            has_row_security: false,
             publishing: Default::default(),
             oid: NEW_OID,
             key_oid: NEW_OID,

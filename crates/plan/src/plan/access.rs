@@ -104,6 +104,23 @@ impl Scan {
         is_readable && own.all(is_known)
     }
 
+    /// Whether it filters by a column that an index's formula combines with a constant.
+    pub(crate) fn may_miss_an_index(&self) -> bool {
+        let formulas =
+            self.table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+        let mut formulas = formulas.filter(|it| it.bound.any(&|part| part.as_constant().is_some()));
+        let is_filtered = |(_, column): &(_, usize)| {
+            self.filter.iter().any(|it| it.reads_any(&[self.base + column]))
+                || self
+                    .table
+                    .columns_of(self.access.path)
+                    .iter()
+                    .take(self.access.equal.len())
+                    .any(|it| it == column)
+        };
+        !self.has_whole_keys() && formulas.any(|it| it.columns.iter().any(is_filtered))
+    }
+
     /// An expression of the table's row, as one of this scan's slots.
     fn of_row(&self, formula: &Expression) -> Option<Expression> {
         formula.substitute(&|slot, it| Some(Expression::slot(self.base + slot, it.declared)))

@@ -72,6 +72,16 @@ pub enum Task {
         is_volatile: bool,
         collation: Collation,
     },
+    /// Its operands go to the slots from `first` on, but for the last, which reads those and is its value.
+    Inlined {
+        first: Slot,
+        is_volatile: bool,
+    },
+    /// Its operands are an array, a state, and the next state, from that in `first` and an element in the slot after.
+    Fold {
+        first: Slot,
+        is_strict: bool,
+    },
     /// The value of a column of the identity kind, which needs no grant.
     Identity,
     /// Whether the transaction has left a row alone since its statement began. Its operands are the key.
@@ -102,6 +112,7 @@ pub enum Builtin {
     SetSetting,
     CurrentUser,
     BlockingPids,
+    Notify,
     CancelBackend,
     TerminateBackend,
     Lock(crate::plan::LockRequest),
@@ -163,6 +174,8 @@ impl Task {
             self,
             Self::Subquery(_)
                 | Self::Identity
+                | Self::Inlined { .. }
+                | Self::Fold { .. }
                 | Self::Builtin(Random | RandomUuid | Clock | NextValue | CurrentSetting)
                 | Self::Builtin(CurrentUser | StoredNextValue)
         )
@@ -336,7 +349,10 @@ impl Expression {
         self.any(&|part| match &part.operation {
             Operation::Task(task) => match **task {
                 Task::Subquery(_) | Task::System(_) | Task::Size(_) => false,
-                Task::Routine { is_volatile, .. } => is_volatile,
+                Task::Routine { is_volatile, .. } | Task::Inlined { is_volatile, .. } => {
+                    is_volatile
+                }
+                Task::Fold { .. } => false,
                 Task::Identity | Task::IsUnchanged(_) | Task::LockRow(_) => true,
                 Task::Builtin(builtin) => matches!(
                     builtin,
@@ -347,6 +363,7 @@ impl Expression {
                         | NextValue
                         | StoredNextValue
                         | SetValue
+                        | Notify
                         | SetSetting
                         | CancelBackend
                         | TerminateBackend

@@ -85,6 +85,8 @@ pub struct Plan {
     pub fields: Option<Vec<Field>>,
     /// For a loop, the tables that its query locks. The row of each follows the result's columns.
     pub locked: Vec<Arc<Table>>,
+    /// Another instance would read its literals otherwise.
+    pub(crate) is_local: bool,
     pub slot_count: usize,
     pub uses: Uses,
     /// A guess.
@@ -106,6 +108,8 @@ pub struct Uses {
     pub routines: Vec<RoutineId>,
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
+    /// An index might serve it only if it spells out the same constants, which parameters do not.
+    pub needs_literals: bool,
     pub has_subqueries: bool,
     /// One of those is written as a query, and is not the binder's way of searching an array.
     pub has_written_subqueries: bool,
@@ -314,6 +318,7 @@ impl Plan {
             parameters: Vec::new(),
             fields,
             locked: Vec::new(),
+            is_local: false,
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,
@@ -363,6 +368,7 @@ impl Plan {
     /// Whether it can run on an instance that has neither the session nor the client.
     pub fn is_forwardable(&self) -> bool {
         match &self.body {
+            _ if self.is_local => false,
             Body::Query(_) | Body::Call(_) => true,
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
             Body::Block(..) | Body::CopyOut(..) | Body::Define(..) => false,

@@ -291,6 +291,8 @@ impl Walk<'_> {
                 Task::Subquery(subquery) => self.query(&subquery.query, known),
                 Task::Routine { id, .. } => self.call(*id, &expression.operands, known),
                 Task::Identity
+                | Task::Inlined { .. }
+                | Task::Fold { .. }
                 | Task::IsUnchanged(_)
                 | Task::Builtin(_)
                 | Task::System(_)

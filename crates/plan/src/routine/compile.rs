@@ -34,6 +34,8 @@ pub(super) struct Compiler<'a> {
     /// The `SQLSTATE` slots of the handlers around this point.
     pub handlers: Vec<plan::Slot>,
     pub outputs: Vec<Scalar>,
+    /// The columns of each cursor, as the text has last opened it.
+    pub opened: std::collections::BTreeMap<plan::Slot, Vec<Field>>,
     /// The first mistake that PostgreSQL would find when the routine is created.
     mistake: Result<()>,
 }
@@ -95,6 +97,7 @@ pub(super) fn compile(
         enclosures,
         handlers,
         outputs,
+        opened: Default::default(),
         mistake: Ok(()),
     };
     match &source.body {
@@ -247,6 +250,10 @@ impl Compiler<'_> {
             VariableType::Named(name) => self.catalog.declared(name),
             VariableType::TypeOf(other) => self.type_of(other),
             VariableType::Record => return self.declare_record(declaration, label),
+            VariableType::Cursor(bound) => {
+                return self.declare_cursor(name, bound.as_deref(), label);
+            }
+            VariableType::OtherName(position) => return self.declare_alias(name, *position, label),
         };
         let scalar = self.variables.allocate(declared.clone().unwrap_or(Type::Text.into()));
         let scalar =
@@ -272,6 +279,19 @@ impl Compiler<'_> {
             (Ok(_), None) => self.set(scalar, Value::Null),
         }
         self.variables.declare(name, label, Kind::Scalar(scalar));
+    }
+
+    fn declare_alias(&mut self, name: &str, position: usize, label: Option<&str>) {
+        match self.routine.declared_parameters().zip(&self.variables.numbered).nth(position) {
+            Some(((_, declared), &slot)) => {
+                self.variables.declare(name, label, Kind::Scalar(Scalar::plain(slot, declared)))
+            }
+            None => self.reject(error!(
+                UNDEFINED_OBJECT,
+                "variable \"${}\" does not exist",
+                position + 1
+            )),
+        }
     }
 
     fn type_of(&self, Variable { qualifier, name }: &Variable) -> Result<DeclaredType> {
@@ -343,17 +363,19 @@ impl Compiler<'_> {
         match self.target(target)? {
             Kind::Scalar(scalar) => Ok(scalar),
             Kind::Record(_) => unsupported!("assigning to a whole record here"),
+            Kind::Cursor(_) => unsupported!("assigning to a cursor"),
         }
     }
 
     pub fn targets(&mut self, targets: &[Variable], fields: &[Field]) -> Result<Targets> {
         if let [only] = targets
+            && self.row_with(only).is_none()
             && let Kind::Record(mut record) = self.target(only)?
         {
             record.shape = self.program.source.shapes.number(fields);
             record.fields = fields.to_vec();
             self.variables.reshape(record.clone());
-            return self.fill_record(record, fields);
+            return fill_record(self.catalog, record);
         }
         let mut filled = Targets::new();
         for (position, target) in targets.iter().enumerate() {
@@ -389,12 +411,6 @@ impl Compiler<'_> {
         }
     }
 
-    fn fill_record(&self, record: Record, fields: &[Field]) -> Result<Targets> {
-        let mut targets = fill_each(self.catalog, &record.scalars()?, fields)?;
-        targets.push(Target::whole(record.slot, record.shape()));
-        Ok(targets)
-    }
-
     pub fn fill(&self, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
         fill(self.catalog, scalars, fields)
     }
@@ -402,7 +418,7 @@ impl Compiler<'_> {
     pub(crate) fn dynamic(
         &mut self,
         command: &ast::Dynamic,
-        into: Vec<Scalar>,
+        into: super::Destination,
         mode: DynamicMode,
     ) -> Instruction {
         let text = self.value(&command.text, Type::Text);
@@ -685,6 +701,12 @@ pub fn fill(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<T
     let (base, values) = (scalars[0].declared.base, values.collect::<Result<_>>()?);
     let row = Binder::new(catalog, Vec::new()).convert_row(values, base, Coercion::Procedural)?;
     Ok(vec![Target::whole(scalars[0].slot, row)])
+}
+
+pub(super) fn fill_record(catalog: &Catalog, record: Record) -> Result<Targets> {
+    let mut targets = fill_each(catalog, &record.scalars()?, &record.fields)?;
+    targets.push(Target::whole(record.slot, record.shape()));
+    Ok(targets)
 }
 
 fn fill_each(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {

@@ -13,7 +13,7 @@ use crate::protocol::Field;
 use crate::stop::{error, fail};
 
 /// The target of a jump that has yet to be set.
-const LATER: usize = usize::MAX;
+pub(super) const LATER: usize = usize::MAX;
 /// The name of a variable that no routine can mention.
 const ELEMENTS: &str = "the array of FOREACH";
 
@@ -116,7 +116,7 @@ impl Compiler<'_> {
         self.program.instructions[start] = Instruction::Protect(protection.into());
     }
 
-    fn steps(&mut self, steps: &[Step]) {
+    pub(super) fn steps(&mut self, steps: &[Step]) {
         fuel::paced(steps, BINDING_FUEL).for_each(|step| self.step(step));
     }
 
@@ -161,6 +161,8 @@ impl Compiler<'_> {
             Step::ReturnQuery(statement) => self.return_rows(statement),
             Step::ReturnExecute(command) => self.return_dynamic_rows(command),
             Step::Raise(raise) => self.raise(raise),
+            Step::Open(..) | Step::Fetch(..) | Step::Close(_) => self.cursor_step(step),
+            Step::EndTransaction { commits } => self.end_transaction(*commits),
             Step::Reraise => {
                 let state = self.handler("RAISE without parameters");
                 self.push_or_fail(state.map(Instruction::Reraise));
@@ -261,6 +263,7 @@ impl Compiler<'_> {
         let run_body = |this: &mut Self| this.steps(body);
         match kind {
             LoopKind::Forever => self.turns(label, None, run_body, None),
+            LoopKind::Cursor { targets, source } => self.each_fetched(label, targets, source, body),
             LoopKind::While(condition) => {
                 let test = Instruction::JumpUnless(self.value(condition, Type::Bool), LATER);
                 self.turns(label, Some(Ok(test)), run_body, None);
@@ -359,7 +362,7 @@ impl Compiler<'_> {
     }
 
     /// The same, and afterwards `FOUND` says whether it turned at all.
-    fn noted_turns(
+    pub(super) fn noted_turns(
         &mut self,
         has_turned: Scalar,
         label: Option<&str>,
@@ -592,6 +595,11 @@ impl Compiler<'_> {
         self.assignment(target, &expr(ast::ExprKind::Function(Box::new(call))));
     }
 
+    fn end_transaction(&mut self, commits: bool) {
+        self.program.involves_session = true;
+        self.push(Instruction::EndTransaction { commits });
+    }
+
     fn row_count(&mut self, target: &ast::Variable) {
         let counts = vec![
             Expression::slot(self.program.found + 1, Type::Int8),
@@ -607,16 +615,15 @@ impl Compiler<'_> {
     }
 
     fn execute(&mut self, command: &ast::Dynamic, into: Option<&ast::IntoClause>) {
-        let targets = into.iter().flat_map(|into| &into.targets).map(|it| self.scalar_target(it));
+        let targets = self.destination(into.map_or(&[], |into| &into.targets));
         let mode = DynamicMode::First { strict: into.is_some_and(|into| into.strict) };
-        let execute =
-            targets.collect::<Result<_>>().map(|scalars| self.dynamic(command, scalars, mode));
+        let execute = targets.map(|into| self.dynamic(command, into, mode));
         self.push_or_fail(execute);
     }
 
     fn return_dynamic_rows(&mut self, command: &ast::Dynamic) {
         let row = self.result_row();
-        let execute = self.dynamic(command, row, DynamicMode::Return);
+        let execute = self.dynamic(command, super::Destination::Scalars(row), DynamicMode::Return);
         self.push(execute);
     }
 }

@@ -7,6 +7,7 @@
 
 pub mod compile;
 mod control;
+mod cursors;
 mod readings;
 mod reads;
 mod trigger;
@@ -20,6 +21,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{Condition, RaiseLevel};
 use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
 
+pub use self::cursors::{CursorAction, Destination};
 pub use self::readings::Readings;
 pub use self::variables::Variables;
 use crate::catalog::{
@@ -116,7 +118,7 @@ impl Target {
 pub struct Dynamic {
     pub text: Expression,
     pub using: Vec<Expression>,
-    pub into: Vec<variables::Scalar>,
+    pub into: Destination,
     pub mode: DynamicMode,
 }
 
@@ -127,6 +129,8 @@ pub enum DynamicMode {
     },
     /// Each row is added to the routine's result.
     Return,
+    /// It is as [`Instruction::Open`].
+    Open,
 }
 
 pub enum Instruction {
@@ -155,6 +159,11 @@ pub enum Instruction {
     /// Adds a row to the routine's result.
     Emit(Vec<Expression>),
     Execute(Box<Dynamic>),
+    /// The slot only tells the cursor from others.
+    Cursor(Slot, Box<CursorAction>),
+    EndTransaction {
+        commits: bool,
+    },
     Raise(Box<Raise>),
     /// Raises again what the block whose `SQLSTATE` is in this slot has caught.
     Reraise(Slot),
@@ -248,6 +257,7 @@ impl Routine {
             parameters: Vec::new(),
             returns: None,
             domains: Default::default(),
+            aggregate: None,
             returns_set: false,
             is_sql: false,
             body: String::new(),

@@ -28,7 +28,7 @@ pub struct Variables {
     pub(super) reads: Mutex<Vec<(Slot, i64)>>,
 }
 
-struct Entry {
+pub(super) struct Entry {
     name: String,
     /// The label of its block, or the name of the routine.
     label: Option<String>,
@@ -39,6 +39,7 @@ struct Entry {
 pub enum Kind {
     Scalar(Scalar),
     Record(Record),
+    Cursor(super::cursors::Cursor),
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +81,10 @@ impl Shapes {
         let next = numbers.len() as i64 + 1;
         let entry = numbers.entry(fields.iter().map(describe).collect());
         entry.or_insert_with(|| (next, fields.to_vec())).0
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
     }
 
     pub fn fields(&self, shape: i64) -> Vec<Field> {
@@ -199,6 +204,16 @@ impl Variables {
         self.types.truncate(slots);
     }
 
+    /// Puts all names but the first `count` out of sight, until [`Self::reveal`].
+    pub(super) fn hide(&mut self, count: usize) -> Vec<Entry> {
+        fuel::note(self.entries.len());
+        self.entries.split_off(count)
+    }
+
+    pub(super) fn reveal(&mut self, hidden: Vec<Entry>) {
+        self.entries.extend(hidden)
+    }
+
     pub(super) fn find(&self, label: Option<&str>, name: &str) -> Option<&Kind> {
         fuel::note(self.entries.len());
         let mut entries = self.entries.iter().rev();
@@ -241,6 +256,7 @@ impl Variables {
     ) -> Option<Result<Expression>> {
         match self.find(label, row)? {
             Kind::Record(record) => Some(self.as_read(record).field(row, name)),
+            Kind::Cursor(_) => None,
             Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name)),
         }
     }
@@ -255,6 +271,7 @@ impl Variables {
                 Ok(scalar.value().collated(scalar.declared.collation().max(Collation::OfCall)))
             }
             Kind::Record(record) => self.as_read(record).whole(name),
+            Kind::Cursor(_) => Err(SqlError::unsupported("a cursor as a value")),
         })
     }
 
@@ -262,6 +279,7 @@ impl Variables {
     pub fn fields(&self, name: &str) -> Option<Vec<(Expression, String)>> {
         let record = match self.find(None, name)? {
             Kind::Record(record) => self.as_read(record),
+            Kind::Cursor(_) => return None,
             Kind::Scalar(row) => {
                 return Some(
                     bind::fields(&row.value())?.into_iter().map(|(a, b)| (b, a)).collect(),

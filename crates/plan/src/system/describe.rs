@@ -1,13 +1,13 @@
 //! The rows of the system tables. One walk of the catalog serves for any of them.
 
-use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
+use conclave_syntax::ast::{Privilege, ReferentialAction, schema_of, unqualified};
 use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
 
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
     Audience, Catalog, ColumnDefault, Defaults, Domain, Grants, Object, Oid, Path, Routine,
-    Sequence, Table, Trigger, View, is_temporary, names_in, schema_name,
+    Sequence, Table, Trigger, View, is_temporary, names_in, schema_name, spell_fully,
 };
 use crate::configuration::Configuration;
 
@@ -421,6 +421,7 @@ impl Describer<'_> {
             relnamespace: self.namespace(&table.name), reltype: table.oid + 1,
             relreplident: if table.logs_old_rows() { "f" } else { "d" },
             relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(), reloptions: table.options(),
+            relrowsecurity: table.has_row_security,
             relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
         for publication in table.publishing.publications.iter().filter(|it| !it.is_for_all_tables) {
             // No object has so great an identifier.
@@ -570,7 +571,7 @@ impl Describer<'_> {
         let (inputs, has_modes) = (it.input_types(), modes.iter().any(|mode| *mode != "i"));
         let names = Vec::from_iter(all().map(|it| it.name.as_deref().unwrap_or_default()));
         put!(self, pg_proc, oid: it.oid, proname: unqualified(&it.name), pronamespace: self.namespace(&it.name),
-            prolang: LANGUAGES[usize::from(it.is_sql)].1, prokind: if it.is_procedure { "p" } else { "f" },
+            prolang: LANGUAGES[usize::from(it.is_sql)].1, prokind: if it.is_procedure { "p" } else if it.aggregate.is_some() { "a" } else { "f" },
             prosecdef: it.security_definer, proisstrict: it.strict, proretset: it.returns_set,
             provolatile: if it.immutable { "i" } else if it.volatile { "v" } else { "s" },
             prorows: Value::from_text(Type::Float4, if it.returns_set { "1000" } else { "0" }, &Context::default())?,
@@ -582,6 +583,13 @@ impl Describer<'_> {
             proargmodes: has_modes.then_some(modes), proargnames: names.iter().any(|it| !it.is_empty()).then_some(names),
             prosrc: &it.body, proowner: self.owner(&it.grants), proacl: self.access("f", &it.grants),
             proconfig: it.search_path.as_ref().map(|path| vec![format!("search_path={path}")]));
+        if let Some(aggregate) = &it.aggregate {
+            let function_name =
+                |it: &str| if schema_of(it).is_some() { spell_fully(it) } else { it.to_owned() };
+            put!(self, pg_aggregate, aggfnoid: it.oid, aggtransfn: function_name(&aggregate.step),
+                aggfinalfn: aggregate.finish.as_deref().map_or("-".to_owned(), function_name),
+                aggtranstype: aggregate.state.oid(), agginitval: aggregate.initial.as_deref());
+        }
         Ok(())
     }
 }

@@ -69,7 +69,8 @@ static FUNCTIONS: &[SystemFunction] = {
             .and_then(|host| Value::from_text(Inet, &host, it.context()).ok());
         "pg_is_in_recovery"() -> Bool => |it, _| it.is_in_recovery();
         "pg_encoding_to_char"(Int4) -> Name => |_, given| if oid(given) == 6 { "UTF8" } else { "" };
-        "getdatabaseencoding" | "pg_client_encoding"() -> Name => |_, _| "UTF8";
+        "getdatabaseencoding"() -> Name => |_, _| "UTF8";
+        "pg_client_encoding"() -> Name => |it, _| it.context().encoding.name();
         "quote_ident"(Text) -> Text => |_, given| conclave_syntax::quote_identifier(text(given));
 
         "regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given)?;
@@ -103,6 +104,8 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_table_privilege" | "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
         "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
+        "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, &[&given[..2], &given[3..]].concat())?;
+        "has_column_privilege"(Text, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, &[&given[..1], &given[2..]].concat())?;
         "has_function_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_function_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_schema_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
@@ -244,7 +247,9 @@ fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Res
             crate::catalog::Rights::All => None,
         },
         _ if text(named) == lookup(session).administrator => None,
-        _ if text(named) == Grants::EVERYONE || session.catalog().role(text(named)).is_some() => {
+        _ if [Grants::EVERYONE, conclave_syntax::ast::MONITOR].contains(&text(named))
+            || session.catalog().role(text(named)).is_some() =>
+        {
             Some(text(named))
         }
         _ => fail!(UNDEFINED_OBJECT, "role \"{}\" does not exist", text(named)),

@@ -158,7 +158,11 @@ impl Session {
         mut parts: impl Iterator<Item = CallPart<'a>>,
     ) -> Option<Chain> {
         assert!(self.is_idle(), "a call is a whole transaction");
-        let mut part = parts.next().filter(|_| !self.configuration.is_for_maintenance)?;
+        let mut part = parts.next().filter(|_| {
+            !self.configuration.is_for_maintenance
+                && self.configuration.can_be_borrowed()
+                && self.configuration.channels.is_empty()
+        })?;
         let text = if let CallForm::Query(text) = part.form { Some(text) } else { None };
         let (mut around, mut buffers) =
             (self.surroundings(engine), SPARE_BUFFERS.take().unwrap_or_default());

@@ -264,7 +264,7 @@ impl Ground {
         let run = Execute {
             formats: chained.formats.as_ref().clone(),
             sent: chained.sent,
-            zone: self.context.zone.clone(),
+            zone: Some(self.context.zone.clone()),
             ..Execute::simple(Prepared::new(statement), Arguments::Values(Vec::new()))
         };
         // A plan that a role has yet to pay for must not be kept for it.

@@ -168,7 +168,8 @@ impl Script {
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
-        self.work.request = Request::default();
+        let is_one_statement = self.new_steps().iter().rev().skip(1).all(Step::is_framing);
+        self.work.request = Request { is_one_statement, ..Request::default() };
         (self.work.tape.naps, self.work.tape.spending) = Default::default();
         self.patience = Patience::of(&self.work.attempt.configuration);
         self.guarded = self
@@ -176,6 +177,16 @@ impl Script {
             .answers
             .given()
             .filter(|_| self.block.has_savepoints() && !self.block.is_failed);
+    }
+
+    /// What follows the transaction, if a routine has ended it.
+    pub fn take_continuation(&mut self) -> Option<Step> {
+        let rest = self.work.attempt.continuation.take()?;
+        match self.steps.pop() {
+            Some(Step::Execute(run)) => Some(Step::Continue(run.into(), rest)),
+            Some(Step::Continue(run, _)) => Some(Step::Continue(run, rest)),
+            _ => unreachable!("only the last step can end it"),
+        }
     }
 
     pub fn new_steps(&self) -> &[Step] {

@@ -108,8 +108,13 @@ impl Script {
         {
             return false;
         }
-        let (mut is_forwardable, mut only_reads, mut scans) =
-            (work.strategy.is_replayable && !work.strategy.wants_snapshot, true, false);
+        let (mut is_forwardable, mut only_reads, mut scans) = (
+            work.strategy.is_replayable
+                && !work.strategy.wants_snapshot
+                && work.attempt.configuration.can_be_borrowed(),
+            true,
+            false,
+        );
         // A plan that a role has yet to pay for ends the prediction, which would keep them all.
         let is_charged = work.attempt.configuration.role.is_some();
         let (catalog, context, interrupts) =

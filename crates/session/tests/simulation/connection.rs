@@ -31,6 +31,8 @@ pub struct Inbox {
     pub status: Option<TransactionStatus>,
     pub flushes: usize,
     pub notices: usize,
+    /// The payloads of all notifications so far.
+    pub heard: Vec<String>,
     pub has_gone: bool,
     /// What a `COPY` will be given. When it runs out, the client falls silent.
     pub copy: VecDeque<CopyInput>,
@@ -46,6 +48,7 @@ impl Client for Inbox {
             Response::Complete(tag) => self.tags.push(tag.to_owned()),
             Response::PortalSuspended => self.tags.push("suspended".to_owned()),
             Response::Notice(..) => self.notices += 1,
+            Response::Notification { payload, .. } => self.heard.push(payload.to_owned()),
             Response::Error(error) => {
                 assert_eq!(
                     self.error.replace(error.state.to_string()),

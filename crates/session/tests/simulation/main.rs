@@ -18,6 +18,7 @@ mod locks;
 mod long_replies;
 mod lowering;
 mod mutations;
+mod notifications;
 mod overload;
 mod plans;
 mod privileges;

@@ -275,3 +275,35 @@ fn a_commit_that_meets_its_deadline_is_unknown_and_a_read_has_had_no_effect() {
     });
     coverage.assert_reached(&["sql: gave up an overdue request"]);
 }
+
+#[test]
+fn each_part_of_a_routine_that_commits_takes_effect_once() {
+    simulate(0..6, async |world| {
+        let cluster = crate::start(&world, 3).await;
+        let mut client = crate::connect(&cluster, 1).await;
+        client.run("CREATE TABLE pot AS SELECT 0 AS n; CREATE TABLE paid (who int, part int, PRIMARY KEY (who, part));
+            CREATE PROCEDURE pay(me int, INOUT parts int) LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+                FOR r IN SELECT generate_series(1, 30) AS part LOOP
+                    UPDATE pot SET n = n + 1; parts := parts + 1; INSERT INTO paid VALUES (me, r.part); COMMIT;
+                END LOOP; END $$").await;
+        let mut doomed = crate::connect(&cluster, 3).await;
+        cluster
+            .next_life(3)
+            .await
+            .runtime
+            .spawn(async move { _ = doomed.query("CALL pay(3, 0)").await });
+        let pay = async |node| {
+            crate::connect(&cluster, node).await.run(&format!("CALL pay({node}, 0)")).await
+        };
+        let kill = async {
+            world.sleep(Duration::from_millis(world.random_in(5..60))).await;
+            cluster.node(3).kill();
+        };
+        assert_eq!(
+            futures::future::join3(pay(1), pay(2), kill).await,
+            ("30".to_owned(), "30".to_owned(), ())
+        );
+        let check = "SELECT count(*) = max(part) AND sum(count(*)) OVER () = (SELECT n FROM pot) FROM paid GROUP BY who";
+        assert!(["t t", "t t t"].contains(&&*client.run(check).await));
+    });
+}

@@ -116,6 +116,7 @@ pub enum ReferentialAction {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct AlterTable {
+    pub says_view: bool,
     pub name: String,
     pub if_exists: bool,
     pub actions: Vec<AlterAction>,
@@ -173,9 +174,10 @@ pub enum AlterAction {
         options: SequenceOptions,
     },
     SetDeferral(String, Deferral),
-    /// `ADD CONSTRAINT name UNIQUE USING INDEX index`.
+    /// `ADD CONSTRAINT name UNIQUE USING INDEX index`, or the same with `PRIMARY KEY`.
     AdoptIndex {
         name: String,
+        is_primary: bool,
         index: String,
     },
     /// What only concerns PostgreSQL's storage, of the table or of a column.
@@ -186,6 +188,7 @@ pub enum AlterAction {
     },
     SetRetention(RetentionOptions),
     ResetRetention,
+    SetRowSecurity(bool),
     DropExpression {
         column: String,
         if_exists: bool,
@@ -267,6 +270,17 @@ pub struct CreateRoutine {
     pub security_definer: bool,
     /// From `SET search_path`.
     pub search_path: Option<String>,
+    /// `SET search_path FROM CURRENT`.
+    pub keeps_current_path: bool,
+    pub aggregate: Option<AggregateOptions>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AggregateOptions {
+    pub step: String,
+    pub finish: Option<String>,
+    pub state: TypeName,
+    pub initial: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -296,6 +310,8 @@ pub enum ParameterMode {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct DropStatement {
+    /// An aggregate is otherwise taken for a function.
+    pub says_aggregate: bool,
     pub kind: ObjectKind,
     pub objects: Vec<ObjectName>,
     pub if_exists: bool,
@@ -385,6 +401,15 @@ pub enum DomainAction {
     AddCheck { name: Option<String>, condition: Sourced<Expr>, is_unproven: bool },
     Validate(String),
     DropCheck { name: String, if_exists: bool },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TypeAction {
+    RenameLabel { from: String, to: String },
+    RenameField { from: String, to: String },
+    AddField(String, TypeName),
+    RetypeField(String, TypeName),
+    DropField(String),
 }
 
 /// `ALTER TYPE … ADD VALUE`.

@@ -92,6 +92,7 @@ pub enum ExprKind {
     /// `x COLLATE "C"`. In an order it is an expression, and so never the name of a result's column.
     Collate(Box<Expr>, Collation),
     Coalesce(Vec<Expr>),
+    Grouping(Vec<Expr>),
     NullIf(Box<Expr>, Box<Expr>),
     Greatest(Vec<Expr>),
     Least(Vec<Expr>),
@@ -170,6 +171,7 @@ impl Expr {
             ExprKind::Array(_) | ExprKind::ArrayOf(_) => Some("array"),
             ExprKind::Case { otherwise, .. } => otherwise.as_ref()?.own_name(),
             ExprKind::Coalesce(_) => Some("coalesce"),
+            ExprKind::Grouping(_) => Some("grouping"),
             ExprKind::NullIf(..) => Some("nullif"),
             ExprKind::Greatest(_) => Some("greatest"),
             ExprKind::Least(_) => Some("least"),

@@ -32,6 +32,9 @@ const SCHEMA_SEPARATOR: char = '\0';
 /// Stands for the schema of the session's own temporary objects.
 pub const TEMPORARY: &str = "pg_temp";
 
+/// The one of PostgreSQL's predefined roles that schemas grant to.
+pub const MONITOR: &str = "pg_monitor";
+
 pub fn qualified(schema: &str, name: &str) -> String {
     [schema, SCHEMA_SEPARATOR.encode_utf8(&mut [0]), name].concat()
 }

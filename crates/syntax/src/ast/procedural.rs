@@ -28,6 +28,25 @@ pub enum VariableType {
     /// `table.column%TYPE`, or `variable%TYPE`.
     TypeOf(Variable),
     Record,
+    /// `ALIAS FOR $1`.
+    OtherName(usize),
+    /// Without a query it is a `refcursor`.
+    Cursor(Option<Box<BoundCursor>>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct BoundCursor {
+    pub parameters: Vec<Declaration>,
+    pub query: Statement,
+}
+
+/// What a cursor is opened on.
+#[derive(Clone, Debug, PartialEq)]
+pub enum CursorSource {
+    /// The query that the cursor of this name was declared with, and its arguments.
+    Bound(String, Vec<Expr>),
+    Query(Box<Statement>),
+    Dynamic(Box<Dynamic>),
 }
 
 /// `name`, or `qualifier.name`, where the qualifier is a record or a label.
@@ -70,6 +89,13 @@ pub enum Step {
         into: Option<IntoClause>,
     },
     ReturnExecute(Box<Dynamic>),
+    Open(String, CursorSource),
+    /// `MOVE` has no targets.
+    Fetch(String, Vec<Variable>),
+    Close(String),
+    EndTransaction {
+        commits: bool,
+    },
     If {
         branches: Vec<(Expr, Vec<Step>)>,
         otherwise: Vec<Step>,
@@ -144,6 +170,10 @@ pub enum LoopKind {
     Elements {
         targets: Vec<Variable>,
         array: Expr,
+    },
+    Cursor {
+        targets: Vec<Variable>,
+        source: CursorSource,
     },
     /// The statement is a query, or has `RETURNING`.
     Rows {

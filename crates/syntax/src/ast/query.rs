@@ -57,6 +57,8 @@ pub struct Select {
     pub from: Vec<FromItem>,
     pub filter: Option<Expr>,
     pub group_by: Vec<Expr>,
+    /// Each lists positions in `group_by`. There are none unless the query says `GROUPING SETS`, `ROLLUP`, `CUBE` or `()`.
+    pub grouping_sets: Vec<Vec<usize>>,
     pub having: Option<Expr>,
     pub windows: Vec<(String, Window)>,
 }
@@ -126,6 +128,8 @@ pub enum FromItem {
 pub struct Alias {
     pub name: String,
     pub columns: Vec<String>,
+    /// Those of the columns, after a function whose rows have none of their own.
+    pub types: Vec<super::TypeName>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -197,6 +201,8 @@ pub enum ConflictAction {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub column: String,
+    /// For `SET column.field`.
+    pub field: Option<String>,
     pub value: Expr,
 }
 

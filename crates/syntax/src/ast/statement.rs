@@ -59,7 +59,7 @@ pub enum Statement {
     },
     /// Absent for `CLOSE ALL`.
     Close(Option<String>),
-    /// A statement with which a pool undoes what no session here can have done. This is its tag.
+    /// A statement that has nothing to do here. This is its tag.
     Nothing(&'static str),
     Vacuum(Vec<String>),
     Analyze(Vec<String>),
@@ -89,6 +89,19 @@ pub enum Statement {
         definition: TypeDefinition,
     },
     AddLabel(AddLabel),
+    AlterType {
+        name: String,
+        action: TypeAction,
+    },
+    /// There is nothing to rebuild, but the index or the table must exist.
+    Reindex(Option<String>),
+    Listen(String),
+    /// Absent for `UNLISTEN *`.
+    Unlisten(Option<String>),
+    Notify {
+        channel: String,
+        payload: String,
+    },
     AlterDomain {
         name: String,
         action: DomainAction,

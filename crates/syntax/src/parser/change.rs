@@ -1,6 +1,6 @@
 //! `INSERT`, `UPDATE`, `DELETE` and `COPY`.
 
-use conclave_value::copy::{CopyFormat, CopyOptions};
+use conclave_value::copy::{CopyFormat, CopyOptions, Force};
 use conclave_value::{Result, SqlError, SqlState, parse_bool};
 
 use super::Parser;
@@ -96,13 +96,9 @@ impl Parser<'_> {
     fn assignment(&mut self) -> Result<Vec<Assignment>> {
         if !self.at("(") {
             let column = self.name()?;
-            if self.at(".") {
-                let message = format!("column \"{column}\" does not exist");
-                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message)
-                    .with_hint("SET target columns cannot be qualified."));
-            }
+            let field = self.after(".", Self::label)?;
             self.expect("=")?;
-            return Ok(vec![Assignment { column, value: self.expression()? }]);
+            return Ok(vec![Assignment { column, field, value: self.expression()? }]);
         }
         let columns = self.name_list()?;
         self.expect("=")?;
@@ -110,7 +106,7 @@ impl Parser<'_> {
             ExprKind::Row(values) if values.len() == columns.len() => Ok(columns
                 .into_iter()
                 .zip(values)
-                .map(|(column, value)| Assignment { column, value })
+                .map(|(column, value)| Assignment { column, field: None, value })
                 .collect()),
             ExprKind::Row(_) => {
                 Err(self.invalid("number of columns does not match number of values"))
@@ -180,14 +176,28 @@ impl Parser<'_> {
         self.eat("with");
         let written = if self.at("(") { self.option_list()? } else { self.old_copy_options()? };
         self.refuse(&["where"])?;
-        Ok(Statement::Copy(Box::new(CopyStatement { direction, options: copy_options(&written)? })))
+        let (options, is_in) =
+            (copy_options(&written)?, matches!(direction, CopyDirection::In { .. }));
+        if (options.matches_header && !is_in)
+            || options.forced.iter().any(|it| (it.0 == Force::Quote) == is_in)
+        {
+            return Err(SqlError::unsupported("this option of COPY in this direction"));
+        }
+        Ok(Statement::Copy(Box::new(CopyStatement { direction, options })))
     }
 
     fn old_copy_options(&mut self) -> Result<Vec<(String, Option<String>)>> {
         let mut options = Vec::new();
         loop {
-            self.refuse(&["force"])?;
-            if self.at_any("csv binary") {
+            let forces = [
+                ("force quote", "force_quote"),
+                ("force null", "force_null"),
+                ("force not null", "force_not_null"),
+            ];
+            if let Some(name) = self.eat_one_of(&forces) {
+                let columns = if self.eat("*") { Vec::new() } else { self.list(Self::name)? };
+                options.push((name.into(), Some(columns.join("\0"))));
+            } else if self.at_any("csv binary") {
                 options.push(("format".into(), Some(self.label()?)));
             } else if self.at_any("header freeze") {
                 options.push((self.label()?, None));
@@ -228,16 +238,30 @@ fn copy_options(written: &[(String, Option<String>)]) -> Result<CopyOptions> {
             ("null", ..) => options.null = value.clone().unwrap_or_default(),
             ("quote", Some(&[byte]), CopyFormat::Csv) => options.quote = byte,
             ("escape", Some(&[byte]), CopyFormat::Csv) => escape = Some(byte),
-            ("header", _, CopyFormat::Text | CopyFormat::Csv)
-                if value.as_deref() != Some("match") =>
-            {
+            ("force_quote" | "force_null" | "force_not_null", Some(_), CopyFormat::Csv) => {
+                let force = match &**name {
+                    "force_quote" => Force::Quote,
+                    "force_null" => Force::Null,
+                    _ => Force::NotNull,
+                };
+                let columns = value.iter().flat_map(|it| it.split('\0'));
+                options
+                    .forced
+                    .extend(columns.map(|it| (force, (!it.is_empty()).then(|| it.to_owned()))));
+            }
+            ("header", Some(b"match"), CopyFormat::Text | CopyFormat::Csv) => {
+                (options.header, options.matches_header) = (true, true)
+            }
+            ("header", _, CopyFormat::Text | CopyFormat::Csv) => {
                 options.header = value
                     .as_deref()
                     .map_or(Some(true), parse_bool)
                     .ok_or_else(|| syntax_error("header requires a Boolean value"))?;
             }
-            ("encoding", Some(name), _)
-                if name.eq_ignore_ascii_case(b"utf8") || name.eq_ignore_ascii_case(b"utf-8") => {}
+            ("encoding", Some(_), _) => {
+                options.encoding =
+                    value.as_deref().map(conclave_value::Encoding::named).transpose()?
+            }
             (
                 "delimiter" | "quote" | "escape" | "header" | "encoding" | "force_quote"
                 | "force_null" | "force_not_null",
@@ -251,13 +275,22 @@ fn copy_options(written: &[(String, Option<String>)]) -> Result<CopyOptions> {
         }
     }
     options.escape = escape.unwrap_or(options.quote);
+    check_separators(&options)?;
+    Ok(options)
+}
+
+fn check_separators(options: &CopyOptions) -> Result<()> {
+    let format = options.format;
     let clashes = match options.delimiter {
         b'\n' | b'\r' => true,
         b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9' if format == CopyFormat::Text => true,
         delimiter => format == CopyFormat::Csv && delimiter == options.quote,
     };
     if clashes || options.null.contains(['\n', '\r']) {
-        return Err(invalid("the COPY delimiter or null string cannot be told from the data"));
+        return Err(SqlError::new(
+            SqlState::INVALID_PARAMETER_VALUE,
+            "the COPY delimiter or null string cannot be told from the data",
+        ));
     }
     if options.null.as_bytes().contains(&options.delimiter)
         || (format == CopyFormat::Csv && options.null.as_bytes().contains(&options.quote))
@@ -266,5 +299,5 @@ fn copy_options(written: &[(String, Option<String>)]) -> Result<CopyOptions> {
             "a COPY null string with the delimiter or the quote in it",
         ));
     }
-    Ok(options)
+    Ok(())
 }

@@ -35,7 +35,7 @@ impl Parser<'_> {
                 })
             }
             _ if is_temporary => Err(self.unknown_object("CREATE")),
-            "function" | "procedure" => self.create_routine(or_replace),
+            "function" | "procedure" | "aggregate" => self.create_routine(or_replace),
             "trigger" | "constraint" => self.create_trigger(or_replace),
             _ if or_replace => Err(self.unknown_object("CREATE")),
             "type" => self.create_type(),
@@ -528,13 +528,22 @@ impl Parser<'_> {
                 return Ok(Statement::AlterDomain { name, action });
             }
             ObjectKind::Type if self.at("add value") => return self.add_label(name),
+            ObjectKind::Type if let Some(action) = self.type_action()? => {
+                return Ok(Statement::AlterType { name, action });
+            }
+            ObjectKind::View if self.at("rename") => {}
             _ => {
                 return Err(self.unsupported(format!("this form of ALTER {kind:?}").to_uppercase()));
             }
         }
         let actions =
             if self.eat("rename") { vec![self.rename()?] } else { self.list(Self::alter_action)? };
-        Ok(Statement::AlterTable(Box::new(AlterTable { name, if_exists, actions })))
+        Ok(Statement::AlterTable(Box::new(AlterTable {
+            name,
+            if_exists,
+            actions,
+            says_view: kind == ObjectKind::View,
+        })))
     }
 
     fn rename(&mut self) -> Result<AlterAction> {
@@ -555,14 +564,8 @@ impl Parser<'_> {
             return Ok(action);
         } else if let Some(name) = self.after("alter constraint", Self::name)? {
             return Ok(AlterAction::SetDeferral(name, self.deferral()?));
-        } else if self.at("add constraint")
-            && self.symbol_at(3) == "unique"
-            && self.symbol_at(4) == "using"
-        {
-            let name = self.expect("add constraint").and_then(|()| self.name())?;
-            let index = self.expect("unique using index").and_then(|()| self.name())?;
-            self.refuse(&["deferrable"])?;
-            return Ok(AlterAction::AdoptIndex { name, index });
+        } else if let Some(action) = self.adopted_index()? {
+            return Ok(action);
         }
         if self.eat("add") {
             if self.at_table_constraint() {
@@ -585,6 +588,12 @@ impl Parser<'_> {
             } else {
                 AlterAction::DropColumn { name, if_exists, cascade }
             });
+        }
+        if let Some(is_on) = self.eat_one_of(&[
+            ("enable row level security", true),
+            ("disable row level security", false),
+        ]) {
+            return Ok(AlterAction::SetRowSecurity(is_on));
         }
         if let Some(name) = self.after("validate constraint", Self::name)? {
             return Ok(AlterAction::ValidateConstraint(name));
@@ -610,6 +619,26 @@ impl Parser<'_> {
         } else {
             self.unexpected()
         })
+    }
+
+    fn adopted_index(&mut self) -> Result<Option<AlterAction>> {
+        let start = self.next;
+        if self.eat("add") {
+            let name = self.after("constraint", Self::name)?;
+            if let Some(is_primary) =
+                self.eat_one_of(&[("primary key using index", true), ("unique using index", false)])
+            {
+                let index = self.name()?;
+                self.refuse(&["deferrable"])?;
+                return Ok(Some(AlterAction::AdoptIndex {
+                    name: name.unwrap_or_else(|| index.clone()),
+                    index,
+                    is_primary,
+                }));
+            }
+        }
+        self.next = start;
+        Ok(None)
     }
 
     fn parameters_action(&mut self) -> Result<Option<AlterAction>> {
@@ -699,11 +728,18 @@ impl Parser<'_> {
         if self.eat("publication") {
             return self.drop_publications();
         }
+        let says_aggregate = self.at("aggregate");
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;
         _ = kind == ObjectKind::Index && self.eat("concurrently");
         let if_exists = self.eat("if exists");
         let objects = self.list(|parser| parser.object_of_kind(kind))?;
-        Ok(Statement::Drop(DropStatement { kind, objects, if_exists, cascade: self.cascade() }))
+        Ok(Statement::Drop(DropStatement {
+            says_aggregate,
+            kind,
+            objects,
+            if_exists,
+            cascade: self.cascade(),
+        }))
     }
 
     /// What follows the word `TRUNCATE`.

@@ -2,8 +2,10 @@
 //! have one part of the grammar each.
 
 mod change;
+mod cursor;
 mod definition;
 mod expression;
+mod grouping;
 mod objects;
 mod operand;
 mod procedural;

@@ -15,6 +15,7 @@ impl Parser<'_> {
             ("sequence", ObjectKind::Sequence),
             ("view", ObjectKind::View),
             ("function", ObjectKind::Function),
+            ("aggregate", ObjectKind::Function),
             ("procedure", ObjectKind::Procedure),
             ("routine", ObjectKind::Routine),
             ("role", ObjectKind::Role),
@@ -149,6 +150,30 @@ impl Parser<'_> {
         } else {
             return Ok(self.after("validate constraint", Self::name)?.map(DomainAction::Validate));
         }))
+    }
+
+    pub(super) fn type_action(&mut self) -> Result<Option<TypeAction>> {
+        let label = |parser: &mut Self| parser.expect_token(Kind::String);
+        let action = if let Some(from) = self.after("rename value", label)? {
+            TypeAction::RenameLabel { from, to: self.expect("to").and_then(|()| label(self))? }
+        } else if let Some(from) = self.after("rename attribute", Self::name)? {
+            TypeAction::RenameField { from, to: self.expect("to").and_then(|()| self.name())? }
+        } else if let Some(name) = self.after("add attribute", Self::name)? {
+            TypeAction::AddField(name, self.type_name()?)
+        } else if let Some(name) = self.after("alter attribute", Self::name)? {
+            self.eat("set data");
+            TypeAction::RetypeField(name, self.expect("type").and_then(|()| self.type_name())?)
+        } else if !self.at("drop attribute if exists") && self.eat("drop attribute") {
+            TypeAction::DropField(self.name()?)
+        } else {
+            return Ok(None);
+        };
+        self.cascade();
+        if self.at(",") {
+            Err(self.unsupported("several actions in one ALTER TYPE"))
+        } else {
+            Ok(Some(action))
+        }
     }
 
     pub(super) fn add_label(&mut self, name: String) -> Result<Statement> {

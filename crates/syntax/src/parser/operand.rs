@@ -171,16 +171,16 @@ impl Parser<'_> {
                 |parser| parser.parenthesized(Self::expressions).map(ExprKind::Greatest)
             }
             ("least", "(") => |parser| parser.parenthesized(Self::expressions).map(ExprKind::Least),
+            ("grouping", "(") => {
+                |parser| parser.parenthesized(Self::expressions).map(ExprKind::Grouping)
+            }
             ("nullif", "(") => |parser| parser.parenthesized(Self::null_if),
             ("extract", "(") => |parser| parser.parenthesized(Self::extract),
             ("position", "(") => |parser| parser.parenthesized(Self::position),
             ("substring", "(") => |parser| parser.parenthesized(Self::substring),
             ("overlay", "(") => |parser| parser.parenthesized(Self::overlay),
             ("trim", "(") => |parser| parser.parenthesized(Self::trim),
-            (
-                "normalize" | "treat" | "grouping" | "xmlelement" | "xmlexists" | "xmlforest",
-                "(",
-            )
+            ("normalize" | "treat" | "xmlelement" | "xmlexists" | "xmlforest", "(")
             | ("xmlconcat" | "xmlparse" | "xmlpi" | "xmlroot" | "xmlserialize", "(")
             | ("collation", "for") => {
                 return Err(self.unsupported(self.symbol().to_uppercase()));

@@ -81,7 +81,7 @@ impl Parser<'_> {
         if !earlier.insert(name.clone()) {
             return Err(self.invalid(format!("duplicate declaration of \"{name}\"")));
         }
-        self.refuse(&["alias for", "cursor", "scroll", "no scroll"])?;
+        self.refuse(&["scroll"])?;
         let (constant, declared, not_null) =
             (self.eat("constant"), self.variable_type()?, self.eat("not null"));
         let initial =
@@ -96,9 +96,18 @@ impl Parser<'_> {
         Ok(Declaration { name, declared, constant, not_null, initial })
     }
 
-    fn variable_type(&mut self) -> Result<VariableType> {
+    pub(super) fn variable_type(&mut self) -> Result<VariableType> {
         if self.eat("record") {
             return Ok(VariableType::Record);
+        } else if self.eat("refcursor") {
+            return Ok(VariableType::Cursor(None));
+        } else if self.eat("cursor") || self.eat("no scroll cursor") {
+            return self.nested(Self::bound_cursor).map(|it| VariableType::Cursor(Some(it.into())));
+        } else if self.eat("alias for") {
+            return match self.expression()?.kind {
+                ExprKind::Parameter(position) => Ok(VariableType::OtherName(position)),
+                _ => Err(self.unsupported("an alias for anything but a parameter's number")),
+            };
         }
         let rest = if self.symbol_at(1) == "." { 3 } else { 1 };
         if self.symbol_at(rest) == "%" && self.symbol_at(rest + 1) == "rowtype" {
@@ -122,7 +131,7 @@ impl Parser<'_> {
         self.type_name().map(VariableType::Named)
     }
 
-    fn variable(&mut self) -> Result<Variable> {
+    pub(super) fn variable(&mut self) -> Result<Variable> {
         if self.peek().kind == Kind::Parameter {
             return Err(self.unsupported("assigning to a parameter by its number"));
         }
@@ -179,13 +188,13 @@ impl Parser<'_> {
             _ if is_assignment && label.is_none() => Self::assign,
             "declare" | "begin" => return Ok(Step::Block(Box::new(self.block(label)?))),
             "loop" | "while" | "for" | "foreach" => return self.looping(label),
-            "open" | "fetch" | "move" | "close" => {
-                return Err(
-                    self.unsupported(format_args!("{} in PL/pgSQL", self.symbol().to_uppercase()))
-                );
-            }
+
             _ if label.is_some() => return Err(self.unexpected()),
             "if" => Self::conditional,
+            "open" | "fetch" | "move" | "close" => Self::cursor_step,
+            "commit" | "rollback" if self.symbol_at(1) == ";" => {
+                |parser| Ok(Step::EndTransaction { commits: parser.advance().text == "commit" })
+            }
             "execute" => Self::execute_step,
             "case" => Self::case_step,
             "exit" | "continue" => Self::jump,
@@ -285,12 +294,24 @@ impl Parser<'_> {
     fn for_header(&mut self) -> Result<LoopKind> {
         let targets = self.list(Self::variable)?;
         self.expect("in")?;
-        self.refuse(&["execute"])?;
+        if let Some(command) = self.after("execute", Self::dynamic)? {
+            return Ok(LoopKind::Cursor { targets, source: CursorSource::Dynamic(command) });
+        }
         let header = (0..).map(|distance| self.ahead(distance)).take_while(|token| {
             token.kind != Kind::End && (token.kind, token.text.as_str()) != (Kind::Word, "loop")
         });
         if !{ header }.any(|token| (token.kind, token.text.as_str()) == (Kind::Punctuation, "..")) {
-            return Ok(LoopKind::Rows { targets, statement: self.row_statement()? });
+            return Ok(
+                match self.at_any("( select with values table")
+                    || !matches!(self.symbol_at(1), "loop" | "(")
+                {
+                    true => LoopKind::Rows { targets, statement: self.row_statement()? },
+                    false => LoopKind::Cursor {
+                        targets,
+                        source: CursorSource::Bound(self.name()?, self.cursor_arguments()?),
+                    },
+                },
+            );
         }
         let Ok([Variable { qualifier: None, name: variable }]) = <[Variable; 1]>::try_from(targets)
         else {
@@ -325,9 +346,8 @@ impl Parser<'_> {
     }
 
     fn return_step(&mut self) -> Result<Step> {
-        if let Some(text) = self.after("return query execute", Self::expression)? {
-            let using = self.list_after("using", Self::expression)?;
-            return Ok(Step::ReturnExecute(Box::new(Dynamic { text, using })));
+        if let Some(command) = self.after("return query execute", Self::dynamic)? {
+            return Ok(Step::ReturnExecute(command));
         } else if self.eat("return query") {
             return self.row_statement().map(Step::ReturnQuery);
         }

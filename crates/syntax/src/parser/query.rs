@@ -270,7 +270,7 @@ impl Parser<'_> {
         select.from = self.list_after("from", Self::joined_tables)?;
         select.filter = self.after("where", Self::expression)?;
         self.refuse(&["group by distinct", "group by all"])?;
-        select.group_by = self.list_after("group by", Self::group_keys)?.concat();
+        self.after("group by", |parser| parser.group_by(&mut select))?;
         select.having = self.after("having", Self::expression)?;
         select.windows = self.list_after("window", |parser| {
             let name = parser.name()?;
@@ -286,15 +286,6 @@ impl Parser<'_> {
             ));
         }
         Ok(select)
-    }
-
-    /// Parentheses around several keys mean nothing.
-    fn group_keys(&mut self) -> Result<Vec<Expr>> {
-        self.refuse(&["rollup (", "cube (", "grouping sets", "( )"])?;
-        Ok(match (self.at("("), self.expression()?) {
-            (true, Expr { kind: ExprKind::Row(keys), .. }) => keys,
-            (_, key) => vec![key],
-        })
     }
 
     fn select_into(&mut self) -> Result<()> {
@@ -403,7 +394,15 @@ impl Parser<'_> {
             let (start, call) = (self.size(), Box::new(self.bare_call()?));
             self.refuse_ascii_collation(start)?;
             let with_ordinality = self.eat("with ordinality");
-            return Ok(FromItem::Function { call, with_ordinality, alias: self.alias()? });
+            let alias = if crate::keywords::is_among(
+                &call.name,
+                "json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset",
+            ) {
+                Some(self.typed_alias(&call.name)?)
+            } else {
+                self.alias()?
+            };
+            return Ok(FromItem::Function { call, with_ordinality, alias });
         }
         if lateral {
             return Err(self.unexpected());
@@ -442,6 +441,14 @@ impl Parser<'_> {
         Ok((schema, name))
     }
 
+    fn typed_alias(&mut self, function: &str) -> Result<Alias> {
+        let name = if self.eat("as") && self.at("(") { function.to_owned() } else { self.name()? };
+        let columns =
+            self.parenthesized(|parser| parser.list(|it| Ok((it.name()?, it.type_name()?))))?;
+        let (columns, types) = columns.into_iter().unzip();
+        Ok(Alias { name, columns, types })
+    }
+
     fn alias(&mut self) -> Result<Option<Alias>> {
         if !self.eat("as") && !self.at_name() {
             return Ok(None);
@@ -450,6 +457,10 @@ impl Parser<'_> {
         if self.symbol_at(list) == "(" && !matches!(self.symbol_at(list + 2), "," | ")") {
             return Err(self.unsupported("a list of column definitions"));
         }
-        Ok(Some(Alias { name: self.name()?, columns: self.optional_name_list()? }))
+        Ok(Some(Alias {
+            name: self.name()?,
+            columns: self.optional_name_list()?,
+            types: Vec::new(),
+        }))
     }
 }

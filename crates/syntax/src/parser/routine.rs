@@ -1,6 +1,6 @@
 //! Definitions of routines and roles, and who may use what.
 
-use conclave_value::{Result, SqlError, SqlState};
+use conclave_value::{Result, SqlError, SqlState, Type};
 
 use super::Parser;
 use crate::ast::*;
@@ -12,6 +12,7 @@ fn invalid_definition(message: &str) -> SqlError {
 
 impl Parser<'_> {
     pub(super) fn create_routine(&mut self, or_replace: bool) -> Result<Statement> {
+        let is_aggregate = self.at("aggregate");
         let mut routine = CreateRoutine {
             is_procedure: self.advance().text == "procedure",
             name: self.object_name()?,
@@ -26,8 +27,13 @@ impl Parser<'_> {
             immutable: false,
             security_definer: false,
             search_path: None,
+            keeps_current_path: false,
+            aggregate: None,
         };
-        if !routine.is_procedure {
+        if is_aggregate {
+            routine.aggregate = Some(self.aggregate_options()?);
+            return Ok(Statement::CreateRoutine(Box::new(routine)));
+        } else if !routine.is_procedure {
             self.routine_result(&mut routine)?;
         }
         let (mut language, mut body) = (None, None);
@@ -53,6 +59,39 @@ impl Parser<'_> {
         Ok(Statement::CreateRoutine(Box::new(routine)))
     }
 
+    fn aggregate_options(&mut self) -> Result<AggregateOptions> {
+        let (mut step, mut finish, mut state, mut initial) = (None, None, None, None);
+        let mut option = |parser: &mut Self| {
+            let name = parser.label()?;
+            parser.eat("=");
+            parser.eat("pg_catalog .");
+            match &*name {
+                "sfunc" => step = Some(parser.object_name()?),
+                "finalfunc" => finish = Some(parser.object_name()?),
+                "stype" => state = Some(parser.signature_type()?),
+                "initcond" => initial = Some(parser.option_value()?),
+                "parallel" | "sspace" => drop(parser.option_value()?),
+                _ => {
+                    return Err(
+                        parser.unsupported(format_args!("the option {name} of an aggregate"))
+                    );
+                }
+            }
+            Ok(())
+        };
+        self.parenthesized(|parser| parser.list(&mut option))?;
+        let (step, state) = step
+            .zip(state)
+            .ok_or_else(|| invalid_definition("aggregate sfunc and stype must be specified"))?;
+        Ok(AggregateOptions { step, finish, state, initial })
+    }
+
+    fn signature_type(&mut self) -> Result<TypeName> {
+        let polymorphic =
+            self.eat_one_of(&[("anyelement", Type::AnyElement), ("anyarray", Type::AnyArray)]);
+        polymorphic.map_or_else(|| self.type_name(), |it| Ok(TypeName::BuiltIn(it.into())))
+    }
+
     pub(super) fn routine_parameter(&mut self) -> Result<RoutineParameter> {
         const MODES: &[(&str, ParameterMode)] = &[
             ("in out", ParameterMode::InOut),
@@ -69,7 +108,7 @@ impl Parser<'_> {
             );
         let name = if begins_type { None } else { Some(self.name()?) };
         let mode = early_mode.or_else(|| self.eat_one_of(MODES)).unwrap_or(ParameterMode::In);
-        let declared = self.type_name()?;
+        let declared = self.signature_type()?;
         let default =
             if self.eat_any("default =") { Some(self.sourced(Self::expression)?) } else { None };
         Ok(RoutineParameter { name, mode, declared, default })
@@ -102,7 +141,7 @@ impl Parser<'_> {
         }
         routine.returns_set = self.eat("setof");
         if !(has_outputs && self.eat("record")) {
-            routine.returns = Some(self.type_name()?);
+            routine.returns = Some(self.signature_type()?);
         }
         Ok(())
     }
@@ -115,7 +154,10 @@ impl Parser<'_> {
             routine.security_definer = definer;
             return Ok(());
         }
-        if self.eat("set search_path to") || self.eat("set search_path =") {
+        if self.eat("set search_path from current") {
+            routine.keeps_current_path = true;
+            return Ok(());
+        } else if self.eat("set search_path to") || self.eat("set search_path =") {
             if self.eat("default") {
                 routine.search_path = None;
                 return Ok(());
@@ -218,7 +260,8 @@ impl Parser<'_> {
         } else {
             Some(self.list(Self::privilege)?)
         };
-        if self.at("(") {
+        let has_columns = !self.optional_name_list()?.is_empty();
+        if has_columns && self.at(",") {
             return Err(self.unsupported("a privilege on columns"));
         }
         self.expect("on")?;
@@ -241,7 +284,12 @@ impl Parser<'_> {
         };
         self.expect(preposition)?;
         self.refuse(&["group", "current_user", "session_user", "current_role"])?;
-        let roles = self.list(Self::name)?;
+        let mut roles = self.list(Self::name)?;
+        // Nobody can be a member of it, so what it may do does not matter.
+        roles.retain(|it| it != MONITOR);
+        if has_columns && !roles.is_empty() {
+            return Err(self.unsupported("a privilege on columns"));
+        }
         self.refuse(&["with grant option"])?;
         // No privilege can be passed on, so there is nothing for REVOKE to cascade to.
         _ = preposition == "from" && self.cascade();

@@ -7,8 +7,7 @@ use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::{Kind, too_complex};
 
-const MISSING_STATEMENTS: &str =
-    "checkpoint cluster import listen load merge notify reassign refresh reindex security";
+const MISSING_STATEMENTS: &str = "checkpoint cluster import load merge reassign refresh security";
 
 const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversion data database default \
     domain event extension foreign function global group index language large local materialized operator \
@@ -70,9 +69,16 @@ impl Parser<'_> {
             "reset" => |parser| parser.setting_or_all().map(Statement::Reset),
             "show" => |parser| parser.setting_or_all().map(Statement::Show),
             "discard" => Self::discard,
-            "unlisten" => {
-                |parser| parser.setting_or_star().map(|()| Statement::Nothing("UNLISTEN"))
-            }
+            "listen" => |parser| parser.name().map(Statement::Listen),
+            "unlisten" => |parser| {
+                Ok(Statement::Unlisten(if parser.eat("*") { None } else { Some(parser.name()?) }))
+            },
+            "notify" => |parser| {
+                let (channel, payload) =
+                    (parser.name()?, parser.after(",", |it| it.expect_token(Kind::String))?);
+                Ok(Statement::Notify { channel, payload: payload.unwrap_or_default() })
+            },
+            "reindex" => Self::reindex,
             "declare" => Self::declare,
             "fetch" => |parser| parser.fetch(true),
             "move" => |parser| parser.fetch(false),
@@ -120,8 +126,19 @@ impl Parser<'_> {
         ])
     }
 
-    fn setting_or_star(&mut self) -> Result<()> {
-        if self.eat("*") { Ok(()) } else { self.name().map(drop) }
+    fn reindex(&mut self) -> Result<Statement> {
+        if self.at("(") {
+            self.option_list()?;
+        }
+        let is_one = self.expect_one_of(&[
+            ("index", true),
+            ("table", true),
+            ("schema", false),
+            ("database", false),
+            ("system", false),
+        ])?;
+        self.eat("concurrently");
+        Ok(Statement::Reindex(Some(self.object_name()?).filter(|_| is_one)))
     }
 
     fn declare(&mut self) -> Result<Statement> {
@@ -371,7 +388,12 @@ impl Parser<'_> {
         let option = |parser: &mut Self| {
             let name = parser.label()?;
             parser.eat("=");
-            if parser.at_any("( * .") {
+            if name.starts_with("force_") && parser.at_any("( *") {
+                // No name has a zero in it, or is empty.
+                let columns =
+                    if parser.eat("*") { String::new() } else { parser.name_list()?.join("\0") };
+                return Ok((name, Some(columns)));
+            } else if parser.at_any("( * .") {
                 return Err(parser.unsupported(format_args!("the option {name}")));
             }
             Ok((name, if parser.at_any(", )") { None } else { Some(parser.option_value()?) }))

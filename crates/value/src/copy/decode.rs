@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::{CopyFormat, CopyOptions, ESCAPES, SIGNATURE};
+use super::{CopyFormat, CopyOptions, ESCAPES, Force, SIGNATURE};
 use crate::{
-    Cast, Coercion, Context, DeclaredType, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX, Value,
-    client_text,
+    Cast, Coercion, Context, DeclaredType, Encoding, Result, SqlError, SqlState, Type,
+    VALUE_SIZE_MAX, Value, client_text,
 };
 
 /// Turns the client's data, cut anywhere, into rows.
@@ -21,6 +21,9 @@ pub struct CopyDecoder {
     searched: usize,
     quoted: bool,
     line_number: u64,
+    /// The byte that ends lines, once the first has shown it.
+    newline: Option<u8>,
+    encoding: Encoding,
     awaits_header: bool,
     input_ended: bool,
     saw_end_marker: bool,
@@ -32,6 +35,8 @@ struct Column {
     name: String,
     base: Type,
     modifier: Cast,
+    is_never_null: bool,
+    is_null_if_quoted: bool,
 }
 
 fn malformed(message: impl Into<String>) -> SqlError {
@@ -39,17 +44,27 @@ fn malformed(message: impl Into<String>) -> SqlError {
 }
 
 impl CopyDecoder {
-    pub fn new(options: CopyOptions, table: &str, columns: Vec<(String, DeclaredType)>) -> Self {
+    pub fn new(
+        options: CopyOptions,
+        table: &str,
+        columns: Vec<(String, DeclaredType)>,
+        context: &Context,
+    ) -> Result<Self> {
+        options.require_columns(&columns)?;
         let column = |(name, declared): (String, DeclaredType)| {
             let modifier = Cast::find(declared.base, declared, Coercion::Assignment)
                 .expect("a type can be cast to itself");
-            Column { name, base: declared.base, modifier }
+            let [is_never_null, is_null_if_quoted] =
+                [Force::NotNull, Force::Null].map(|it| options.forces(it, &name));
+            Column { name, base: declared.base, modifier, is_never_null, is_null_if_quoted }
         };
-        Self {
+        Ok(Self {
+            columns: columns.into_iter().map(column).collect(),
+            encoding: options.encoding_in(context)?,
+            newline: None,
             awaits_header: options.header || options.format == CopyFormat::Binary,
             options,
             table: table.into(),
-            columns: columns.into_iter().map(column).collect(),
             buffer: Vec::new(),
             start: 0,
             searched: 0,
@@ -58,7 +73,7 @@ impl CopyDecoder {
             input_ended: false,
             saw_end_marker: false,
             scratch: Vec::new(),
-        }
+        })
     }
 
     /// To be called only when [`Self::next_row`] has asked for more.
@@ -70,8 +85,11 @@ impl CopyDecoder {
                 "a row of COPY data is too long",
             ));
         }
-        if !self.saw_end_marker {
-            self.buffer.extend_from_slice(data);
+        match self.encoding {
+            _ if self.saw_end_marker => {}
+            Encoding::Utf8 => self.buffer.extend_from_slice(data),
+            // Each of its characters is one byte, so it can be cut anywhere too.
+            other => self.buffer.extend_from_slice(other.decode(data)?.as_bytes()),
         }
         Ok(())
     }
@@ -122,9 +140,9 @@ impl CopyDecoder {
         Ok(false)
     }
 
-    /// If lines end in a bare carriage return, all the data would pass for the header.
     fn check_header(&mut self, line: Range<usize>) -> Result<()> {
-        let mut rest = Some(&self.buffer[line]).filter(|line| line.contains(&b'\r'));
+        let (mut rest, mut names) =
+            (Some(&self.buffer[line]).filter(|_| self.options.matches_header), self.columns.iter());
         while let Some(line) = rest {
             self.scratch.clear();
             let length = match self.options.format {
@@ -132,6 +150,14 @@ impl CopyDecoder {
                 _ => unescape(line, self.options.delimiter, &mut self.scratch)?,
             };
             rest = line.get(length + 1..);
+            if names.next().is_none_or(|it| it.name.as_bytes() != self.scratch)
+                || rest.is_none() != (names.len() == 0)
+            {
+                return Err(malformed(format!(
+                    "the header line does not match the columns at \"{}\"",
+                    String::from_utf8_lossy(&self.scratch)
+                )));
+            }
         }
         Ok(())
     }
@@ -159,10 +185,17 @@ impl CopyDecoder {
         let (quote, escape) =
             if is_csv { (self.options.quote, self.options.escape) } else { (b'\\', b'\\') };
         let data = &self.buffer[self.start..];
-        while let Some(offset) = memchr::memchr3(b'\n', quote, escape, &data[self.searched..]) {
+        let search = |rest: &[u8]| match self.newline {
+            Some(newline) => memchr::memchr3(newline, quote, escape, rest),
+            None => rest.iter().position(|it| [b'\n', b'\r', quote, escape].contains(it)),
+        };
+        while let Some(offset) = search(&data[self.searched..]) {
             self.searched += offset;
-            let byte = data[self.searched];
-            if byte == b'\n' && !self.quoted {
+            let (byte, next) = (data[self.searched], data.get(self.searched + 1));
+            if byte == b'\r' && next.is_none() && !self.input_ended {
+                return None;
+            } else if !self.quoted && (byte == b'\n' || (byte == b'\r' && next != Some(&b'\n'))) {
+                self.newline = Some(byte);
                 return Some(self.searched);
             }
             if byte == escape && (!is_csv || (self.quoted && escape != quote)) {
@@ -197,7 +230,13 @@ impl CopyDecoder {
             rest = line.get(length + 1..);
             // A wide number burns fuel, but does not stop for the lack of it.
             crate::fuel::burn(0)?;
-            row.push(if &line[..length] == self.options.null.as_bytes() {
+            let null = self.options.null.as_bytes();
+            let is_null = if &line[..length] == null {
+                !column.is_never_null
+            } else {
+                column.is_null_if_quoted && self.scratch == null
+            };
+            row.push(if is_null {
                 Value::Null
             } else {
                 column.modifier.apply(
@@ -280,11 +319,12 @@ fn unescape(line: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
     loop {
         let plain = rest
             .iter()
-            .position(|&byte| byte == delimiter || byte == b'\\' || byte == b'\r')
+            .position(|&byte| byte == delimiter || byte == b'\\' || matches!(byte, b'\r' | b'\n'))
             .unwrap_or(rest.len());
         field.extend_from_slice(&rest[..plain]);
         rest = &rest[plain..];
         let (byte, length) = match rest {
+            [b'\n', ..] => return Err(malformed("literal newline found in data")),
             [b'\r', ..] => return Err(malformed("literal carriage return found in data")),
             [b'\\'] => return Ok(line.len()),
             [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
@@ -328,6 +368,7 @@ fn unquote(line: &[u8], options: &CopyOptions, field: &mut Vec<u8>) -> Result<us
             }
             [byte, ..] if byte == quote => quoted = !quoted,
             [byte, ..] if byte == delimiter && !quoted => return Ok(offset),
+            [b'\n', ..] if !quoted => return Err(malformed("unquoted newline found in data")),
             [b'\r', ..] if !quoted => {
                 return Err(malformed("unquoted carriage return found in data"));
             }

@@ -4,7 +4,7 @@ mod decode;
 
 pub use decode::CopyDecoder;
 
-use crate::{Context, Type, Value};
+use crate::{Context, Encoding, Result, SqlError, SqlState, Type, Value};
 
 /// What binary data begins with. Flags and the length of a header extension follow.
 const SIGNATURE: &[u8] = b"PGCOPY\n\xFF\r\n\0";
@@ -29,23 +29,79 @@ pub struct CopyOptions {
     pub header: bool,
     pub quote: u8,
     pub escape: u8,
+    /// The header must name the columns.
+    pub matches_header: bool,
+    /// Absent for the client's.
+    pub encoding: Option<Encoding>,
+    /// The columns of `FORCE_QUOTE`, `FORCE_NULL` and `FORCE_NOT_NULL`. No name stands for all.
+    pub forced: Vec<(Force, Option<String>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Force {
+    Quote,
+    Null,
+    NotNull,
 }
 
 impl CopyOptions {
+    pub fn encoding_in(&self, context: &Context) -> Result<Encoding> {
+        match (self.encoding.unwrap_or(context.encoding), self.format) {
+            (other, CopyFormat::Binary) if other != Encoding::Utf8 => Err(SqlError::unsupported(
+                format_args!("binary COPY in the encoding {}", other.name()),
+            )),
+            (encoding, _) => Ok(encoding),
+        }
+    }
+
+    fn forces(&self, force: Force, column: &str) -> bool {
+        self.forced
+            .iter()
+            .any(|(own, name)| *own == force && name.as_ref().is_none_or(|it| it == column))
+    }
+
+    fn require_columns<T>(&self, columns: &[(String, T)]) -> Result<()> {
+        match self
+            .forced
+            .iter()
+            .flat_map(|it| &it.1)
+            .find(|name| columns.iter().all(|it| it.0 != **name))
+        {
+            Some(name) => Err(SqlError::new(
+                SqlState::UNDEFINED_COLUMN,
+                format!("column \"{name}\" is not among those that are copied"),
+            )),
+            None => Ok(()),
+        }
+    }
+
     pub fn default_for(format: CopyFormat) -> Self {
         let (delimiter, null) = if format == CopyFormat::Csv { (b',', "") } else { (b'\t', "\\N") };
-        Self { format, delimiter, null: null.into(), header: false, quote: b'"', escape: b'"' }
+        Self {
+            format,
+            delimiter,
+            null: null.into(),
+            header: false,
+            quote: b'"',
+            escape: b'"',
+            matches_header: false,
+            encoding: None,
+            forced: Vec::new(),
+        }
     }
 }
 
 pub struct CopyEncoder {
     options: CopyOptions,
     columns: Vec<(String, Type)>,
+    always_quoted: Vec<bool>,
 }
 
 impl CopyEncoder {
-    pub fn new(options: CopyOptions, columns: Vec<(String, Type)>) -> Self {
-        Self { options, columns }
+    pub fn new(options: CopyOptions, columns: Vec<(String, Type)>) -> Result<Self> {
+        options.require_columns(&columns)?;
+        let always_quoted = columns.iter().map(|it| options.forces(Force::Quote, &it.0)).collect();
+        Ok(Self { options, columns, always_quoted })
     }
 
     /// What goes before the first row, which may be nothing.
@@ -56,7 +112,7 @@ impl CopyEncoder {
         } else if self.options.header {
             let names: Vec<Value> =
                 self.columns.iter().map(|(name, _)| Value::text(name.as_str())).collect();
-            self.write_row(&names, &Context::default(), output);
+            self.write_line(&names, &[], &Context::default(), output);
         }
     }
 
@@ -71,6 +127,10 @@ impl CopyEncoder {
         if self.options.format == CopyFormat::Binary {
             return self.write_binary_row(row, output);
         }
+        self.write_line(row, &self.always_quoted, context, output);
+    }
+
+    fn write_line(&self, row: &[Value], quoted: &[bool], context: &Context, output: &mut Vec<u8>) {
         for (index, value) in row.iter().enumerate() {
             if index > 0 {
                 output.push(self.options.delimiter);
@@ -79,7 +139,7 @@ impl CopyEncoder {
             value.write_text(context, output);
             match self.options.format {
                 _ if value.is_null() => output.extend_from_slice(self.options.null.as_bytes()),
-                CopyFormat::Csv => self.quote(start, output),
+                CopyFormat::Csv => self.quote(start, quoted.get(index) == Some(&true), output),
                 _ => self.escape(start, output),
             }
         }
@@ -116,11 +176,13 @@ impl CopyEncoder {
         }
     }
 
-    fn quote(&self, start: usize, output: &mut Vec<u8>) {
+    fn quote(&self, start: usize, is_forced: bool, output: &mut Vec<u8>) {
         let CopyOptions { delimiter, quote, escape, ref null, .. } = self.options;
         let field = &output[start..];
         let is_ambiguous = field == null.as_bytes() || (self.columns.len() == 1 && field == b"\\.");
-        if is_ambiguous || field.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte))
+        if is_forced
+            || is_ambiguous
+            || field.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte))
         {
             let field = output.split_off(start);
             output.push(quote);

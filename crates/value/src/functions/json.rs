@@ -32,6 +32,12 @@ static JSONB: &[Function] =
 
 static CONVERSIONS: &[Function] = overloads! {
     "to_json" | "row_to_json" | "array_to_json"(value: Any) [context] -> Json = text_of(value, context);
+    "member as json"(json: Json, name: Text) -> Text = or_null!(column(json, name)?);
+    "member as text"(json: Json, name: Text) -> Text = or_null!(unquoted(column(json, name)?)?);
+    "member as array"(json: Json, name: Text) -> Text = match or_null!(column(json, name)?) {
+        text if text.starts_with('"') => or_null!(unquoted(Some(text))?),
+        items => each_element(&Value::Json(items.into()), true)?.to_text(&Context::default()),
+    };
     "to_jsonb"(value: Any) [context] -> Jsonb = text_of(value, context);
 };
 
@@ -178,6 +184,15 @@ fn members(json: &str) -> Result<Vec<(String, &str)>> {
 fn member<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
     let Node::Object(members) = Node::of(json)? else { return Ok(None) };
     Ok(members.into_iter().rfind(|(own, _)| own == name).map(|(_, value)| value))
+}
+
+/// The member of what must be an object, unless it is null.
+fn column<'a>(json: &'a str, name: &str) -> Result<Option<&'a str>> {
+    Ok(members(json)?
+        .into_iter()
+        .rfind(|(own, _)| own == name)
+        .map(|it| it.1)
+        .filter(|it| *it != "null"))
 }
 
 /// A negative index counts from the end.

@@ -34,6 +34,7 @@ macro_rules! or_null {
 
 mod array;
 mod automaton;
+mod digest;
 mod json;
 mod kind;
 mod moment;
@@ -168,6 +169,10 @@ impl Function {
         self.names[0]
     }
 
+    pub fn is_strict(&self) -> bool {
+        !matches!(self.body, Body::Variadic(_) | Body::Lenient(_))
+    }
+
     /// The form that takes its place for arguments of this collation.
     pub fn collated(&'static self, collation: Collation) -> &'static Self {
         let tables = match collation {
@@ -267,6 +272,7 @@ static COMPARISONS: [Function; 6] = [
 fn all() -> impl Iterator<Item = &'static Function> {
     [
         array::TABLES,
+        digest::TABLES,
         json::TABLES,
         number::TABLES,
         text::TABLES,

@@ -18,6 +18,7 @@ static TEMPLATES: &[Function] = overloads! {
     "to_char"(number: Numeric, template: Text) -> Text = write_number(number, template)?;
     "to_date"(text: Text, template: Text) -> Date = time::checked_date(read_moment(text, template)?.days())?;
     "to_timestamp"(text: Text, template: Text) [context] -> TimestampTz = context.zone.to_universal(read_moment(text, template)?.microseconds())?;
+    "to_number"(text: Text, template: Text) -> Numeric = read_number(text, template)?;
     "quote_literal"(text: Text) -> Text = quote_literal(text);
 };
 
@@ -153,8 +154,8 @@ fn write_field(civil: &Civil, pattern: &str, spelled: &str, padded: bool) -> Opt
 fn read_moment(text: &str, template: &str) -> Result<Civil> {
     let inexact =
         || SqlError::unsupported(format_args!("reading \"{text}\" by the template \"{template}\""));
-    const FIELDS: [(&str, usize); 6] =
-        [("YYYY", 4), ("MM", 2), ("DD", 2), ("HH24", 2), ("MI", 2), ("SS", 2)];
+    const FIELDS: [(&str, usize); 7] =
+        [("YYYY", 4), ("MM", 2), ("DD", 2), ("HH24", 2), ("MI", 2), ("SS", 2), ("YY", 2)];
     let mut values = [None; FIELDS.len()];
     let mut rest = text;
     for piece in pieces(template)? {
@@ -163,6 +164,12 @@ fn read_moment(text: &str, template: &str) -> Result<Civil> {
                 rest = rest.strip_prefix(literal).ok_or_else(inexact)?
             }
             Piece::Literal(_) => return Err(inexact()),
+            Piece::Pattern("MON", _) if values[1].is_none() => {
+                let name;
+                (name, rest) = rest.split_at_checked(3).ok_or_else(inexact)?;
+                let month = MONTH_NAMES.iter().position(|it| it[..3].eq_ignore_ascii_case(name));
+                values[1] = Some(month.ok_or_else(inexact)? as i64 + 1);
+            }
             Piece::Pattern(pattern, _) => {
                 let index = FIELDS
                     .iter()
@@ -177,8 +184,9 @@ fn read_moment(text: &str, template: &str) -> Result<Civil> {
             }
         }
     }
+    let short_year = values[6].map(|it| it + if it < 70 { 2000 } else { 1900 });
     let (Some(year @ 1..), month @ 1.., day @ 1.., "") =
-        (values[0], values[1].unwrap_or(1), values[2].unwrap_or(1), rest)
+        (values[0].xor(short_year), values[1].unwrap_or(1), values[2].unwrap_or(1), rest)
     else {
         return Err(inexact());
     };
@@ -191,12 +199,60 @@ fn read_moment(text: &str, template: &str) -> Result<Civil> {
     }
 }
 
-/// Knows `9`, `0`, the group and decimal separators, and a leading `FM`.
+/// Reads a number that its template has room for. PostgreSQL would make something of any other text too.
+fn read_number(text: &str, template: &str) -> Result<Numeric> {
+    let inexact =
+        || SqlError::unsupported(format_args!("reading \"{text}\" by the template \"{template}\""));
+    let upper = template.to_ascii_uppercase().replace('G', ",").replace('D', ".");
+    let picture = upper.strip_prefix("FM").unwrap_or(&upper);
+    let (picture, digits, sign) = match picture.strip_suffix("MI").or(picture.strip_suffix('S')) {
+        Some(picture) if text.ends_with(['-', '+']) => {
+            (picture, &text[..text.len() - 1], &text[text.len() - 1..])
+        }
+        unsigned => (unsigned.or(picture.strip_prefix('S')).unwrap_or(picture), text, ""),
+    };
+    // Each place takes one character, after a space and a sign. A comma takes only its like.
+    let mut rest = digits;
+    for place in fuel::paced(picture.chars(), fuel::ITEM) {
+        let unpadded = rest.strip_prefix(' ').unwrap_or(rest);
+        rest = match place {
+            ',' => rest.strip_prefix(',').unwrap_or(rest),
+            '9' | '0' | '.' => {
+                unpadded.strip_prefix(['-', '+']).unwrap_or(unpadded).get(1..).unwrap_or("")
+            }
+            _ => return Err(inexact()),
+        };
+    }
+    let is_plain =
+        rest.is_empty() && digits.bytes().all(|it| it.is_ascii_digit() || b" ,.+-".contains(&it));
+    let number = Numeric::parse(&[sign, digits.trim_start()].concat().replace(',', ""))
+        .ok()
+        .filter(|_| is_plain)
+        .ok_or_else(inexact)?;
+    let (whole, fraction) = picture.split_once('.').unwrap_or((picture, ""));
+    let [whole, fraction] = [whole, fraction].map(|it| it.matches(['9', '0']).count() as i64);
+    if number.scientific().exponent > whole || i64::from(number.scale()) > fraction {
+        Err(inexact())
+    } else {
+        Ok(number)
+    }
+}
+
+/// Knows `9`, `0`, the group and decimal separators, a leading `FM`, `S` at either end, and `MI` or `PR` at the last.
 fn write_number(number: &Numeric, template: &str) -> Result<String> {
     const PICTURE_LENGTH_MAX: usize = 1000;
     let upper = template.to_ascii_uppercase().replace('G', ",").replace('D', ".");
     let (compact, picture) =
         upper.strip_prefix("FM").map_or((false, &upper[..]), |rest| (true, rest));
+    let blank = if compact { "" } else { " " };
+    // What stands before and after a number, if it is negative and if not.
+    let (picture, signs) = match picture {
+        _ if let Some(rest) = picture.strip_suffix("MI") => (rest, [("", "-"), ("", blank)]),
+        _ if let Some(rest) = picture.strip_suffix("PR") => (rest, [("<", ">"), (blank, blank)]),
+        _ if let Some(rest) = picture.strip_suffix('S') => (rest, [("", "-"), ("", "+")]),
+        _ if let Some(rest) = picture.strip_prefix('S') => (rest, [("-", ""), ("+", "")]),
+        _ => (picture, [("-", ""), (blank, "")]),
+    };
     let (whole, fraction) = picture.split_once('.').unwrap_or((picture, ""));
     let is_digit = |place: char| place == '9' || place == '0';
     let is_known = whole.starts_with(is_digit)
@@ -204,7 +260,7 @@ fn write_number(number: &Numeric, template: &str) -> Result<String> {
         && fraction.chars().all(is_digit);
     if !is_known
         || template.len() > PICTURE_LENGTH_MAX
-        || number.is_nan()
+        || !number.is_finite()
         || !picture.ends_with(is_digit)
     {
         return Err(unsupported_template(template));
@@ -213,15 +269,9 @@ fn write_number(number: &Numeric, template: &str) -> Result<String> {
     let digits = rounded.abs()?.to_string();
     let (whole_digits, fraction_digits) = digits.split_once('.').unwrap_or((&digits, ""));
     let places = whole.matches(is_digit).count();
-    let sign = if rounded.is_negative() {
-        "-"
-    } else if compact {
-        ""
-    } else {
-        " "
-    };
+    let (sign, closing) = signs[usize::from(!rounded.is_negative())];
     if whole_digits.len() > places {
-        return Ok(format!("{sign}{}", picture.replace(is_digit, "#")));
+        return Ok(format!("{sign}{}{closing}", picture.replace(is_digit, "#")));
     }
 
     // Digits are shown from the first that counts, or from the first `0` of the picture.
@@ -252,7 +302,7 @@ fn write_number(number: &Numeric, template: &str) -> Result<String> {
     let padding = " ".repeat(if compact { 0 } else { whole.len() - shown.len() });
     let point = if fraction.is_empty() { "" } else { "." };
     Ok(format!(
-        "{padding}{sign}{shown}{point}{}",
+        "{padding}{sign}{shown}{point}{}{closing}",
         fraction_digits.get(..shown_fraction).unwrap_or(fraction_digits)
     ))
 }
@@ -262,21 +312,30 @@ fn quote_literal(text: &str) -> String {
     format!("{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
-/// Knows `%s`, `%L` and `%%`.
 fn format(values: &[Value], context: &Context) -> Result<Value> {
     let [Value::Text(template), arguments @ ..] = values else { return Ok(Value::Null) };
-    let mut arguments = arguments.iter();
-    let mut next_argument = || {
-        arguments
-            .next()
-            .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
+    let take_number = |rest: &mut &str| {
+        let digits;
+        (digits, *rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count().min(9));
+        digits.parse::<usize>().ok()
     };
-    let mut text = String::new();
+    let (mut text, mut taken) = (String::new(), 0);
     let mut rest = template.as_str();
-    while let Some((literal, specifier)) = rest.split_once('%') {
+    while let Some((literal, whole)) = rest.split_once('%') {
         text += literal;
-        text += &match specifier.chars().next() {
-            Some('%') => "%".into(),
+        let mut specifier = whole;
+        let position = take_number(&mut specifier).filter(|_| specifier.starts_with('$'));
+        let flags = if position.is_some() { &specifier[1..] } else { whole };
+        specifier = flags.trim_start_matches('-');
+        let width = checked_size(take_number(&mut specifier).unwrap_or(0))?;
+        let mut next_argument = || {
+            taken = position.unwrap_or(taken + 1);
+            arguments
+                .get(taken.wrapping_sub(1))
+                .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
+        };
+        let piece = match specifier.chars().next() {
+            Some('%') if specifier.len() == whole.len() => "%".into(),
             Some(style @ ('s' | 'L')) => match (style, next_argument()?) {
                 ('s', Value::Null) => String::new(),
                 ('s', value) => value.to_text(context),
@@ -292,9 +351,11 @@ fn format(values: &[Value], context: &Context) -> Result<Value> {
                 }
                 value => crate::keywords::quote_identifier(&value.to_text(context)),
             },
-            Some('-' | '*' | '0'..='9') => return Err(unsupported_template(template)),
+            Some('*' | '0'..='9') => return Err(unsupported_template(template)),
             _ => return Err(SqlError::invalid_parameter("unrecognized format() type specifier")),
         };
+        let padding = " ".repeat(width.saturating_sub(piece.chars().count()));
+        text.extend(if flags.starts_with('-') { [piece, padding] } else { [padding, piece] });
         checked_size(text.len())?;
         fuel::burn(fuel::ITEM)?;
         rest = &specifier[1..];

@@ -94,11 +94,9 @@ static BYTES: &[Function] = overloads! {
     "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
-    "convert_to"(text: Text, encoding: Text) -> Bytea = require_utf8(encoding).map(|()| text)?;
-    "convert_from"(bytes: Bytea, encoding: Text) -> Text = require_utf8(encoding).and(crate::client_text(bytes))?;
+    "convert_to"(text: Text, encoding: Text) -> Bytea = in_encoding(text, encoding)?;
+    "convert_from"(bytes: Bytea, encoding: Text) -> Text = crate::Encoding::named(encoding)?.decode(bytes)?.into_owned();
     "md5"(bytes: Bytea) -> Text = hex(&md5::Md5::digest(bytes));
-    "sha256"(bytes: Bytea) -> Bytea = sha2::Sha256::digest(bytes);
-    "sha512"(bytes: Bytea) -> Bytea = sha2::Sha512::digest(bytes);
     "encode"(bytes: Bytea, format: Text) -> Text = encode(bytes, format)?;
     "decode"(text: Text, format: Text) -> Bytea = decode(text, format)?;
 };
@@ -108,6 +106,15 @@ static OTHERS: &[Function] = &[
     Function::variadic(&["concat_ws"], &[Type::Text], Type::Text, |values, context| match values {
         [Value::Text(separator), values @ ..] => join(separator, values, context),
         _ => Ok(Value::Null),
+    }),
+    Function::variadic(&["text of key"], &[], Type::Text, |values, _| {
+        let mut key = Vec::new();
+        values.iter().for_each(|value| crate::key::encode(value, &mut key));
+        if values.iter().any(Value::is_null) {
+            Ok(Value::Null)
+        } else {
+            kind::Text::pack(hex(&key))
+        }
     }),
     Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),
     Function::missing(&["btrim", "ltrim", "rtrim"], &[Type::Bytea, Type::Bytea]),
@@ -123,11 +130,9 @@ fn byte_index(bytes: &[u8], index: i64) -> Result<usize> {
     })
 }
 
-fn require_utf8(encoding: &str) -> Result<()> {
-    match encoding.replace('-', "").eq_ignore_ascii_case("utf8") {
-        true => Ok(()),
-        false => Err(SqlError::unsupported(format_args!("the encoding {encoding}"))),
-    }
+fn in_encoding(text: &str, encoding: &str) -> Result<Vec<u8>> {
+    let mut bytes = Vec::from(text);
+    crate::Encoding::named(encoding)?.convert_from(0, &mut bytes).map(|()| bytes)
 }
 
 /// Case is mapped one character to one, as in the C library, so "ß" stays as it is.

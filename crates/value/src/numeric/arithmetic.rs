@@ -43,8 +43,8 @@ impl Numeric {
     }
 
     fn add_any(&self, other: &Self) -> Result<Self> {
-        if self.is_nan() || other.is_nan() {
-            return Ok(Self::NAN);
+        if !self.is_finite() || !other.is_finite() {
+            return Ok(self.beyond_numbers(other, |a, b| a + b));
         }
         let scale = self.scale().max(other.scale());
         match (self.small_at(scale), other.small_at(scale)) {
@@ -73,8 +73,8 @@ impl Numeric {
     }
 
     pub fn multiply(&self, other: &Self) -> Result<Self> {
-        if self.is_nan() || other.is_nan() {
-            return Ok(Self::NAN);
+        if !self.is_finite() || !other.is_finite() {
+            return Ok(self.beyond_numbers(other, |a, b| a * b));
         }
         let scale = self.scale() + other.scale();
         match (self.small_coefficient(), other.small_coefficient()) {
@@ -106,6 +106,8 @@ impl Numeric {
         }
         if divisor.is_zero() {
             return Err(SqlError::division_by_zero());
+        } else if !self.is_finite() || !divisor.is_finite() {
+            return Ok(self.beyond_numbers(divisor, |a, b| a / b));
         }
         let common = self.scale().max(divisor.scale());
         let at = |number: &Self, scale: u32| {
@@ -123,12 +125,15 @@ impl Numeric {
     }
 
     pub(crate) fn remainder(&self, divisor: &Self) -> Result<Self> {
+        if self.is_finite() && !divisor.is_finite() && !divisor.is_nan() {
+            return Ok(self.clone());
+        }
         self.subtract(&self.divide_at(divisor, 0, Rounding::TowardZero)?.multiply(divisor)?)
     }
 
     /// To `scale` digits after the point, or before it if negative.
     pub(crate) fn round(&self, scale: i64, rounding: Rounding) -> Result<Self> {
-        if self.is_nan() || scale == i64::from(self.scale()) {
+        if !self.is_finite() || scale == i64::from(self.scale()) {
             return Ok(self.clone());
         }
         let scale = scale.clamp(-super::INTEGER_DIGITS_MAX - 1, SCALE_MAX.into());
@@ -175,7 +180,7 @@ impl Numeric {
             }
             None => rounded.scientific().exponent,
         };
-        if length <= integer_digits || rounded.is_nan() {
+        if (length <= integer_digits && rounded.is_finite()) || rounded.is_nan() {
             return Ok(rounded);
         }
         let bound = if integer_digits == 0 { "1".into() } else { format!("10^{integer_digits}") };
@@ -198,8 +203,8 @@ impl Numeric {
             let message = "cannot take square root of a negative number";
             return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION, message));
         }
-        if self.is_nan() {
-            return Ok(Self::NAN);
+        if !self.is_finite() {
+            return Ok(self.clone());
         }
         // Truncating at any greater scale first does not change which way the rounding goes.
         let working = scale.max(self.scale()) + 1;
@@ -226,6 +231,9 @@ impl Numeric {
         if self.is_nan() || exponent.is_nan() {
             let is_one = exponent.is_zero() || *self == Self::from(1);
             return Ok(if is_one { Self::from(1) } else { Self::NAN });
+        }
+        if !self.is_finite() || !exponent.is_finite() {
+            return Err(SqlError::unsupported("a power with an infinite numeric"));
         }
         let undefined =
             |message| Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION, message));

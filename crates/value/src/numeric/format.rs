@@ -11,10 +11,6 @@ const NEGATIVE: u16 = 0x4000;
 const NOT_A_NUMBER: u16 = 0xC000;
 const INFINITIES: [u16; 2] = [0xD000, 0xF000];
 
-fn infinite() -> SqlError {
-    SqlError::unsupported("an infinite numeric")
-}
-
 impl Scientific {
     /// From all the ASCII digits of a number, `exponent` of which stand before the point.
     fn trimmed(negative: bool, mut digits: Vec<u8>, exponent: i64) -> Self {
@@ -34,7 +30,7 @@ impl Numeric {
             return Ok(Self::NAN);
         }
         if unsigned.eq_ignore_ascii_case("infinity") || unsigned.eq_ignore_ascii_case("inf") {
-            return Err(infinite());
+            return Ok(Self::infinity(signed.starts_with('-')));
         }
         let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -74,10 +70,13 @@ impl Numeric {
         let (weight, groups) = self.groups();
         let sign = match self {
             _ if self.is_nan() => NOT_A_NUMBER,
+            _ if !self.is_finite() => INFINITIES[usize::from(self.is_negative())],
             _ if self.is_negative() => NEGATIVE,
             _ => POSITIVE,
         };
-        let header = [groups.len() as u16, weight as u16, sign, self.scale() as u16];
+        // PostgreSQL sends a bit of an infinity's sign as its scale.
+        let scale = if INFINITIES.contains(&sign) { 32 } else { self.scale() as u16 };
+        let header = [groups.len() as u16, weight as u16, sign, scale];
         output.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
     }
 
@@ -97,7 +96,7 @@ impl Numeric {
         match sign {
             POSITIVE | NEGATIVE => {}
             NOT_A_NUMBER => return Ok(Self::NAN),
-            _ if INFINITIES.contains(&sign) => return Err(infinite()),
+            _ if INFINITIES.contains(&sign) => return Ok(Self::infinity(sign == INFINITIES[1])),
             _ => return Err(invalid_binary()),
         }
         let digits = groups
@@ -122,7 +121,11 @@ impl Numeric {
 
     /// Without the zeros at the end of the fraction.
     pub(crate) fn trim_scale(&self) -> Result<Self> {
-        if self.is_nan() { Ok(Self::NAN) } else { Self::from_scientific(&self.scientific(), 0) }
+        if !self.is_finite() {
+            Ok(self.clone())
+        } else {
+            Self::from_scientific(&self.scientific(), 0)
+        }
     }
 }
 
@@ -130,6 +133,8 @@ impl fmt::Display for Numeric {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_nan() {
             return formatter.write_str("NaN");
+        } else if !self.is_finite() {
+            return formatter.write_str(if self.is_negative() { "-Infinity" } else { "Infinity" });
         }
         let scale = self.scale() as usize;
         let digits = match self.small_coefficient() {

@@ -21,7 +21,7 @@ use crate::{Result, SqlError, fuel};
 const INTEGER_DIGITS_MAX: i64 = 131_072;
 pub(crate) const SCALE_MAX: u32 = 16_383;
 
-/// A coefficient divided by ten to the power of a scale, or NaN. The scale is also the number of
+/// A coefficient divided by ten to the power of a scale, an infinity, or NaN. The scale is also the number of
 /// digits that are printed after the point.
 #[derive(Clone, Debug)]
 pub struct Numeric(Form);
@@ -33,6 +33,9 @@ enum Form {
     /// Only for coefficients that do not fit the small form.
     Wide(Arc<BigInt>, u16),
     NaN,
+    Infinite {
+        is_negative: bool,
+    },
 }
 
 /// A number as `sign × 0.digits × 10^exponent`, in ASCII digits without leading or trailing zeros.
@@ -44,6 +47,33 @@ pub(crate) struct Scientific {
 
 impl Numeric {
     pub const NAN: Self = Self(Form::NaN);
+
+    pub(crate) const fn infinity(is_negative: bool) -> Self {
+        Self(Form::Infinite { is_negative })
+    }
+
+    #[inline]
+    pub fn is_finite(&self) -> bool {
+        matches!(self.0, Form::Small(..) | Form::Wide(..))
+    }
+
+    /// For operands that are not both finite. Only their signs matter then, as with floats.
+    #[cold]
+    fn beyond_numbers(&self, other: &Self, operation: fn(f64, f64) -> f64) -> Self {
+        let [a, b] = [self, other].map(|it| match it.0 {
+            Form::NaN => f64::NAN,
+            _ if it.is_zero() => 0.0,
+            _ => {
+                (if it.is_finite() { 1.0 } else { f64::INFINITY })
+                    * if it.is_negative() { -1.0 } else { 1.0 }
+            }
+        });
+        match operation(a, b) {
+            result if result.is_nan() => Self::NAN,
+            result if result.is_finite() => 0.into(),
+            result => Self::infinity(result < 0.0),
+        }
+    }
 
     /// `coefficient / 10^scale`.
     #[inline]
@@ -86,6 +116,7 @@ impl Numeric {
             Form::Small(coefficient, _) => *coefficient < 0,
             Form::Wide(coefficient, _) => coefficient.sign() == Sign::Minus,
             Form::NaN => false,
+            Form::Infinite { is_negative } => *is_negative,
         }
     }
 
@@ -93,7 +124,7 @@ impl Numeric {
     pub fn scale(&self) -> u32 {
         match self.0 {
             Form::Small(_, scale) | Form::Wide(_, scale) => scale.into(),
-            Form::NaN => 0,
+            Form::NaN | Form::Infinite { .. } => 0,
         }
     }
 
@@ -117,12 +148,12 @@ impl Numeric {
         if let Form::Small(coefficient, _) = self.0 { Some(coefficient) } else { None }
     }
 
-    /// Zero for NaN.
+    /// Zero unless it is finite.
     pub(crate) fn coefficient(&self) -> Cow<'_, BigInt> {
         match &self.0 {
             Form::Small(coefficient, _) => Cow::Owned((*coefficient).into()),
             Form::Wide(coefficient, _) => Cow::Borrowed(coefficient),
-            Form::NaN => Cow::Owned(BigInt::ZERO),
+            Form::NaN | Form::Infinite { .. } => Cow::Owned(BigInt::ZERO),
         }
     }
 
@@ -233,8 +264,11 @@ impl Ord for Numeric {
         if let Some((a, b, _)) = self.aligned(other) {
             return a.cmp(&b);
         }
-        if self.is_nan() || other.is_nan() {
-            return self.is_nan().cmp(&other.is_nan());
+        if !self.is_finite() || !other.is_finite() {
+            let rank = |it: &Self| {
+                (it.is_nan(), i8::from(!it.is_finite()) * if it.is_negative() { -1 } else { 1 })
+            };
+            return rank(self).cmp(&rank(other));
         }
         let scale = self.scale().max(other.scale());
         match (self.small_at(scale), other.small_at(scale)) {

@@ -67,8 +67,8 @@ impl FixedPoint {
 
 impl Numeric {
     pub(crate) fn exponential(&self) -> Result<Self> {
-        if self.is_nan() {
-            return Ok(Self::NAN);
+        if !self.is_finite() {
+            return Ok(self.beyond_numbers(self, |it, _| it.exp()));
         }
         let digits = self.approximately() * std::f64::consts::LOG10_E;
         let scale = chosen_scale(i64::from(digits as i32), self.scale());
@@ -80,6 +80,9 @@ impl Numeric {
     pub(crate) fn logarithm(&self, base: Option<&Self>) -> Result<Self> {
         if self.is_nan() || base.is_some_and(Self::is_nan) {
             return Ok(Self::NAN);
+        }
+        if !self.is_finite() || base.is_some_and(|it| !it.is_finite()) {
+            return Err(SqlError::unsupported("a logarithm with an infinite numeric"));
         }
         let base_weight = base.map_or(Ok(0), Self::logarithm_weight)?;
         let scale = chosen_scale(

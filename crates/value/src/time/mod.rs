@@ -13,6 +13,7 @@ pub(crate) use calendar::{Civil, MONTH_NAMES, WEEKDAY_NAMES, days_in_month};
 pub(crate) use clock::{checked_time, parse_time, write_time};
 pub use interval::Interval;
 pub use interval_text::IntervalStyle;
+pub use text::DateOrder;
 pub(crate) use text::{parse_date, parse_timestamp, write_date, write_offset, write_timestamp};
 pub use zone::TimeZone;
 

@@ -1,9 +1,25 @@
-//! Dates and timestamps as text, with `DateStyle` fixed at `ISO, MDY`.
+//! Dates and timestamps as text. They are always written as in ISO 8601.
 
 use std::io::Write;
 
 use super::*;
 use crate::{Context, Type};
+
+/// How a date is read that does not begin with a whole year.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub enum DateOrder {
+    #[default]
+    Mdy,
+    Dmy,
+    Ymd,
+}
+
+impl DateOrder {
+    /// The default context with each of the other orders.
+    pub fn others() -> [Context; 2] {
+        [Self::Dmy, Self::Ymd].map(|date_order| Context { date_order, ..Context::default() })
+    }
+}
 
 pub(crate) fn write_date(date: i32, output: &mut Vec<u8>) {
     if !is_finite_date(date) {
@@ -159,7 +175,7 @@ fn read(text: &str, context: &Context) -> Result<Moment, Fault> {
             _ => return Err(Fault::Syntax),
         }
     }
-    fields.finish()
+    fields.finish(context.date_order)
 }
 
 pub(super) fn take_while<'a>(rest: &mut &'a str, belongs: impl Fn(char) -> bool) -> &'a str {
@@ -373,9 +389,16 @@ impl Fields {
         )
     }
 
-    fn finish(self) -> Result<Moment, Fault> {
+    fn finish(self, order: DateOrder) -> Result<Moment, Fault> {
         // A year comes first if it has more than two digits, or was part of `YYMMDD`.
         let ((year, digits), month, day) = match (self.month_by_name, &self.numbers[..]) {
+            (None, &[(day, 1 | 2), (month, _), year]) if order == DateOrder::Dmy => {
+                (year, month, day)
+            }
+            (None, &[year, (month, _), (day, _)]) if order == DateOrder::Ymd => (year, month, day),
+            (Some(month), &[year @ (_, 1 | 2), (day, 1 | 2)]) if order == DateOrder::Ymd => {
+                (year, month, day)
+            }
             (
                 None,
                 &[year @ (_, 0 | 3..), (month, _), (day, _)] | &[(month, _), (day, _), year],

@@ -8,7 +8,7 @@ select '1'::pg_lsn
 select 'a/1F'::pg_lsn, '10/0'::pg_lsn - 'F/FFFFFFFF', '10/0'::pg_lsn > 'F/0', pg_wal_lsn_diff('0/0', 'FFFFFFFF/0')
 refused: select '1'::pg_snapshot
 refused: select booleq(true, true)
-refused: select * from json_to_record('{}') as it (a int)
+select * from json_to_record('{}') as it (a int)
 
 -- How they read the schema.
 create type state as enum ('open', 'closed')

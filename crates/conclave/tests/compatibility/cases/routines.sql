@@ -99,7 +99,7 @@ create function bad() returns int language nothing as $$ $$
 create procedure bad() language plpgsql as $$ begin return 1; end $$
 drop procedure move; call move(1, 2, 3)
 do $$ begin execute 'select 1'; end $$
-refused: do $$ declare c cursor for select 1; begin end $$
+do $$ declare c cursor for select 1; begin end $$
 
 -- Stacked diagnostics
 create table diagnosed (id int primary key, n int not null)

@@ -74,12 +74,12 @@ refused: select current_time
 refused: select B'01'
 refused: select 'a' similar to 'a'
 select 'a' collate "C"
-refused: select 'Infinity'::numeric
+select 'Infinity'::numeric
 refused: select 'aa' ~ '(a)\1'
 refused: select sin(1)
 select array_agg(1)
 refused: select percentile_cont(0.5) within group (order by 1)
-refused: select 1 group by rollup (1)
+select 1 group by rollup (1)
 refused: select 1 order by 1 fetch first 1 row with ties
 refused: select * from generate_series(1, 2) with ordinality
 refused: create table t (a int) partition by range (a)
@@ -91,6 +91,6 @@ create trigger t before insert on t execute function f()
 refused: create materialized view m as select 1
 refused: merge into t using u on true when matched then delete
 declare c cursor for select 1
-refused: listen channel
+listen channel
 refused: prepare transaction 'a'
 refused: copy t from '/etc/passwd'

@@ -73,7 +73,7 @@ deallocate all
 discard all
 refused: set standard_conforming_strings = off
 refused: set datestyle = 'German'
-refused: set client_encoding = 'LATIN1'
+refused: set client_encoding = 'SJIS'
 refused: set bytea_output = escape
 refused: set intervalstyle = sql_standard
 

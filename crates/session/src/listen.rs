@@ -1,0 +1,54 @@
+//! Gives a session the notifications of the channels that it listens on.
+
+use std::time::Duration;
+
+use conclave_execute::{Engine, notify};
+use conclave_plan::protocol::{Client, Response};
+use conclave_plan::stop::{Flow, Stop};
+use conclave_value::SqlError;
+
+use crate::{Session, State};
+
+/// A failure may block the queue's pages. The client must not wait for that.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+impl Session {
+    /// How long an idle connection should wait before [`Self::hear`], if it listens at all.
+    pub fn listening_period(&self) -> Option<Duration> {
+        let period = Duration::from_millis(if self.has_more_to_hear { 0 } else { 20 });
+        (!self.configuration.channels.is_empty()).then_some(period)
+    }
+
+    /// Queues the next notifications. After an error the connection must be closed, since some are lost.
+    pub async fn hear(&mut self, engine: &Engine, client: &mut dyn Client) -> Result<(), SqlError> {
+        self.has_more_to_hear = false;
+        let reading = engine.unless_given_up(None, self.read_queue(engine, client));
+        match engine.runtime().timeout(PATIENCE, reading).await {
+            Ok(Some(Err(Stop::Error(error)))) => Err(error),
+            // It goes on from the same place next time.
+            _ => Ok(()),
+        }
+    }
+
+    async fn read_queue(&mut self, engine: &Engine, client: &mut dyn Client) -> Flow<()> {
+        let channels = &self.configuration.channels;
+        let (Some(&first), State::Idle) = (channels.values().min(), &self.state) else {
+            return Ok(());
+        };
+        let (start, end) = (self.heard.max(first), notify::end_of_queue(engine).await?);
+        if start < end {
+            let (rows, next) = notify::read(engine, start, end).await?;
+            for (position, row) in &rows {
+                for (channel, payload) in row
+                    .sent
+                    .iter()
+                    .filter(|it| channels.get(&it.0).is_some_and(|it| it <= position))
+                {
+                    client.send(Response::Notification { pid: row.pid, channel, payload });
+                }
+            }
+            (self.heard, self.has_more_to_hear) = (next, next < end);
+        }
+        Ok(())
+    }
+}

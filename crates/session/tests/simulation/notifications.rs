@@ -1,0 +1,92 @@
+//! A listener hears just the notifications that commit, once and in the order of their commits.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use conclave_session::Engine;
+use conclave_simulator::{World, simulate};
+use conclave_transaction::testing::Cluster;
+
+use crate::connection::Connection;
+use crate::{connect, pair, start};
+
+/// Returns all that it has heard.
+async fn hear(listener: &mut Connection) -> Result<String, String> {
+    let Connection { session, engine: Some(engine), inbox, .. } = listener else {
+        panic!("it has no engine")
+    };
+
+    loop {
+        session.hear(engine, inbox).await.map_err(|it| it.state.to_string())?;
+        if session.listening_period() != Some(Duration::ZERO) {
+            return Ok(inbox.heard.join(" "));
+        }
+    }
+}
+
+#[test]
+fn notifications_and_channels_follow_their_transactions() {
+    simulate(0..3, async |world| {
+        let (_cluster, mut sender, mut listener) = pair(&world).await;
+        sender.run("NOTIFY jobs, 'early'").await;
+        listener.run("LISTEN jobs; BEGIN; COMMIT; BEGIN; LISTEN other; ROLLBACK").await;
+        sender.run("BEGIN; NOTIFY jobs, 'a'; NOTIFY other, 'b'; NOTIFY jobs, 'a'; SAVEPOINT s; NOTIFY jobs, 'c'").await;
+        assert_eq!(hear(&mut listener).await.unwrap(), "");
+        sender.run("ROLLBACK TO s; SELECT pg_notify('jobs', 'd'); COMMIT; BEGIN; NOTIFY jobs, 'e'; ROLLBACK").await;
+        listener.run("BEGIN").await;
+        assert_eq!(hear(&mut listener).await.unwrap(), "");
+        listener.run("COMMIT").await;
+        assert_eq!(hear(&mut listener).await.unwrap(), "a d");
+        listener.run("UNLISTEN jobs").await;
+        sender.run("NOTIFY jobs, 'f'").await;
+        listener.run("LISTEN jobs; NOTIFY jobs, 'own'").await;
+        assert_eq!(hear(&mut listener).await.unwrap(), "a d own");
+    });
+}
+
+async fn send_on(world: &World, cluster: &Cluster<Engine>, node: u16, is_over: &Arc<AtomicBool>) {
+    let (mut sender, world, is_over) =
+        (connect(cluster, node).await, world.clone(), is_over.clone());
+    cluster.next_life(node).await.runtime.spawn(async move {
+        while !is_over.load(Ordering::Relaxed) {
+            let send = "WITH t AS (UPDATE turn SET n = n + 1 RETURNING n) SELECT pg_notify('turns', n::text) FROM t";
+            if world.chance(0.5) {
+                _ = sender.query(send).await;
+            } else {
+                _ = sender.query(&format!("BEGIN; {send}")).await;
+                _ = sender.query(if world.chance(0.5) { "COMMIT" } else { "ROLLBACK" }).await;
+            }
+            world.sleep(Duration::from_millis(world.random_in(1..30))).await;
+        }
+    });
+}
+
+#[test]
+fn none_is_lost_doubled_or_out_of_order_while_instances_die() {
+    simulate(0..8, async |world| {
+        let (cluster, is_over) = (start(&world, 3).await, Arc::default());
+        let spared = *world.choose(&[1, 2, 3]);
+        let mut listener = connect(&cluster, spared).await;
+        listener.run("CREATE TABLE turn AS SELECT 0 AS n; LISTEN turns").await;
+        for node in 1..=3 {
+            send_on(&world, &cluster, node, &is_over).await;
+        }
+        for node in (1..=3).filter(|&it| it != spared) {
+            for is_alive in [true, false] {
+                for _ in 0..world.random_in(10..40) {
+                    hear(&mut listener).await.unwrap();
+                    world.sleep(Duration::from_millis(20)).await;
+                }
+                if is_alive { cluster.node(node).kill() } else { _ = cluster.node(node).restart() }
+            }
+            send_on(&world, &cluster, node, &is_over).await;
+        }
+        is_over.store(true, Ordering::Relaxed);
+        world.sleep(Duration::from_secs(5)).await;
+        hear(&mut listener).await.unwrap();
+        let turns = listener.run("SELECT generate_series(1, n) FROM turn").await;
+        assert!(listener.inbox.heard.len() > 10);
+        assert_eq!(listener.inbox.heard.join(" "), turns);
+    });
+}
