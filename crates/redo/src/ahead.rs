@@ -10,7 +10,8 @@
 //! fillers: a seat whose fillers are late is merely late with its blocks.
 //!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
-//! for the file system to journal the allocation. Fillers take that wait off the commits.
+//! for the file system to journal the allocation. Fillers take that wait off the commits. But meanwhile that seat's own blocks
+//! may wait for the file. So the seats take turns, and the log is durable without the one that is being filled.
 
 use std::ops::Range;
 
@@ -49,16 +50,23 @@ impl Ahead {
         Self { first, lead, lap_end, filled: first, is_under_way: false }
     }
 
-    /// The stretch to fill now, if any, given the log's `next` block and the end of the `free` places.
-    pub(crate) fn begin(&mut self, next: u64, free: u64) -> Option<Range<u64>> {
+    /// The stretch to fill now, if any, given the log's `next` block and the end of the `free` places. Without its
+    /// turn, it waits for as long as half of its lead is left.
+    pub(crate) fn begin(&mut self, next: u64, free: u64, has_turn: bool) -> Option<Range<u64>> {
         let lead = self.lead.min(FIRST_LEAD + (next - self.first) / 2);
-        if self.is_under_way || self.filled > next + lead - STRETCH_DUE.min(lead / 4) {
+        let due = if has_turn { STRETCH_DUE.min(lead / 4) } else { lead / 2 };
+        if self.is_under_way || self.filled > next + lead - due {
             return None;
         }
         let most = STRETCH_MAX.min(FIRST_STRETCH + 4 * (self.filled - self.first));
         let blocks = self.filled..(next + lead).min(self.filled + most).min(self.lap_end).min(free);
         self.is_under_way = !blocks.is_empty();
         self.is_under_way.then_some(blocks)
+    }
+
+    /// Of all the seats, the one with the least has the turn.
+    pub(crate) fn rank(&self) -> (bool, u64) {
+        (!self.is_under_way, self.filled)
     }
 
     /// How far the seat may be sent blocks, once the stretch before block `end` has been filled.
@@ -110,12 +118,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_seat_waits_for_its_turn_until_half_of_its_lead_is_gone() {
+        let mut ahead = Ahead::new(0, 1 << 20, 1024);
+        ahead.finish(1024);
+        assert_eq!(ahead.begin(511, u64::MAX, false), None);
+        assert_eq!(ahead.begin(512, u64::MAX, false), Some(1024..1536));
+        assert!(ahead.rank() < Ahead::new(0, 1 << 20, 1024).rank());
+    }
+
+    #[test]
     fn each_free_place_of_one_lap_is_filled_once_and_in_order() {
         let (mut ahead, mut filled) = (Ahead::new(10, 1000, 100), 10);
         for free in [500, 1500] {
-            while let Some(stretch) = ahead.begin(ahead.filled.min(free - 1), free) {
+            while let Some(stretch) = ahead.begin(ahead.filled.min(free - 1), free, true) {
                 assert!(stretch.start == filled && stretch.end <= free && ahead.filled == filled);
-                assert_eq!(ahead.begin(10, free), None);
+                assert_eq!(ahead.begin(10, free, true), None);
                 filled = stretch.end;
                 ahead.finish(filled);
             }

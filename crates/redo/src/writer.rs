@@ -241,6 +241,7 @@ impl Writer {
     fn begin_jobs(&mut self, mut begin: impl FnMut(Job)) {
         let (end, free_end) = (self.backlog.end, self.log.free_end());
         let (blocks_max, writes_max) = (self.log.write_blocks() as u64, self.writes_max());
+        let turn = self.queues.iter().min_by_key(|queue| queue.ahead.rank()).map(|it| it.seat);
         for queue in &mut self.queues {
             let seat = queue.seat;
             // A write from before the disk left could land on top of a new one.
@@ -254,7 +255,7 @@ impl Writer {
             while let Some(numbers) = queue.begin(end, blocks_max, writes_max) {
                 begin(numbers.clone(), Contents::Blocks(self.backlog.blocks(numbers)));
             }
-            if let Some(numbers) = queue.ahead.begin(end, free_end) {
+            if let Some(numbers) = queue.ahead.begin(end, free_end, turn == Some(seat)) {
                 let reach = queue.ahead.reach(numbers.end);
                 begin(numbers, Contents::Fillers { reach });
             }
