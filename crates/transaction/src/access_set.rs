@@ -126,6 +126,12 @@ impl AccessSet {
         self.is_located = false;
     }
 
+    /// One of another set's [wants](Self::wants), about which the runs have been asked already.
+    pub(crate) fn add_leaf(&mut self, tree: TreeId, (key, side): (&[u8], Side), mode: Mode) {
+        let intent = if mode == Mode::Exclusive { Intent::Write } else { Intent::Read };
+        self.add(tree, (KeyBuffer::from_slice(key), side), intent, Extent::Unread);
+    }
+
     /// A key that is looked up.
     pub fn add_key(&mut self, tree: TreeId, key: &[u8], intent: Intent) {
         self.add(tree, (KeyBuffer::from_slice(key), Side::At), intent, Extent::Row);

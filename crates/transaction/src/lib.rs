@@ -13,7 +13,7 @@
 //! | `transaction`, `reads`, `writes` | one transaction, from its first read to its answer |
 //! | `commit` | what it proposes, and the committer that validates and applies that |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
-//! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
+//! | `access_set`, `wants` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
@@ -97,6 +97,7 @@ mod stream;
 pub mod testing;
 mod transaction;
 mod turns;
+mod wants;
 mod writes;
 
 pub use access_set::{AccessSet, Indexed, Intent};

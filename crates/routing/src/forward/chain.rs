@@ -22,7 +22,7 @@ impl Answers {
     pub fn push(&mut self, answer: &[u8]) {
         let mut length = [0; 10];
         let length = postcard::to_slice(&answer.len(), &mut length).expect("any length fits");
-        self.0.extend_from_slice(length);
+        length.iter().for_each(|&byte| self.0.push(byte));
         self.0.extend_from_slice(answer);
     }
 }

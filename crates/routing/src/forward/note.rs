@@ -1,6 +1,6 @@
 //! What a commit's redo record says of the request that it was made for.
 
-use conclave_types::Member;
+use conclave_types::{Member, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -20,7 +20,11 @@ pub(crate) struct Note<'a> {
 
 impl Note<'_> {
     pub fn with_answer(&self, answer: &[u8]) -> SmallVec<[u8; 64]> {
-        let mut bytes = postcard::to_extend(self, SmallVec::new()).expect("it has a known length");
+        let mut short = [0; 64];
+        let mut bytes = match postcard::to_slice(self, &mut short).map(|used| used.len()) {
+            Ok(length) => SmallVec::from_buf_and_len(short, length),
+            Err(_) => SmallVec::from_vec(codec::encode(self)),
+        };
         bytes.extend_from_slice(answer);
         bytes
     }
@@ -28,7 +32,7 @@ impl Note<'_> {
 
 #[cfg(test)]
 mod tests {
-    use conclave_types::{Incarnation, NodeId, codec};
+    use conclave_types::{Incarnation, NodeId};
 
     use super::*;
 

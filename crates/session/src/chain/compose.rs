@@ -18,7 +18,7 @@ use conclave_runtime::Instant;
 use conclave_syntax::ast::Statement::Transaction;
 use conclave_syntax::ast::TransactionControl::{self, Begin, Commit, Start};
 use conclave_transaction::AccessSet;
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use conclave_value::{Context, Type, Value, fuel, timestamp_of};
 use futures::future::join_all;
 use smallvec::SmallVec;
@@ -39,6 +39,9 @@ const MESSAGE_BYTES_MAX: usize = 128 << 10;
 /// The hub bounds its answers, but these are described here, and wait in memory as long.
 const DESCRIBED_COLUMNS_MAX: usize = 8192;
 
+/// Beyond this, keys take longer to compute than to send. It is a few operations on values other than integers.
+const FUEL_OF_CHEAP_KEYS: usize = 16;
+
 /// With so many calls waiting, a pipeline would be slow if each went to another home.
 const LONG_PIPELINE: usize = 6;
 
@@ -57,6 +60,8 @@ pub struct Chain {
     changes_unnamed: bool,
     /// The next call has another home. Its access set follows theirs.
     is_cut_short: bool,
+    /// The fuel that its arguments have taken, and its keys.
+    burnt: (usize, usize),
     buffers: Option<Box<Buffers>>,
 }
 
@@ -177,21 +182,22 @@ impl Session {
             described_columns: 0,
             changes_unnamed: false,
             is_cut_short: false,
+            burnt: (0, 0),
             buffers: None,
         };
         let limits = self.chaining.fatal_after.iter().copied();
-        let (limit, mut burnt) =
-            (limits.fold(self.chaining.calls_max.unwrap_or(CALLS_MAX), usize::min), 0);
+        let limit = limits.fold(self.chaining.calls_max.unwrap_or(CALLS_MAX), usize::min);
         buffers.arguments.clear();
         fuel::take();
         // Nothing interrupts this.
         while chain.call_count < limit
-            && burnt <= PREDICTING_FUEL
+            && chain.burnt.0 + chain.burnt.1 <= PREDICTING_FUEL
             && chain.described_columns <= DESCRIBED_COLUMNS_MAX
             && self.add_part(&mut chain, &part, &around, &mut buffers).is_some()
             && let Some(next) = parts.next()
         {
-            (part, burnt) = (next, burnt + fuel::take());
+            part = next;
+            chain.burnt.0 += fuel::take();
             around.context.now = chain.now + chain.call_count as i64;
         }
         buffers.values.clear();
@@ -321,7 +327,9 @@ impl Session {
             let (asker, access_set) =
                 ((&**catalog, catalog.rights_of(role)), &mut access_sets[chain.call_count]);
             let is_predicted = |plan: &Plan| plan.predict(asker, values, context, key, access_set);
+            chain.burnt.0 += fuel::take();
             (arguments.len() <= REQUEST_BYTES_MAX && plan.is_none_or(is_predicted)).then_some(())?;
+            chain.burnt.1 += fuel::take();
         }
         let portal = if let Source::Portal(portal) = source { Some(portal) } else { None };
         let is_described = portal.is_some_and(|it| it.is_described);
@@ -493,7 +501,13 @@ impl Chain {
             statements: statements.collect(),
         };
         message.clear();
-        codec::encode_into(&Message::Chain(head), message);
+        let has_wants = self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count
+            && engine.database().membership().look_at_view(|view| view.level >= Level::V0_4);
+        if has_wants {
+            engine.runtime().probe("sql: a chain took its predictions along");
+        }
+        let kind = if has_wants { Message::PredictedChain } else { Message::Chain };
+        codec::encode_into(&kind(head), message);
         let (mut arguments, mut count) = (&arguments[..], 0);
         for (position, &Pending { statement, argument_bytes, is_last, .. }) in
             self.steps.iter().enumerate()
@@ -502,6 +516,9 @@ impl Chain {
                 arguments.split_off(..argument_bytes as usize).expect("they were encoded");
             let findings = if is_last { access_sets[count].findings() } else { &[] };
             codec::encode_into(&Link { statement, is_last, arguments, findings }, message);
+            if is_last && has_wants {
+                access_sets[count].append_wants(message);
+            }
             count += usize::from(is_last);
             if is_last && message.len() > MESSAGE_BYTES_MAX {
                 self.steps.truncate(position + 1);

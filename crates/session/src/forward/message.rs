@@ -28,12 +28,17 @@ pub(crate) enum Message<'a> {
     Farewell(u64),
     /// Nothing may commit any more for the locker of this number.
     Abandon(u64),
+    /// From level 4 on: a chain in which each call is followed by its [wants](conclave_transaction::AccessSet::append_wants).
+    PredictedChain(#[serde(borrow)] ChainHead<'a>),
 }
 
 impl<'a> Message<'a> {
-    /// Its head and its links, if the message is a chain.
-    pub fn chain_in(bytes: &'a [u8]) -> Option<&'a [u8]> {
-        bytes.strip_prefix(&[0])
+    /// Its head and its links, if the message is a chain, and whether that is predicted.
+    pub fn chain_in(bytes: &'a [u8]) -> Option<(&'a [u8], bool)> {
+        match bytes {
+            [variant @ (0 | 4), rest @ ..] => Some((rest, *variant == 4)),
+            _ => None,
+        }
     }
 }
 

@@ -92,6 +92,8 @@ pub(super) struct OpenChain {
     /// How many of its calls have been staged so far, and the length of the rest.
     staged_count: u32,
     pub bytes_left: usize,
+    /// Its origin has sent its predictions along.
+    has_wants: bool,
 }
 
 impl Stage {
@@ -113,7 +115,7 @@ impl Stage {
         &mut self,
         engine: &Engine,
         forwarded: &Forwarded,
-        message: &[u8],
+        (message, has_wants): (&[u8], bool),
     ) -> Option<OpenChain> {
         let (occasion, rest): (Occasion, _) =
             codec::decode_prefix(message).expect("members encode them");
@@ -127,6 +129,7 @@ impl Stage {
             statements: SmallVec::from_slice(statements),
             staged: self.length..self.length,
             staged_count: 0,
+            has_wants,
             bytes_left: rest.len() - bytes.len(),
         };
         self.stage_calls(forwarded, &mut chain);
@@ -206,13 +209,14 @@ impl Stage {
                     let KnownStatement { plan, steps, .. } = &statements[call.statement];
                     let predict = |plan: &Arc<Plan>| {
                         !(role.is_some() && plan.is_unpaid())
-                            && plan.predict(
-                                asker,
-                                &call.arguments,
-                                context,
-                                &mut self.key,
-                                access_set,
-                            )
+                            && (chain.has_wants
+                                || plan.predict(
+                                    asker,
+                                    &call.arguments,
+                                    context,
+                                    &mut self.key,
+                                    access_set,
+                                ))
                     };
                     call.is_predicted
                         && plan.as_ref().map_or_else(|| steps[0].control().is_some(), predict)
@@ -223,6 +227,12 @@ impl Stage {
                     break;
                 }
                 call.earlier.push((call.statement, std::mem::take(&mut call.arguments)));
+            }
+            if chain.has_wants {
+                access_set.take_wants(&mut links).expect("members encode them");
+                if !call.is_predicted {
+                    access_set.clear();
+                }
             }
             chain.staged.end += 1;
             chain.staged_count += 1;

@@ -82,7 +82,9 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
             engine.locks().abandon(forwarded.origin, locker);
             Some(Vec::new())
         }
-        Ok(Message::Chain(_)) => Some(codec::encode(&Reply::Unacquainted)),
+        Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
+            Some(codec::encode(&Reply::Unacquainted))
+        }
         Err(_) => Some(codec::encode(&Reply::Declined)),
     }
 }

@@ -92,6 +92,49 @@ fn calls_keep_their_arguments_through_waits_and_changes_of_schema() {
     .assert_reached(&["forward: a worker passed on the rest of its group"]);
 }
 
+/// The predictions that come along name trees that are dropped meanwhile, and spare the hub no check of rights.
+#[test]
+fn calls_with_computed_keys_take_their_predictions_along() {
+    const CALL: &str = "UPDATE t SET n = n + 1 WHERE id = length(trim($1::text || ' ' || ' '))";
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, _) = hot_table(&world).await;
+        let function =
+            format!("CREATE PROCEDURE pay(text) LANGUAGE plpgsql AS $$ BEGIN {CALL}; END $$");
+        a.run(&format!("{function}; CREATE ROLE guest LOGIN; GRANT ALL ON t TO guest")).await;
+        let (paid, is_revoked) = (Cell::new([0; 2]), Cell::new(false));
+        let clients = join_all((0..6).map(async |number| {
+            let layers = cluster.next_life(1 + number % 3).await.layers;
+            let (mut client, row) =
+                (Connection::new(layers, "guest", false), usize::from(number % 2));
+            loop {
+                let was_revoked = is_revoked.get();
+                if let Err(code) = client.call(["CALL pay('a')", "CALL pay('ab')"][row]).await {
+                    return assert_eq!(code, "42501");
+                }
+                assert!(!was_revoked);
+                paid.update(|mut all| {
+                    all[row] += 1;
+                    all
+                });
+            }
+        }));
+        let disturber = async {
+            for _ in 0..3 {
+                for change in ["CREATE INDEX i ON t (id, n)", "DROP INDEX i"] {
+                    world.sleep(Duration::from_millis(100)).await;
+                    a.run(change).await;
+                }
+            }
+            a.run("REVOKE ALL ON t FROM guest").await;
+            is_revoked.set(true);
+        };
+        join(clients, disturber).await;
+        let [first, second] = paid.get();
+        assert_eq!(a.run("SELECT n FROM t WHERE id < 3").await, format!("{first} {second}"));
+    })
+    .assert_reached(&["sql: a chain took its predictions along"]);
+}
+
 /// Neither the origin nor the worker has heard of the change when the next call is staged.
 #[test]
 fn the_next_call_heeds_what_another_instance_has_changed() {
