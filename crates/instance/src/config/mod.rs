@@ -167,12 +167,12 @@ impl Config {
     }
 
     /// How many worker threads `instance` gets on a machine of `cores`. Instances that share a
-    /// machine get three times their share each, since the one that holds the hot rows does most of the
+    /// machine get four times their share each, since the one that holds the hot rows does most of the
     /// work.
     pub fn threads_for(&self, instance: &InstanceConfig, cores: usize) -> usize {
         let neighbours =
             self.instances.iter().filter(|it| it.sql.shares_a_machine_with(&instance.sql));
-        instance.threads.unwrap_or_else(|| (3 * cores / neighbours.count()).min(cores).max(2))
+        instance.threads.unwrap_or_else(|| (4 * cores / neighbours.count()).min(cores).max(2))
     }
 }
 

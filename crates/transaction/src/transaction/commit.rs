@@ -150,7 +150,10 @@ impl Transaction {
     pub fn let_go(&mut self) {
         self.claim.release();
         self.turn = None;
-        self.lane = None;
+        if let Some(place) = self.lane.take() {
+            drop(place);
+            self.database.0.runtime.add_thread();
+        }
     }
 
     /// Offers the proposal to the committer, and waits out each obstacle that it meets.
