@@ -85,6 +85,7 @@ pub mod define;
 mod engine;
 pub mod executor;
 mod feed;
+pub mod footprint;
 mod identity;
 pub mod large;
 pub mod lifetimes;
