@@ -7,8 +7,6 @@ use conclave_plan::stop::error;
 use conclave_value::SqlError;
 use tokio::sync::Notify;
 
-use crate::footprint::Footprint;
-
 /// Cancels whatever its session is running at the moment, and nothing later.
 #[derive(Clone, Default)]
 pub struct Canceller(Arc<State>);
@@ -80,10 +78,6 @@ impl Canceller {
             true => error!(CANNOT_CONNECT_NOW, "this instance is stopping; use another"),
             false => error!(QUERY_CANCELED, "canceling statement due to user request"),
         })
-    }
-
-    pub(crate) fn add_to(&self, footprint: &mut Footprint) {
-        footprint.add(&*self.0);
     }
 
     pub fn reset(&self) {

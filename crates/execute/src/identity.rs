@@ -10,7 +10,6 @@ use crate::Canceller;
 use crate::activity::{Activity, Listing, Pid};
 use crate::deadline::Deadline;
 use crate::executor::{HeldCursors, Tenancy};
-use crate::footprint::Footprint;
 use crate::locks::advisory::AdvisoryLocks;
 use crate::locks::oversight::Excuses;
 use crate::sequence::Drawn;
@@ -40,13 +39,6 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Adds what lies elsewhere.
-    pub fn add_to(&self, footprint: &mut Footprint) {
-        footprint.add(&*self.deadline);
-        self.canceller.add_to(footprint);
-        self.activity.add_to(footprint);
-    }
-
     /// Logs the changes of schema that the session has made.
     pub fn audit(&self, catalog: &Catalog, stage: ChangeStage, client: &mut dyn Client) {
         let mut changes = Vec::from_iter(&catalog.changes);

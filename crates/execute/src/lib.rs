@@ -85,7 +85,6 @@ pub mod define;
 mod engine;
 pub mod executor;
 mod feed;
-pub mod footprint;
 mod identity;
 pub mod large;
 pub mod lifetimes;

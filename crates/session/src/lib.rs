@@ -43,7 +43,6 @@ use std::time::Duration;
 use conclave_execute::Identity;
 use conclave_execute::activity::{Activity, Listing};
 use conclave_execute::executor::{HeldCursors, Interrupts, Origin};
-pub use conclave_execute::footprint::Footprint;
 use conclave_execute::locks::advisory::{AdvisoryLocks, release_is_blocked};
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::sequence::Drawn;

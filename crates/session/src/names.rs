@@ -13,7 +13,6 @@ use conclave_syntax::{Lifter, ast};
 use conclave_types::{HashMap, codec};
 use conclave_value::{Result, SqlError, Type, Value, client_text};
 
-use crate::Footprint;
 use crate::chain::PortalCall;
 use crate::step::{Arguments, Execute, Prepared, Sent, Step};
 
@@ -259,15 +258,6 @@ impl Names {
     pub fn lifted_statement(&self, position: usize) -> Option<(&Arc<Prepared>, &[Value])> {
         let lifted = self.lifter.statements().nth(position)?;
         Some((self.shapes.get(lifted.shape)?, lifted.literals))
-    }
-
-    /// A session that has many statements may use any.
-    pub fn add_to(&self, footprint: &mut Footprint) {
-        for (name, prepared) in self.statements.iter().take_while(|_| self.statements.len() <= 4) {
-            footprint.add(name);
-            footprint.add(&name[..]);
-            footprint.add(&**prepared);
-        }
     }
 
     pub fn set_unnamed(&mut self, statement: Option<&Arc<Statement>>) {

@@ -1,10 +1,9 @@
 //! One client, from its login to its last message.
 
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 
 use conclave_runtime::{Runtime, Stream};
-use conclave_session::{Engine, Footprint, Pace, Request, Session};
+use conclave_session::{Engine, Pace, Request, Session};
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 
@@ -84,23 +83,17 @@ impl Connection {
         let mut overdue_bytes = 0_usize;
         let throttle = self.registration.role.as_ref().map(|(_, throttle)| throttle.clone());
         throttle.iter().for_each(|it| pace.count_long_calls_in(it.long_calls.clone()));
-        let mut footprint = None;
         while next != Next::RunAndClose {
             self.socket.set_keepalive(self.session.keepalive())?;
             self.write_out().await?;
             self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
-            if self.session.is_idle()
-                && overdue_bytes == 0
-                && warmly(&footprint, pin!(self.answer_calls(&pace))).await?
-            {
-                footprint.get_or_insert_with(|| self.footprint());
+            if self.session.is_idle() && overdue_bytes == 0 && self.answer_calls(&pace).await? {
                 if self.session.was_blocked() {
                     overdue_bytes = self.socket.backlog();
                 }
                 continue;
             }
-            footprint = None;
             let bytes;
             (next, bytes) = match &throttle {
                 None => self.read_batch().await?,
@@ -138,16 +131,6 @@ impl Connection {
             }
         }
         Ok(())
-    }
-
-    #[cold]
-    fn footprint(&mut self) -> Footprint {
-        let mut footprint = Footprint::default();
-        footprint.add(self);
-        footprint.add(&*self.registration.signal);
-        self.socket.add_to(&mut footprint);
-        self.session.add_to(&mut footprint);
-        footprint
     }
 
     /// Waits for the next messages. Returns false, and leaves them, unless they begin with calls that can be chained.
@@ -280,19 +263,4 @@ impl Connection {
         (self.engine, self.welcome) = (engine.map(|engine| engine.for_role(role)), welcome);
         self.socket.payer = role.and_then(|_| self.engine.clone());
     }
-}
-
-/// Has the processor load all that `work` needs at once, each time that it goes on.
-fn warmly<F: Future>(
-    footprint: &Option<Footprint>,
-    mut work: Pin<&mut F>,
-) -> impl Future<Output = F::Output> {
-    let mut has_waited = false;
-    poll_fn(move |context| {
-        if std::mem::replace(&mut has_waited, true) {
-            Footprint::prefetch_only(&*work);
-            footprint.iter().for_each(Footprint::prefetch);
-        }
-        work.as_mut().poll(context)
-    })
 }

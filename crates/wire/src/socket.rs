@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Keepalive, Runtime, Stream};
 use conclave_session::{
-    Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Footprint, Response,
+    Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Response,
     TransactionStatus,
 };
 use conclave_value::{SqlError, SqlState};
@@ -24,8 +24,6 @@ use crate::{decode, encode};
 
 /// What a connection keeps for each direction while it is idle. A payment fits several times.
 const BUFFER_BYTES_IDLE: usize = 2048;
-/// About the length of a call, or of its answer.
-const CALL_BYTES: usize = 96;
 /// How much is asked for at once from a client that keeps filling the buffer.
 const READ_BYTES_MAX: usize = 64 << 10;
 /// Bounds what is read ahead of a blocked request.
@@ -202,14 +200,6 @@ impl Socket {
     /// What has arrived, and is yet to be looked at.
     pub fn input(&self) -> &[u8] {
         &self.input
-    }
-
-    /// Adds the beginnings of its buffers.
-    pub fn add_to(&mut self, footprint: &mut Footprint) {
-        _ = self.input.try_reclaim(self.read_bytes / 2);
-        let free = self.input.spare_capacity_mut();
-        footprint.add(&free[..free.len().min(CALL_BYTES)]);
-        footprint.add(&self.output[..self.output.len().min(CALL_BYTES)]);
     }
 
     /// For messages that have been answered straight from the [input](Self::input).

@@ -30,7 +30,6 @@ pub use self::survey::{
     waiter_for,
 };
 pub(crate) use self::survey::{give_notice, withdraw_notice};
-use crate::footprint::Footprint;
 use crate::locks::readers::Readers;
 use crate::{Canceller, Engine};
 
@@ -176,12 +175,6 @@ impl Activity {
     pub fn end(&self, status: TransactionStatus, now: Instant) {
         let state = &mut *self.state.lock();
         (state.is_running, state.status, state.changed_at) = (false, status, now);
-    }
-
-    pub(crate) fn add_to(&self, footprint: &mut Footprint) {
-        footprint.add(&self.state);
-        footprint.add(&*self.meter);
-        footprint.add(&self.state.lock().statement[..]);
     }
 
     pub fn note_hold(&self, token: Option<u64>) {

@@ -28,7 +28,7 @@ const SLOW_CALL: Duration = Duration::from_millis(5);
 /// What the layer above keeps for each task that runs requests.
 pub trait Worker: Send + 'static {
     /// Shows it the next requests. It will be given the first of them to run, and perhaps more, in this order.
-    fn prepare<'a>(&mut self, group: impl Iterator<Item = &'a Forwarded> + Clone);
+    fn prepare<'a>(&mut self, group: impl Iterator<Item = &'a Forwarded>);
 
     /// It commits only by [`Router::commit_forwarded`] or a [`Chain`], and does not route again.
     /// Returns the answers, unless that function has taken charge of them.

@@ -21,8 +21,8 @@ use smallvec::SmallVec;
 
 pub use self::compose::Chain;
 use self::compose::Ground;
+use crate::Session;
 use crate::step::Prepared;
-use crate::{Footprint, Session};
 
 const CALLS_MAX: usize = 512;
 const CALLS_MIN: usize = 8;
@@ -105,14 +105,6 @@ impl Chaining {
 }
 
 impl Session {
-    /// Adds what a chain touches outside the session itself.
-    pub fn add_to(&self, footprint: &mut Footprint) {
-        self.identity.add_to(footprint);
-        self.names.add_to(footprint);
-        footprint.add(&*self.configuration);
-        self.chaining.ground.iter().for_each(|ground| footprint.add(&ground.settings[..]));
-    }
-
     /// Must follow each batch that has been run the long way.
     pub(super) fn end_trial(&mut self) {
         let was_needed = self.identity.was_needed.swap(false, Relaxed);
