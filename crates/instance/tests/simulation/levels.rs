@@ -11,7 +11,7 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, Level, NodeId};
 
-use crate::drains::{Clients, start_on};
+use crate::drains::{Clients, ask, connect, start_on};
 use crate::run::{PATIENCE, SECOND};
 
 const OLD: Level = Level::PREVIOUS;
@@ -137,4 +137,25 @@ fn one_process_that_is_old_or_down_keeps_the_way_back_open() {
     simulate(0..2, finalize_too_soon);
     let failure = catch_bug(Bug::FinalizeIgnoresDisks, 0..1, finalize_too_soon);
     assert!(failure.contains("finalized too soon"), "{failure}");
+}
+
+#[test]
+fn predictions_are_sent_along_only_once_every_hub_can_read_them() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        for level in [OLD, NEW] {
+            if level == NEW {
+                roll(&cluster, &processes(&cluster), NEW).await;
+                assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+            }
+            let mut connection = connect(&cluster, 2).await.unwrap();
+            for _ in 0..10 {
+                let call =
+                    "UPDATE counts SET n = n + 1 WHERE id = length(upper('a' || 'b' || 'c'))";
+                assert_eq!(ask(&mut connection, call).await.error, None);
+            }
+            let count = world.probe_count("sql: a chain took its predictions along");
+            assert_eq!(count > 0, level == NEW);
+        }
+    });
 }
