@@ -29,6 +29,8 @@ pub(crate) struct Pacer {
     latency: Duration,
     silent_waits: u32,
     unpaced_writes: u32,
+    /// The interval of the waits that earned those. They say nothing of longer ones.
+    silent_interval: Duration,
 }
 
 impl Pacer {
@@ -36,7 +38,9 @@ impl Pacer {
     pub(crate) fn due(&self, interval: Duration) -> Instant {
         match self.last {
             Some(last) if !self.began.is_empty() => last + interval.max(self.latency / OVERLAP),
-            Some(last) if self.unpaced_writes == 0 => last + interval,
+            Some(last) if self.unpaced_writes == 0 || interval > self.silent_interval => {
+                last + interval
+            }
             _ => Instant::default(),
         }
     }
@@ -48,7 +52,7 @@ impl Pacer {
     }
 
     /// Notes the start of a write, and whether the timer started it after a lull.
-    pub(crate) fn begin(&mut self, now: Instant, after_lull: bool) {
+    pub(crate) fn begin(&mut self, now: Instant, interval: Duration, after_lull: bool) {
         let after_silence = after_lull && self.began.is_empty();
         self.began.push_back(now);
         self.last = Some(now);
@@ -56,6 +60,7 @@ impl Pacer {
         self.silent_waits = if after_silence { self.silent_waits + 1 } else { 0 };
         if self.silent_waits == SILENT_WAITS {
             (self.silent_waits, self.unpaced_writes) = (0, UNPACED_WRITES);
+            self.silent_interval = interval;
         }
     }
 }

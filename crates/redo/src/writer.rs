@@ -171,7 +171,7 @@ impl Writer {
                 Next::WaitUntil(due) => return Some(due),
                 Next::Wait => return None,
             };
-            self.pacer.begin(now, timer_fired && is_quiet);
+            self.pacer.begin(now, self.log.write_interval(), timer_fired && is_quiet);
             self.packing.begin(&self.log.runtime, stretch);
         }
     }

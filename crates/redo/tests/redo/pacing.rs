@@ -63,7 +63,7 @@ fn commits_are_grouped_and_not_queued_for_a_device_that_takes_few_writes() {
 
 #[test]
 fn busy_logs_share_the_writes_of_a_device() {
-    simulate(0..1, |world| async move {
+    simulate(0..6, |world| async move {
         let redo = writer_behind(&world, MILLISECOND / 5, 10 * MOMENT).await;
         assert!(steady_load(&world, &redo).await.1 > 450);
         redo.set_busy_logs(64);
