@@ -178,7 +178,9 @@ pub enum Step {
     Open(Box<[PossibleRow]>),
     /// Puts the loop's next row at this register, or jumps.
     Fetch(Register, Label),
-    /// Drops the loops, marks and errors of a call that has ended.
+    /// A call with this number begins, which has the rights of its owner.
+    Excuse(u16),
+    /// Drops the excuse, loops, marks and errors of a call that has ended.
     Leave(u16),
 }
 

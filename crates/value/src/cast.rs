@@ -142,6 +142,15 @@ impl Cast {
         }
     }
 
+    /// The same, and quicker for the numbers of which keys of text are made.
+    #[inline]
+    pub fn apply_to_integer(&self, integer: i64, context: &Context) -> Result<Value> {
+        match (self.to.base, self.to.modifier) {
+            (Type::Text, None) => Ok(text_of_integer(integer)),
+            _ => self.apply(Value::Int(integer), context),
+        }
+    }
+
     #[inline(never)]
     fn apply_to_each(&self, array: &Array, context: &Context) -> Result<Value> {
         let to = self.to.element().unwrap_or(self.to);
@@ -211,6 +220,10 @@ pub(crate) fn narrowed(target: Type, integer: Option<i64>) -> Result<i64> {
     integer.filter(|&it| fits(target, it)).ok_or_else(|| overflow(target))
 }
 
+fn text_of_integer(integer: i64) -> Value {
+    Value::text(itoa::Buffer::new().format(integer))
+}
+
 fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
     let zone = &context.zone;
     Ok(match (value, to) {
@@ -222,9 +235,7 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Bool(truth), _) if to != Type::Name => {
             Value::from_text(to, if truth { "true" } else { "false" }, context)?
         }
-        (Value::Int(integer), Type::Text | Type::Varchar) => {
-            Value::text(itoa::Buffer::new().format(integer))
-        }
+        (Value::Int(integer), Type::Text | Type::Varchar) => text_of_integer(integer),
         (Value::Int(integer), Type::Bool) => Value::Bool(integer != 0),
         (Value::Int(integer), Type::Numeric) => Value::Numeric(integer.into()),
         (Value::Int(integer), Type::Float8) => Value::Float(integer as f64),

@@ -37,7 +37,7 @@ const NUMERIC_ZERO: u8 = 0x80;
 const NUMERIC_POSITIVE: u8 = 0x81;
 const NUMERIC_NAN: u8 = 0x82;
 
-#[inline]
+#[inline(always)]
 pub fn encode(value: &Value, output: &mut Vec<u8>) {
     match *value {
         Value::Int(integer) => encode_integer(integer, output),
@@ -46,6 +46,7 @@ pub fn encode(value: &Value, output: &mut Vec<u8>) {
     }
 }
 
+#[inline(never)]
 fn encode_any(value: &Value, output: &mut Vec<u8>) {
     match value {
         Value::Int(integer) | Value::Timestamp(integer) | Value::TimestampTz(integer) => {

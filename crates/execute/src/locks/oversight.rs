@@ -94,6 +94,20 @@ struct Excused {
     last_end: Option<Instant>,
 }
 
+/// It lasts until it is dropped.
+pub(crate) struct Excuse<'a> {
+    excuses: &'a Excuses,
+    runtime: &'a Runtime,
+}
+
+impl Drop for Excuse<'_> {
+    fn drop(&mut self) {
+        let now = self.runtime.now();
+        let earlier = self.excuses.total(now);
+        *self.excuses.0.lock() = Excused { earlier, since: None, last_end: Some(now) };
+    }
+}
+
 impl Excuses {
     /// Whether it is excused, or has been within the last `span`.
     pub(super) fn cover(&self, now: Instant, span: Duration) -> bool {
@@ -101,14 +115,10 @@ impl Excuses {
         own.since.is_some() || own.last_end.is_some_and(|end| now < end + span)
     }
 
-    /// Until the result is dropped.
-    fn grant<'a>(&'a self, runtime: &'a Runtime) -> Option<impl Drop + use<'a>> {
+    fn grant<'a>(&'a self, runtime: &'a Runtime) -> Option<Excuse<'a>> {
         let since = &mut self.0.lock().since;
         since.is_none().then(|| *since = Some(runtime.now()))?;
-        Some(scopeguard::guard((), move |()| {
-            let total = self.total(runtime.now());
-            *self.0.lock() = Excused { earlier: total, since: None, last_end: Some(runtime.now()) };
-        }))
+        Some(Excuse { excuses: self, runtime })
     }
 
     fn total(&self, now: Instant) -> Duration {
@@ -120,11 +130,7 @@ impl Excuses {
 impl<'a> Holding<'_, 'a> {
     /// For a call of a `SECURITY DEFINER` routine that is about to begin. Each routine excuses one in a run,
     /// or else a loop of quick ones would do for a slow one.
-    pub(crate) fn excuse_call(
-        &mut self,
-        routine: Oid,
-        owner: Option<&str>,
-    ) -> Option<impl Drop + use<'a>> {
+    pub(crate) fn excuse_call(&mut self, routine: Oid, owner: Option<&str>) -> Option<Excuse<'a>> {
         let is_watched = self.executor.engine.role().is_some() || self.executor.is_overseen();
         if !is_watched || !matches!(self.executor.authority.principal, Principal::Session) {
             return None;

@@ -120,7 +120,7 @@ impl<'m, 'a> Machine<'m, 'a> {
         let mut origin = self.origin();
         while let Some(number) = origin.call {
             let call = &self.lowered.calls[usize::from(number)];
-            self.activations.retain(|it| it.0 <= number);
+            self.keep_calls(|it| it <= number);
             let (mut frame, entered) =
                 (Frame::new(&[], call.program.slot_count), self.enter(origin.call)?);
             self.executor.redact(&mut error);

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::change::Changer;
 use crate::executor::{Duty, Executor, Frame, RowStore, stored_draw};
+use crate::locks::oversight::Excuse;
 use crate::query::entry_without_row;
 use crate::routine::{Activation, require_row_count};
 use crate::work::Work;
@@ -31,6 +32,8 @@ pub(super) struct Machine<'m, 'a> {
     pub points: SmallVec<[Savepoint; 4]>,
     /// Of those running calls that have needed one, by their numbers.
     pub activations: Vec<(u16, Activation)>,
+    /// With the number of the call that has earned it.
+    excuse: Option<(u16, Excuse<'a>)>,
     /// That for which it has last ticked.
     turn: u32,
 }
@@ -50,6 +53,7 @@ pub async fn run(
         next: 0,
         points: SmallVec::new(),
         activations: Vec::new(),
+        excuse: None,
         turn: u32::MAX,
     };
     for (register, value) in &lowered.constants {
@@ -140,6 +144,19 @@ impl<'m> Machine<'m, '_> {
     /// That of the step which is running.
     pub fn origin(&self) -> Origin {
         self.lowered.origins[self.next - 1]
+    }
+
+    /// Drops what the other calls have kept.
+    pub fn keep_calls(&mut self, is_running: impl Fn(u16) -> bool) {
+        self.activations.retain(|it| is_running(it.0));
+        self.excuse.take_if(|it| !is_running(it.0));
+    }
+
+    fn excuse(&mut self, call: u16) {
+        let source = &self.lowered.calls[usize::from(call)].program.source;
+        let excuse =
+            self.executor.holding().excuse_call(source.routine.oid, source.owner.as_deref());
+        self.excuse = excuse.map(|it| (call, it));
     }
 
     #[inline]
@@ -233,7 +250,8 @@ impl<'m> Machine<'m, '_> {
                 }
                 Step::Protect => self.protect()?,
                 Step::Open(ref rows) => self.open_loop(rows)?,
-                Step::Leave(call) => self.activations.retain(|it| it.0 < call),
+                Step::Excuse(call) => self.excuse(call),
+                Step::Leave(call) => self.keep_calls(|it| it < call),
                 Step::Evaluate { to, ref value, .. } if self.try_tick() => {
                     self.evaluate(to, value)?
                 }

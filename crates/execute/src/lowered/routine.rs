@@ -15,6 +15,7 @@ use conclave_value::{Collation, Text, Type, Value};
 
 use super::statement::Statement;
 use super::{Lowering, Lowers, Unfit, require};
+use crate::executor::Principal;
 use crate::routine::{Outside, admits_many_rows, depth_of_call, rows_wanted};
 
 /// A row of more fields is kept whole.
@@ -147,15 +148,17 @@ impl Lowering<'_, '_> {
         // Such a one would need a point of its own.
         require(routine.volatile || !executor.reach().may_write(&[id]))?;
         self.code.parts += program.instructions.len().min(self.parts_max);
+        let is_excused =
+            routine.security_definer && matches!(executor.authority.principal, Principal::Session);
         let outside = Outside::enter(self.executor, callee.routine, &program, (None, false))
             .map_err(|_| Unfit::Instruction)?;
         let outcome = require(program.is_for(self.executor.catalog()))
-            .and_then(|()| self.nested(|this| this.inline(callee, &program)));
+            .and_then(|()| self.nested(|this| this.inline(callee, &program, is_excused)));
         outside.restore(self.executor);
         outcome
     }
 
-    fn inline(&mut self, callee: Callee, program: &Arc<Program>) -> Lowers<()> {
+    fn inline(&mut self, callee: Callee, program: &Arc<Program>, is_excused: bool) -> Lowers<()> {
         let (routine, caller, end) = (&program.source.routine, self.code.origin, self.code.label());
         // A function that gives nothing gives a null.
         if routine.strict || !(routine.is_procedure || callee.is_trigger) {
@@ -190,6 +193,9 @@ impl Lowering<'_, '_> {
         let number =
             u16::try_from(self.code.lowered.calls.len()).map_err(|_| Unfit::Instruction)?;
         self.code.lowered.calls.push(call);
+        if is_excused {
+            self.code.push(Step::Excuse(number));
+        }
         let scope = Scope {
             as_of: callee.as_of.filter(|_| !routine.volatile),
             point_count: self.statement.point_count,
@@ -207,7 +213,7 @@ impl Lowering<'_, '_> {
         for (_, steps) in scope.stores.into_iter().filter(|(slot, _)| !scope.read.contains(slot)) {
             self.code.leave_out(steps);
         }
-        if scope.has_activation {
+        if scope.has_activation || is_excused {
             self.code.push(Step::Leave(number));
         }
         (self.statement, self.code.origin) = (statement, caller);

@@ -177,7 +177,10 @@ impl Evaluator<'_> {
     #[inline(never)]
     fn convert<'e>(&self, cast: &Cast, operand: &'e Expression) -> Result<Value, Halt<'e>> {
         fuel::burn(PART_FUEL)?;
-        self.counted(cast.apply(self.evaluate(operand)?, self.context)?)
+        match operand.integer(self.slots) {
+            Some(integer) => self.counted(cast.apply_to_integer(integer, self.context)?),
+            None => self.counted(cast.apply(self.evaluate(operand)?, self.context)?),
+        }
     }
 
     #[inline(never)]
