@@ -20,7 +20,7 @@ const SCHEMA: &str = "
     ALTER TABLE c DROP COLUMN gone; CREATE INDEX ON c (n);
     CREATE TABLE log (s serial, what text, twice int GENERATED ALWAYS AS (s * 2) STORED);
     INSERT INTO a SELECT g, 'n' || g, g, g FROM generate_series(0, 4) g;
-    CREATE USER bank; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO bank;
+    CREATE SEQUENCE turns; CREATE USER bank; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO bank;
     GRANT ALL ON a, b, log TO bank; GRANT INSERT ON c TO bank;
     CREATE FUNCTION seen(p int) RETURNS int STABLE LANGUAGE sql AS 'SELECT n::int FROM a WHERE id = p';
     CREATE FUNCTION total(p int) RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(n)::int % 7 FROM a WHERE id <= p';
@@ -30,7 +30,8 @@ const SCHEMA: &str = "
     CREATE PROCEDURE p0(p int, INOUT q int) LANGUAGE sql AS 'SELECT p'";
 
 const CONTENTS: &str = "SELECT (SELECT array_agg(a ORDER BY id) FROM a), (SELECT array_agg(b ORDER BY a, k) FROM b),
-    (SELECT array_agg(c ORDER BY id) FROM c), (SELECT array_agg(log ORDER BY s) FROM log); DELETE FROM log";
+    (SELECT array_agg(c ORDER BY id) FROM c), (SELECT array_agg(log ORDER BY s) FROM log), setval('turns', 1);
+    DELETE FROM log";
 
 /// Those of tables, and the rows that are free in each mode.
 const LOCKS: &str = "SELECT relation::regclass::text, mode FROM pg_locks ORDER BY 1, 2;
@@ -188,11 +189,6 @@ impl Writer<'_> {
             "p int := NEW.n; q int := OLD.n;",
             end,
         );
-        let function = function.replacen(
-            "BEGIN",
-            "BEGIN IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF;",
-            1,
-        );
         let (kind, time, deferral) = self.world.choose(&[
             ("", "BEFORE", ""),
             ("", "BEFORE", ""),
@@ -200,6 +196,11 @@ impl Writer<'_> {
             ("", "AFTER", ""),
             ("CONSTRAINT", "AFTER", "INITIALLY DEFERRED"),
         ]);
+        // Deferred ones may fire each other for ever, at the same depth.
+        let is_spent = if deferral.is_empty() { "false" } else { "nextval('turns') > 30" };
+        let guard =
+            format!("BEGIN IF pg_trigger_depth() > 1 OR {is_spent} THEN RETURN NEW; END IF;");
+        let function = function.replacen("BEGIN", &guard, 1);
         let (events, condition) = self.world.choose(&[
             ("INSERT", ""),
             ("UPDATE OF n", ""),
