@@ -14,9 +14,26 @@ each statement a cursor and a dozen nested futures, and each row asked the catal
 
 The price of the choice is that a row's write still costs about 1,100 instructions, and a part of an expression on text or decimals 100 to 150.
 
-**Counts** of the stage `sql` for one payment. They include two predictions, and the encoding of the request. The first two columns are of builds with LTO, which makes 0.3.0's about a sixth smaller. The others are without.
+**Counts** of the stage `sql` for one payment. They include two predictions, and the encoding of the request. **Only the first column is of a build with LTO,** which saves instructions and moves others to the stage `session`.
 
-TABLE
+| | 0.3.0 | lowered | with cheaper values, locks, draws and fallbacks |
+|---|---|---|---|
+| transfer | 27,800 | 19,700 | 20,000 |
+| functions | 35,800 | 20,200 | 20,300 |
+| with | 34,300 | 19,100 | 19,500 |
+| triggers | 51,500 | 17,700 | 18,100 |
+| wide | 46,400 | 37,400 | 32,600 |
+| keys | 55,400 | 47,500 | 41,700 |
+| uuid | 68,900 | 56,900 | 46,900 |
+| legs | 75,800 | 57,400 | 51,400 |
+| text | 93,300 | 72,400 | 66,400 |
+| serial, whose share of second runs varies | 67,600 | 69,000 | 60,000 to 64,000 |
+| wallets (229,400 in 20d960c) | 175,600 | 152,100 | 120,500 |
+| five statements | 24,800 | 32,200 | 32,900 |
+| a point read | 3,900 | 6,000 | 6,500 |
+| ten recent entries, not lowered | 13,800 | 17,400 | 19,200 |
+
+The last three show no gain. Without LTO, decision 380 counted 32,000 for the transfer and 8,600 for the point read. Nothing was timed, and no misses of caches were counted.
 
 **A ledger that nothing was tuned to.** `wallets.sql` was written after the lowering, and gained only 13% from it. Six of its instructions were interpreted, and each paid about 6,000 for a copy of all variables, rows among them.
 They now get only those that they use (`Instruction::reads`). So its last column is no longer an untuned figure. Scans of ranges, aggregates and `FOREACH` still have no steps.
