@@ -78,6 +78,8 @@ pub struct Settings {
     pub delta_bytes: u64,
     /// The same for rows that came back from the runs by being updated, and are likely to be again.
     pub promoted_bytes: u64,
+    /// A tree whose checkpoints write fewer leaves a second is not flushed for that.
+    pub scattered_leaves_per_second: f64,
     /// Rows are retrieved when scans have passed so many tombstones in the last sixteen ticks or so.
     pub clutter_max: u64,
     /// How many bytes of rows make one flushed run.
@@ -109,6 +111,7 @@ impl Default for Settings {
         Self {
             delta_bytes: 128 << 20,
             promoted_bytes: 512 << 20,
+            scattered_leaves_per_second: 500.0,
             clutter_max: 20_000,
             slice_bytes: 16 << 20,
             trim_delay: Duration::from_millis(25),
@@ -131,6 +134,7 @@ impl Settings {
         Self {
             delta_bytes: 2 << 10,
             promoted_bytes: 2 << 10,
+            scattered_leaves_per_second: 0.0,
             clutter_max: 16,
             slice_bytes: 6 << 10,
             least_memory: 2 << 10,

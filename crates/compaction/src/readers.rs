@@ -44,6 +44,10 @@ impl Compactor {
         let (database, me) = (self.database(), self.database().me());
         let most = memories.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         lineup.review(memories.iter().filter(|it| it.1 >= most / 2).map(|it| it.0).collect());
+        if memories.is_empty() && lineup.members.len() >= 2 {
+            // The hub is changing. Nobody is known to answer, and the filters stay where they are.
+            return database.set_readers(Readers::default());
+        }
         let (members, is_short) = (&lineup.members, database.runs().is_short_of_memory());
         let may_be_asked = |it: &Member| *it != me && memories.iter().any(|heard| heard.0 == *it);
         let mut readers = Readers {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_transaction::{Dirt, Result, TreeId};
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ impl Compactor {
         let (pages, meter) = (self.database().forest().pages(), &self.database().meters().dirt);
         let mut debts = BTreeMap::<TreeId, f64>::new();
         loop {
+            let began = self.runtime().now();
             // Rounds go by the room that the log takes on the disks, where it is packed and padded.
             let (mut used, mut growth) = (pages.statistics().redo_bytes, 0);
             while growth <= pages.redo_target_bytes() {
@@ -40,10 +42,10 @@ impl Compactor {
                 (Vec::from_iter(meter.take()), std::mem::take(&mut debts));
             suspects.retain(|(tree, _)| !agenda.lock().budget.is_queue(*tree));
             suspects.sort_by_key(|&(tree, dirt)| (std::cmp::Reverse(dirt.dirtied_leaves), tree));
-            let mut scattered = Vec::new();
+            let (mut scattered, took) = (Vec::new(), self.runtime().now() - began);
             for (tree, dirt) in suspects.into_iter().take(MEASURED_MAX) {
                 // A tree may have been dropped.
-                let Ok(Some(debt)) = self.debt_of(tree, dirt).await else { continue };
+                let Ok(Some(debt)) = self.debt_of(tree, dirt, took).await else { continue };
                 let debt = debt + earlier.get(&tree).unwrap_or(&0.0);
                 if debt >= 1.0 {
                     scattered.push(tree);
@@ -57,13 +59,14 @@ impl Compactor {
     }
 
     /// How often checkpoints write each of its leaves for these writes, if they are scattered.
-    async fn debt_of(&self, tree: TreeId, dirt: Dirt) -> Result<Option<f64>> {
+    async fn debt_of(&self, tree: TreeId, dirt: Dirt, took: Duration) -> Result<Option<f64>> {
         let least = dirt.writes as f64
             / if self.database().has_runs_of(tree) {
                 WRITES_PER_LEAF_WITH_RUNS
             } else {
                 WRITES_PER_LEAF_WITHOUT_RUNS
             };
+        let least = least.max(self.settings.scattered_leaves_per_second * took.as_secs_f64());
         if (dirt.dirtied_leaves as f64) < least.max(LEAVES_MIN) {
             return Ok(None);
         }

@@ -516,8 +516,14 @@ fn only_scattered_updates_move_a_tree_that_fits_the_cache_into_runs() {
     for busy_rows in [ROWS, 100] {
         simulate(0..2, |world| async move {
             world.configure(|settings| settings.buggify = false);
-            let (settings, mut setup) =
-                (Settings { promoted_bytes: 1 << 40, ..Settings::off() }, Setup::small(2048));
+            let (settings, mut setup) = (
+                Settings {
+                    promoted_bytes: 1 << 40,
+                    scattered_leaves_per_second: 50.0,
+                    ..Settings::off()
+                },
+                Setup::small(2048),
+            );
             setup.pages.redo_target_bytes = Some(128 << 10);
             let (_cluster, nodes, tree) = start_in(&world, settings, Duration::ZERO, setup).await;
             world.sleep(Duration::from_secs(2)).await;

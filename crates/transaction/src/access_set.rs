@@ -231,14 +231,18 @@ struct Landmark {
     page: PageId,
 }
 
-/// Of a short key's first and last bytes. Raising its last byte by one adds one.
+/// Of a key's last bytes, and a long one's first. Raising its last byte by one adds one.
 #[inline]
 fn digest(key: &[u8]) -> u64 {
     match key.split_last_chunk() {
         Some((front, back)) => {
             u64::from_be_bytes(*back).wrapping_add(key_head(front).rotate_left(29))
         }
-        None => key_head(key).unbounded_shr(u64::BITS - 8 * key.len() as u32),
+        None => match *key {
+            [.., high, low] => u16::from_be_bytes([high, low]).into(),
+            [only] => only.into(),
+            [] => 0,
+        },
     }
 }
 

@@ -75,6 +75,7 @@ impl Forest {
             let marks = leaf.marks().merged(Marks { copied: flush, ..Marks::default() });
             changes.add(leaf.page(), |output| change::mark(marks, output));
             let next = leaf.high().map(<[u8]>::to_vec);
+            leaf.node.prefetch_all_cells();
             let is_idle = leaf.node.size() < UNDERFULL_SIZE;
             let boundaries =
                 Vec::from_iter(Boundary::around(leaf.node.shape()).filter(|_| is_idle));
@@ -165,6 +166,7 @@ fn retain(
     mut goes: impl FnMut(Key, &[u8]) -> bool,
     output: &mut Vec<u8>,
 ) {
+    node.prefetch_all_cells();
     let staying = Vec::from_iter(node.entries().filter(|&(key, value)| !goes(key, value)));
     change::image(Shape { marks, ..node.shape() }, staying.into_iter(), output);
 }

@@ -342,6 +342,12 @@ impl<'a> Node<'a> {
         self.prefetch_room();
     }
 
+    /// Cells lie in the order of their arrival, so the processor cannot foresee a pass over the entries.
+    pub fn prefetch_all_cells(self) {
+        let lines = (get(self.body, CELLS_START)..self.body.len()).step_by(CACHE_LINE_BYTES);
+        lines.for_each(|offset| prefetch_index(self.body, offset));
+    }
+
     #[inline]
     pub fn prefetch_cell(self, index: usize) {
         self.slots.get(index).inspect(|slot| prefetch_index(self.body, get(*slot, 0)));

@@ -34,6 +34,7 @@ impl<'a> Split<'a> {
         rows: &'a dyn Describe,
         first_cut: Option<usize>,
     ) -> Self {
+        node.prefetch_all_cells();
         let (entries, run_end) = edited_entries(node, edits);
         let mut sum = 0;
         let add = |(suffix, value): &(&[u8], &[u8])| {

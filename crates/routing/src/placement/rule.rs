@@ -1,5 +1,7 @@
 //! Applying the rule to a transaction that has arrived. For hot trees that takes no lock.
 
+use std::cell::LazyCell;
+
 use conclave_pages::Mode;
 use conclave_transaction::AccessSet;
 use conclave_tree::{TreeId, Want};
@@ -84,12 +86,15 @@ impl Placement {
         leaves.any(|leaf| heat.is_hot(leaf, least))
     }
 
-    /// The cold trees in which it will write a leaf that is not here, in order.
+    /// The cold trees in which it will write a leaf that is not here, in order. A lone member does not look.
     fn missed_trees(&self, routes: &Routes, access_set: &AccessSet) -> SmallVec<[TreeId; 6]> {
         let mut trees = SmallVec::new();
+        let is_alone =
+            LazyCell::new(|| self.membership.look_at_view(|view| view.members.len() == 1));
         for want in access_set.wants() {
             if want.mode == Mode::Exclusive
                 && !routes.trees.is_hot(want.tree)
+                && !*is_alone
                 && let Err(place) = trees.binary_search(&want.tree)
                 && !self.forest.has_leaf(want)
             {

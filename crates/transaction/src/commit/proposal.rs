@@ -142,7 +142,7 @@ impl Proposal {
         self.writes.iter().enumerate().map(|(at, write)| (self.reads.len() + at, write))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn memory_bytes(&self) -> usize {
         self.reads.memory_bytes()
             + self.writes.memory_bytes()

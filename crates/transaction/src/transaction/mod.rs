@@ -279,7 +279,7 @@ impl Transaction {
         let found = if self.attempt.proposal.writes.get(tree, key, as_of).is_some() {
             Found::Written(as_of)
         } else {
-            let has_room = self.memory.covers(self.memory_bytes() + 2 * ENTRY_SIZE_MAX);
+            let has_room = self.memory.covers(self.memory_bytes() + key.len() + 2 * ENTRY_SIZE_MAX);
             (has_room && !self.is_on_snapshot()).then_some(())?;
             matches!(self.look_up_here(tree, key, None)?, Lead::Read).then_some(Found::Read)?
         };
@@ -569,7 +569,7 @@ impl Transaction {
     }
 
     /// What its reads and writes take.
-    #[inline]
+    #[inline(always)]
     pub fn memory_bytes(&self) -> usize {
         self.attempt.proposal.memory_bytes()
     }
