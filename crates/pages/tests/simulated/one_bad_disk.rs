@@ -240,9 +240,8 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
         rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     }
     let at_risk = only_on(&rig, bad.0);
-    let is_beyond_budget = damage != Damage::LostWrites
-        && view.seats().len() == 3
-        && pair.iter().all(|disk| view.disks[disk].vote);
+    let are_two_of_three = view.seats().len() == 3 && pair.iter().all(|disk| view.disks[disk].vote);
+    let is_beyond_budget = damage != Damage::LostWrites && are_two_of_three;
     let mut machines = cluster.nodes();
     if world.chance(0.5) {
         damage.strike(&world, &cluster.drive(bad.0), earlier);
@@ -261,8 +260,12 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     world.heal();
     if world.runtime().timeout(PATIENCE / 2, rig.settled()).await.is_err() {
         let doubts = ["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
+        // A lost filler leaves zeros, which is damage that shows.
+        let lacks_a_filler =
+            world.probe_count("redo: a log's end is in doubt, and its filler is missing") > 0;
         assert!(
-            is_beyond_budget && doubts.iter().any(|it| world.probe_count(it) > 0),
+            (is_beyond_budget || are_two_of_three && lacks_a_filler)
+                && doubts.iter().any(|it| world.probe_count(it) > 0),
             "the cluster has stopped"
         );
         return;
