@@ -17,7 +17,7 @@ const RUNS_PER_TREE: u64 = 2048;
 const RUN_BYTES_MAX: u64 = 1 << 30;
 
 /// A merge takes in so many times the size of a run at most,
-const RUNS_PER_MERGE: u64 = 16;
+const RUNS_PER_MERGE: u64 = 8;
 /// and never more than this.
 const MERGE_BYTES_MAX: u64 = 8 << 30;
 /// That of flushed runs takes in sorted ones only up to so many.

@@ -35,6 +35,8 @@ const SHARE_WHEN_IDLE: f64 = 0.5;
 const SHARE_OF_TOLERANCE: f64 = 0.1;
 /// New runs may have so much before the runs that they replace have let go of theirs.
 const SHARE_OF_NEW_RUNS: f64 = 0.125;
+/// Until they are warm, a member's findings may be too old for the hub. So they wait for little that nobody wants.
+const IDLE_WARMING_BYTES: u64 = 4 << 20;
 
 /// Memory is short once that costs one look-up in so many a read.
 const LOOKUPS_PER_NEEDLESS_READ: f64 = 32.0;
@@ -340,6 +342,7 @@ impl Levels {
         candidates.sort_by(|one, other| other.worth.total_cmp(&one.worth));
         let (limit, mut used) = ((self.store.memory() as f64 * SHARE_OF_NEW_RUNS) as u64, 0);
         for candidate in candidates {
+            let limit = if candidate.is_in_demand { limit } else { limit.min(IDLE_WARMING_BYTES) };
             candidate.grant(&mut layers[candidate.layer], &mut used, limit);
         }
         load_all(layers.into_iter().flatten()).await;
