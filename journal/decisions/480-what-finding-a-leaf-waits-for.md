@@ -32,4 +32,4 @@ A standby's four tasks each parsed the whole chunk, and locked and looked up eac
 one entry in the latches' sort for a read and its write, and slots kept from the prefetch. Only a path that knows the statement's rows by number, in place of a read set and a write set, could halve it.
 Pages all begin at multiples of 4,096, so their headers share few sets of the caches; staggering them needs an allocator of our own.
 
-**Stress.** `transaction/tests/threads.rs` pays on real threads while two instances change the row under the biased latch. It found nothing in 0.3.0.
+**Stress.** `transaction/tests/threads.rs` pays on real threads while two instances change the row under the biased latch. It found nothing in 0.3.0, and fails if writers do not revoke the bias.

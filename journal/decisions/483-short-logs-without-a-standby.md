@@ -17,7 +17,7 @@ One run each, with `standby = false`, at a load of 90 to 110 on 32 cores, so the
 | 0.3.0 | 225 MB | 774 ms | 1,524 ms |
 | now | 84 MB | 347 ms | 938 ms |
 
-**The bound of 500 ms has not been shown** on a quiet machine. A hub that has changed hundreds of MiB of pages gains nothing.
+Three more runs at a load of 70 to 80, with about 50 MB, gave 831, 631 and 494 ms. **The bound of 500 ms has not been shown** on a quiet machine. A hub that has changed hundreds of MiB of pages gains nothing.
 
 ## Not built: a silent change of schema that stalls only its table
 
