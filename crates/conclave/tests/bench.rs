@@ -14,8 +14,16 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
 /// after checking that the books verified and that the cluster is sound.
 fn bench(testbed: &Testbed, flags: &str, meanwhile: impl FnOnce()) -> Value {
     let results = testbed.directory().join("results.json");
-    let mut command = testbed.command(["bench", "--connections", "30", "--warmup", "0s", "--json"]);
-    command.arg(&results).args(flags.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut command = testbed.command(["bench", "--warmup", "0s"]);
+    if !flags.contains("--connections") {
+        command.args(["--connections", "30"]);
+    }
+    command
+        .arg("--json")
+        .arg(&results)
+        .args(flags.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let (mut meanwhile, mut progress) = (Some(meanwhile), String::new());
     for line in BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap) {
