@@ -54,3 +54,8 @@ Both programs lack the day's other gains, and the new one includes [451](451-end
 The device took about 2.7 KB for each payment with both, since the old program left merges undone. **That is no cut.** The five logs are about 1.6 KB of it.
 The two worst periods had three times the usual reads of runs. The guess is that members used a large merge's runs before they were warm. So merges were halved, and
 warming leaves out filters that nobody wants. **Neither was measured.**
+
+## Fresh seeds
+
+Of eight for scattered deletes on full disks, one had 89% of the space back after 30 s, where the test asks for 90. The purge was still going: on full disks each step takes a second, and
+the tombstones had spent nine in passing the levels. That is left. Its trace also showed levels that lay side by side and kept their ranks, which would in time have used those up. Such runs now fall.

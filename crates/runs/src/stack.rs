@@ -19,6 +19,9 @@ const TINY_PARTS: u64 = 8;
 /// The ratio rises by one when a tree has so many times the size of a run, or it would have too many levels.
 const RUNS_OF_A_HUGE_TREE: u64 = 512;
 
+/// A run may have so many ranks just beneath it that hold nothing among its keys.
+const EMPTY_RANKS_MAX: u64 = 4;
+
 pub(crate) struct Span<'a> {
     pub rank: Rank,
     pub keys: &'a KeyRange,
@@ -79,9 +82,11 @@ impl<'a> Stack<'a> {
     /// under way, and members that never speak of it keep out of each other's way.
     pub fn plan(&self, flushed: &[usize]) -> Vec<Merge> {
         let (mut plan, mut claims) = (Vec::new(), vec![None; self.runs.len()]);
-        for seed in self.levels.iter().rev().skip(1).cloned().flatten() {
+        for seed in self.levels.iter().rev().cloned().flatten() {
             if claims[seed].is_none()
-                && let Some(merge) = self.deepest_due(&[seed], self.limits.merge_bytes, &claims)
+                && let Some(merge) = self
+                    .deepest_due(&[seed], self.limits.merge_bytes, &claims)
+                    .or_else(|| self.fall(seed))
             {
                 let floor = merge.inputs.iter().filter_map(|&at| claims[at]).min();
                 // One that must wait for a deeper one keeps its runs from those above too.
@@ -166,6 +171,13 @@ impl<'a> Stack<'a> {
             }
         }
         deepest
+    }
+
+    /// Moves a run that is far above all beneath it. New levels would otherwise have to go ever higher.
+    fn fall(&self, run: usize) -> Option<Merge> {
+        let Span { rank, keys, .. } = self.runs[run];
+        let target = self.rank_above(rank, keys);
+        (rank.0 > target.0 + EMPTY_RANKS_MAX).then(|| Merge { inputs: vec![run], target })
     }
 
     fn is_due(&self, merge: &Merge) -> bool {

@@ -131,3 +131,11 @@ fn a_tree_of_terabytes_has_twelve_layers_and_merges_ten_gigabytes_at_most() {
     assert!(outcome.greatest_depth <= 12 && outcome.largest_merge < 10_000 * MB, "{outcome:?}");
     assert!(outcome.runs < 10_000, "{outcome:?}");
 }
+
+/// Rising keys leave this if their long values rise too, in a range of their own that each flush reaches across.
+#[test]
+fn levels_that_lie_side_by_side_do_not_use_up_the_ranks() {
+    let runs = Vec::from_iter((0..40).rev().map(|it| run(Rank(it), it..it + 1, 64 * MB)));
+    let plan = stack(&runs).plan(&[]);
+    assert_eq!(plan.iter().filter(|it| it.target == Rank::BOTTOM).count(), 35);
+}
