@@ -781,7 +781,9 @@ fn a_load_that_a_flush_meets_is_whole() {
             }
         };
         let loaded = tokio::select! { biased; loaded = load.finish() => loaded, () = flush => unreachable!() };
-        let mut cursor = Cursor::prefix(loaded.unwrap().id(), &[], Direction::Forward, Intent::Read);
+        // Without its handle, the tree would be reclaimed.
+        let loaded = loaded.unwrap();
+        let mut cursor = Cursor::prefix(loaded.id(), &[], Direction::Forward, Intent::Read);
         assert!(!database.scan_still(&mut cursor, None).await.unwrap().is_empty(), "its rows are lost");
     })
     .assert_reached(&["tree: a flush had copied an empty tree"]);
