@@ -16,14 +16,15 @@ pub(super) struct Order<'a> {
 }
 
 /// How well a path suits a scan: the greater the better. By the rules, a whole key
-/// beats a longer prefix, which beats a range, which beats the right order, which beats not having
-/// to look each row up, which beats a column that is likely to have many values.
+/// beats a longer prefix, which beats a range, which beats the right order, which beats a partial index, which beats
+/// not having to look each row up, which beats a column that is likely to have many values.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Merit {
     is_whole_key: bool,
     equalities: usize,
     bounds: usize,
     pub is_ordered: bool,
+    is_partial: bool,
     is_primary: bool,
     variety: u8,
 }
@@ -179,6 +180,7 @@ impl Scan {
                     direction.is_some() && matches!(access.equal.last(), Some(Choices::Null)),
                 ),
             is_ordered: direction.is_some(),
+            is_partial: self.table.index(path).is_some_and(|it| it.predicate.is_some()),
             is_primary: path == Path::Primary,
             variety: parts[..access.equal.len()].iter().map(variety).max().unwrap_or(0),
         };

@@ -357,6 +357,7 @@ fn picks_rows(condition: &Expression, input: &Node) -> bool {
         columns.map(|column| scan.base + column).any(|slot| condition.reads_any(&[slot]))
     };
     input.any_scan(&|scan| scan.is_locked || is_in_key(scan))
+        || input.merit(std::slice::from_ref(condition)).narrowing() > input.merit(&[]).narrowing()
 }
 
 impl Expression {

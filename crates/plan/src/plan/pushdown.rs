@@ -89,16 +89,19 @@ pub(super) fn restate(
     })
 }
 
-/// `x = ANY (array)` and `x IN (query)` read the row only through their left side.
+/// `x = ANY (array)`, `x IN (query)` and `x = (query)` read the row only through their left side.
 fn restate_condition(
     condition: &Expression,
     assignments: &[(Slot, Expression)],
 ) -> Option<Expression> {
-    match condition.as_subquery() {
-        Some(subquery) if !subquery.is_correlated && is_movable(condition) => {
-            let operands = condition.operands.iter().map(|it| restate(it, assignments));
-            Some(Expression { operands: operands.collect::<Option<_>>()?, ..condition.clone() })
-        }
-        _ => restate(condition, assignments),
+    let is_independent = condition.as_subquery().is_some_and(|it| !it.is_correlated);
+    if !(is_independent || condition.as_comparison().is_some()) || !is_movable(condition) {
+        return restate(condition, assignments);
     }
+    let operands = condition.operands.iter().map(|it| restate_condition(it, assignments));
+    Some(Expression::new(
+        condition.operation.clone(),
+        operands.collect::<Option<_>>()?,
+        condition.declared,
+    ))
 }

@@ -35,6 +35,9 @@ fn everyday_queries_read_by_key_and_do_not_sort() {
             "SELECT * FROM slips WHERE name LIKE 'a%'",
             "SELECT * FROM slips WHERE name IS NULL",
             "SELECT * FROM slips WHERE batch = 1",
+            "DELETE FROM slips WHERE batch IS NOT NULL",
+            "SELECT * FROM rich WHERE id = (SELECT max(id) FROM accounts)",
+            "SELECT * FROM rich WHERE id IN (SELECT payee FROM transfers WHERE payer = 1)",
         ];
         for text in by_key {
             let plan = connection.run(&format!("EXPLAIN {text}")).await;
