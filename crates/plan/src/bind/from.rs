@@ -414,7 +414,7 @@ impl Binder<'_> {
     ) -> Result<(Node, Relation)> {
         let called = self.within(Scope::default(), "functions in FROM", |b| {
             match alias.filter(|it| !it.types.is_empty()) {
-                Some(alias) => b.rows_of_json(call, alias),
+                Some(alias) => b.rows_as_defined(call, alias),
                 None => b.plain_function(call),
             }
         })?;

@@ -251,12 +251,50 @@ impl Binder<'_> {
         )
     }
 
-    /// `json_to_record` and its relatives, with the columns that `alias` defines.
-    pub(super) fn rows_of_json(
+    /// Those of a function that gives records, with the columns that `alias` defines.
+    pub(super) fn rows_as_defined(
         &mut self,
         call: &ast::FunctionCall,
         alias: &ast::Alias,
     ) -> Result<Called> {
+        if matches!(call.name.trim_end_matches("set"), "json_to_record" | "jsonb_to_record") {
+            return self.rows_of_json(call, alias);
+        }
+        let (node, row) = match self.plain_function(call)? {
+            Called::Rows(node, mut columns) if matches!(&columns[..], [(_, only)] if only.base() == Type::Record) => {
+                (node, columns.remove(0).1)
+            }
+            Called::Value(row) if row.base() == Type::Record => {
+                let slot = self.allocate(1).start;
+                (
+                    Node::Once.projected(vec![(slot, row)], false),
+                    Expression::slot(slot, Type::Record),
+                )
+            }
+            _ => fail!(
+                SYNTAX_ERROR,
+                "a column definition list is only allowed for functions returning \"record\""
+            ),
+        };
+        let (function, mut columns) =
+            (resolve_function("text of field", &[])?.function, Vec::new());
+        for (position, (name, declared)) in alias.columns.iter().zip(&alias.types).enumerate() {
+            let [position, count] = [position, alias.types.len()]
+                .map(|it| Expression::constant(Value::Int(it as i64), Type::Int4));
+            let text = Expression::new(
+                Operation::Function(function),
+                vec![row.clone(), position, count],
+                Type::Text,
+            );
+            columns.push((
+                name.clone(),
+                self.convert(text, self.catalog.declared(declared)?, Coercion::Procedural)?,
+            ));
+        }
+        Ok(Called::Rows(node, columns))
+    }
+
+    fn rows_of_json(&mut self, call: &ast::FunctionCall, alias: &ast::Alias) -> Result<Called> {
         let ([json], []) = (&call.arguments[..], &call.named_arguments[..]) else {
             fail!(UNDEFINED_FUNCTION, "function {} takes one argument", call.name);
         };

@@ -394,10 +394,7 @@ impl Parser<'_> {
             let (start, call) = (self.size(), Box::new(self.bare_call()?));
             self.refuse_ascii_collation(start)?;
             let with_ordinality = self.eat("with ordinality");
-            let alias = if crate::keywords::is_among(
-                &call.name,
-                "json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset",
-            ) {
+            let alias = if self.at_column_definitions() {
                 Some(self.typed_alias(&call.name)?)
             } else {
                 self.alias()?
@@ -441,6 +438,13 @@ impl Parser<'_> {
         Ok((schema, name))
     }
 
+    fn at_column_definitions(&self) -> bool {
+        let list = if self.at("as") && !self.at("as (") { 2 } else { 1 };
+        (self.at("as") || self.at_name())
+            && self.symbol_at(list) == "("
+            && !matches!(self.symbol_at(list + 2), "," | ")")
+    }
+
     fn typed_alias(&mut self, function: &str) -> Result<Alias> {
         let name = if self.eat("as") && self.at("(") { function.to_owned() } else { self.name()? };
         let columns =
@@ -450,12 +454,10 @@ impl Parser<'_> {
     }
 
     fn alias(&mut self) -> Result<Option<Alias>> {
-        if !self.eat("as") && !self.at_name() {
+        if self.at_column_definitions() {
+            return Err(self.invalid("only a function can have a list of column definitions"));
+        } else if !self.eat("as") && !self.at_name() {
             return Ok(None);
-        }
-        let list = usize::from(!self.at("("));
-        if self.symbol_at(list) == "(" && !matches!(self.symbol_at(list + 2), "," | ")") {
-            return Err(self.unsupported("a list of column definitions"));
         }
         Ok(Some(Alias {
             name: self.name()?,

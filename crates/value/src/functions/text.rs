@@ -107,6 +107,19 @@ static OTHERS: &[Function] = &[
         [Value::Text(separator), values @ ..] => join(separator, values, context),
         _ => Ok(Value::Null),
     }),
+    Function::variadic(&["text of field"], &[], Type::Text, |values, context| {
+        let [row, Value::Int(position), Value::Int(count)] = values else { return Ok(Value::Null) };
+        match row.items() {
+            Some(fields) if fields.len() as i64 != *count => Err(SqlError::new(
+                SqlState::DATATYPE_MISMATCH,
+                "the record has other fields than were defined",
+            )),
+            fields => Ok(fields
+                .and_then(|it| it.get(*position as usize))
+                .filter(|it| !it.is_null())
+                .map_or(Value::Null, |it| Value::text(it.to_text(context)))),
+        }
+    }),
     Function::variadic(&["text of key"], &[], Type::Text, |values, _| {
         let mut key = Vec::new();
         values.iter().for_each(|value| crate::key::encode(value, &mut key));

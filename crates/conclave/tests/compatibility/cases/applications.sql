@@ -80,6 +80,9 @@ SELECT grouping(amount) FROM moves GROUP BY ROLLUP (payer)
 -- Records from documents.
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}, {"b": null, "c": [1]}]') AS t(a int, b text, c jsonb)
 SELECT * FROM json_to_record('{"a": "2027-01-08"}') AS t(a date, b int)
+CREATE FUNCTION lines() RETURNS SETOF record LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN FOR r IN SELECT id, asset FROM moves ORDER BY 1 LOOP RETURN NEXT r; END LOOP; END $$
+SELECT * FROM lines() AS (id int, asset text)
+SELECT * FROM lines() l (id int)
 -- The user's aggregates.
 CREATE FUNCTION first_of(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE STRICT AS 'SELECT $1'
 CREATE AGGREGATE first(anyelement) (SFUNC = first_of, STYPE = anyelement, PARALLEL = safe)
