@@ -3,7 +3,7 @@
 pub use conclave_routing::Restraint;
 use conclave_routing::{Home, PlacedGroup};
 use conclave_types::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Stack;
 use crate::status::InstanceStatus;
@@ -23,6 +23,7 @@ pub struct HomeStatus {
 /// Tables, indexes and sequences that too many transactions use together for them to have separate homes,
 /// or one home's ranges of their keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct GroupStatus {
     pub home: NodeId,
     /// Those in most of its transactions come first, after any that its restraint is about.
@@ -33,6 +34,44 @@ pub struct GroupStatus {
     pub ranges: Option<(usize, usize)>,
     pub transactions_per_second: f64,
     pub restraint: Option<Restraint>,
+}
+
+/// Ends a group in a message. Release 0.3 has an `Option<Restraint>` there, and no group is divided at its level.
+#[derive(Serialize, Deserialize)]
+enum Remark {
+    None,
+    Restrained(Restraint),
+    Divided((usize, usize), Option<Restraint>),
+}
+
+impl Serialize for GroupStatus {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let remark = match self.ranges {
+            Some(ranges) => Remark::Divided(ranges, self.restraint),
+            None => self.restraint.map_or(Remark::None, Remark::Restrained),
+        };
+        (self.home, &self.relations, self.relation_count, self.transactions_per_second, remark)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for GroupStatus {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (home, relations, relation_count, transactions_per_second, remark) =
+            Deserialize::deserialize(deserializer)?;
+        let (ranges, restraint) = match remark {
+            Remark::None => (None, None),
+            Remark::Restrained(restraint) => (None, Some(restraint)),
+            Remark::Divided(ranges, restraint) => (Some(ranges), restraint),
+        };
+        Ok(Self { home, relations, relation_count, ranges, transactions_per_second, restraint })
+    }
 }
 
 impl GroupStatus {

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use conclave_instance::admin::{Error, Session};
+use conclave_instance::homes::{GroupStatus, Restraint};
 use conclave_instance::status::Status;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
-use conclave_types::{DiskId, Level, NodeId};
+use conclave_types::{DiskId, Level, NodeId, codec};
 
-use crate::drains::{Clients, ask, connect, start_on};
+use crate::drains::{Clients, ask, code, connect, start_on};
 use crate::run::{PATIENCE, SECOND};
 
 const OLD: Level = Level::PREVIOUS;
@@ -156,6 +157,70 @@ fn predictions_are_sent_along_only_once_every_hub_can_read_them() {
             }
             let count = world.probe_count("sql: a chain took its predictions along");
             assert_eq!(count > 0, level == NEW);
+        }
+    });
+}
+
+#[test]
+fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrade_is_final() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = OLD).await;
+        let mut session = connect(&cluster, 1).await.unwrap();
+        let former = "CREATE TYPE side AS ENUM ('debit', 'credit');
+            CREATE TABLE limits (n numeric, digest text CHECK (digest <> ''), until date DEFAULT 'infinity');
+            CREATE INDEX ON limits (n) WHERE until = 'infinity';
+            ALTER TABLE limits RENAME TO bounds";
+        assert_eq!(ask(&mut session, former).await.error, None);
+        let new = [
+            "ALTER TABLE bounds ENABLE ROW LEVEL SECURITY",
+            "ALTER TABLE bounds ADD CHECK (hashtext(digest) <> 0)",
+            "ALTER TABLE bounds ADD CHECK (n < 'infinity')",
+            "ALTER TABLE bounds ADD most numeric DEFAULT 'inf'",
+            "ALTER TABLE counts ADD CHECK (n::xid8 >= 0)",
+            "ALTER TABLE bounds ADD CHECK (digest::pg_lsn > '0/0')",
+        ];
+        for sql in new {
+            assert_eq!(code(&ask(&mut session, sql).await), Some("55000"), "{sql}");
+        }
+        assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+        for sql in new {
+            assert_eq!(ask(&mut session, sql).await.error, None, "{sql}");
+        }
+    });
+}
+
+#[test]
+fn golden_bytes_of_a_group_in_a_report() {
+    let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";
+    for (end, ranges, restraint) in [
+        (&b"\0"[..], None, None),
+        (b"\x01\x01", None, Some(Restraint::FoughtOver)),
+        (b"\x02\x04\x05\0", Some((4, 5)), None),
+    ] {
+        let bytes = [start, end].concat();
+        let group: GroupStatus = codec::decode(&bytes).unwrap();
+        assert_eq!(
+            (group.transactions_per_second, group.ranges, group.restraint),
+            (2.0, ranges, restraint)
+        );
+        assert_eq!(codec::encode(&group), bytes);
+    }
+}
+
+#[test]
+fn no_chain_has_an_argument_that_the_old_release_could_not_decode() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (2, 3), |it| it.cluster.first_level = OLD).await;
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        for level in [OLD, NEW] {
+            let count = || world.probe_count("sql: a call was too new for a chain");
+            let before = count();
+            for _ in 0..10 {
+                let call = "UPDATE counts SET n = n + 1 WHERE id = 1 AND n::numeric < 'Infinity'";
+                assert_eq!(ask(&mut connection, call).await.error, None);
+            }
+            assert_eq!(count() > before, level == OLD);
+            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
         }
     });
 }

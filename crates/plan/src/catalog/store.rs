@@ -278,8 +278,7 @@ pub async fn write_change(
     catalog.admit(&edit)?;
     if let Edit::Put(object) = &edit
         && transaction.level() < conclave_types::Level::V0_4
-        && object.may_need_release_0_4()
-        && !catalog.object(&object.key()).is_some_and(Object::may_need_release_0_4)
+        && object.needs_release_0_4(catalog.object(&object.key()))
     {
         super::require_finalized(
             transaction.level(),

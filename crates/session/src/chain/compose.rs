@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
-use conclave_plan::catalog::{Catalog, SchemaVersion};
+use conclave_plan::catalog::{Catalog, SchemaVersion, require_former_values};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::plan::Plan;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
@@ -147,6 +147,14 @@ struct Surroundings<'a> {
     engine: &'a Engine,
     catalog: Arc<Catalog>,
     context: Context,
+    level: Level,
+}
+
+/// Whether a hub of release 0.3 can decode such a call.
+#[cold]
+fn suits_release_0_3(types: &[Type], values: &[Value]) -> bool {
+    types.iter().all(|it| it.element().unwrap_or(*it) != Type::Lsn)
+        && require_former_values(values).is_ok()
 }
 
 impl Session {
@@ -240,7 +248,8 @@ impl Session {
             catalog = Arc::new(catalog.with_path(followed.path.clone()));
         }
         let context = followed.context_at(timestamp_of(engine.runtime().wall_clock()));
-        Surroundings { engine, catalog, context }
+        let level = engine.database().membership().look_at_view(|view| view.level);
+        Surroundings { engine, catalog, context, level }
     }
 
     fn add_part(
@@ -283,7 +292,7 @@ impl Session {
         &mut self,
         chain: &mut Chain,
         source: Source,
-        around @ Surroundings { engine, catalog, context }: &Surroundings,
+        around @ Surroundings { engine, catalog, context, level }: &Surroundings,
         Buffers { access_sets, values, key, arguments, .. }: &mut Buffers,
     ) -> Option<()> {
         let (reader, text) =
@@ -323,6 +332,10 @@ impl Session {
             Interrupts::Nothing
                 .run(|| read_arguments((source, literals), types, context, values))
                 .ok()??;
+            if *level < Level::V0_4 && !suits_release_0_3(types, values) {
+                engine.runtime().probe("sql: a call was too new for a chain");
+                return None;
+            }
             codec::encode_into(values, arguments);
             let (asker, access_set) =
                 ((&**catalog, catalog.rights_of(role)), &mut access_sets[chain.call_count]);
