@@ -103,10 +103,17 @@ pub struct Arguments {
     /// Once it is finished, remove all but the latest COUNT backups.
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
+    /// Read back all that it shares with earlier backups, and copy again what is damaged.
+    #[arg(long)]
+    read_all: bool,
 }
 
-pub fn back_up(directory: &Directory, Arguments { place, reading, keep }: Arguments) -> Result<()> {
-    let settings = reading.settings()?;
+pub fn back_up(directory: &Directory, arguments: Arguments) -> Result<()> {
+    let Arguments { place, reading, keep, read_all } = arguments;
+    let mut settings = reading.settings()?;
+    if read_all {
+        settings.reread_bytes = u64::MAX;
+    }
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = reading.reach(runtime, directory).await?;
         let store = place.open(runtime, Access::Create).await?;

@@ -1,5 +1,6 @@
 //! Copying the runs that the store lacks: most of them ahead of the pages, and the rest after the instant.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -67,8 +68,14 @@ impl Job {
         }
         let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;
         let pieces = Vec::from_iter(runs.iter().flat_map(|run| run.pieces(&files)));
-        let number = Series::read(&*self.store).await?.next_number();
-        let due = share_of(number, &pieces, &self.settings);
+        let series = Series::read(&*self.store).await?;
+        let listed =
+            BTreeSet::from_iter(series.backups().flat_map(|it| &it.runs).map(|run| run.id));
+        let (shared, left): (Vec<_>, _) =
+            pieces.iter().cloned().partition(|it| listed.contains(&it.run));
+        let mut due = share_of(series.next_number(), &shared, &self.settings);
+        // The unfinished backup that has left these may never have read them back.
+        due.extend(left.iter().flat_map(|piece| piece.batches(self.settings.batch_pages)));
         if read_all(&*self.store, due, |_| ()).await.is_ok() {
             return Ok(());
         }

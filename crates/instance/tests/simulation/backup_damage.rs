@@ -109,6 +109,44 @@ fn a_run_that_has_rotted_is_copied_again_and_no_backup_goes_before_that() {
     });
 }
 
+/// A backup may be killed between writing a file and reading it back.
+#[test]
+fn the_runs_that_an_unfinished_backup_left_are_read_in_full() {
+    simulate(0..4, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());
+        tokio::select! {
+            biased;
+            _ = progress.wait_until(|it| it.done_pages > 0) => flip_a_bit(&files, "run-"),
+            _ = take_into(&cluster, &files, &progress) => panic!("it was finished"),
+        }
+        let settings = Settings { batch_pages: 1, reread_bytes: 1, ..Settings::default() };
+        let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+        let taken =
+            conclave_backup::take(&runtime, source, files.clone(), &settings, &progress).await;
+        verify(&files, &taken.unwrap()).await.unwrap();
+    });
+}
+
+#[test]
+fn rot_in_a_large_series_is_mended_in_its_turn_or_at_once_if_all_is_read() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());
+        let first = take(&cluster, &files).await;
+        flip_a_bit(&files, "run-");
+        let (reread_bytes, backups) = [(1, 32), (u64::MAX, 1)][world.seed() as usize % 2];
+        let settings = Settings { batch_pages: 1, reread_bytes, ..Settings::default() };
+        for _ in 0..backups {
+            let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+            conclave_backup::take(&runtime, source, files.clone(), &settings, &progress)
+                .await
+                .unwrap();
+        }
+        verify(&files, &first).await.unwrap();
+    });
+}
+
 /// The copy has the row that is deleted, so it comes before the delete. A backup with the delete must have it.
 async fn begin_a_copy(world: &World, role: &str) -> (SimulatedCluster, Connection) {
     let cluster = start_with(world, 1, |_| ()).await;
