@@ -46,10 +46,11 @@ pub(crate) enum Command {
     Follower(u64, Errand),
     /// Answered with the link of a segment by which the stream has all commits, if there is a stream.
     Demote { timeline: u64, successor: u64 },
-    /// Answered with [`Bookmark::handover`].
+    /// Answered with [`Bookmark::handover`], and a time before this cluster's first commit.
     Handover,
-    /// Makes a demoted cluster the standby of its `successor`, which the stream knew as `reader`.
-    Follow { successor: u64, start: Link, lives: Lives, reader: String },
+    /// Makes a demoted cluster the standby of its `successor`, which the stream knew as `reader`. `start` is that
+    /// one's answer to `Handover`.
+    Follow { successor: u64, start: (Link, Time), lives: Lives, reader: String },
     /// Answered with [`digest::Trees`].
     Trees,
     /// Answered with a [`digest::Digest`], unless the tree is gone.
@@ -191,10 +192,11 @@ impl Service {
                 codec::encode(&self.order::<Option<Link>>(conclave_stream::Order::Mark).await?)
             }
             Command::Handover => {
-                codec::encode(&Bookmark::read(database).await?.and_then(|it| it.handover))
+                let bookmark = Bookmark::read(database).await?;
+                codec::encode(&bookmark.and_then(|it| Some((it.handover?, it.through))))
             }
             Command::Follow { successor, start, lives, reader } => {
-                codec::encode(&self.follow((successor, start), lives, reader).await?)
+                codec::encode(&self.follow(successor, start, lives, reader).await?)
             }
             Command::Trees => codec::encode(&digest::trees(database, &self.0.names).await?),
             Command::Digest(question) => codec::encode(&digest::answer(database, question).await?),
@@ -317,7 +319,8 @@ impl Service {
 
     async fn follow(
         &self,
-        (successor, start): (u64, Link),
+        successor: u64,
+        (start, through): (Link, Time),
         lives: Lives,
         reader: String,
     ) -> Result<()> {
@@ -325,10 +328,9 @@ impl Service {
         let view = self.membership().view();
         if view.role() == Role::Demoted && view.demotion.is_some_and(|it| it.successor == successor)
         {
-            let now = Time::from(runtime.wall_clock());
-            self.end_own_stream(reader, now).await?;
+            self.end_own_stream(reader, runtime.wall_clock().into()).await?;
             runtime.probe("switchover: step ended the stream");
-            Bookmark::after(successor, start, now)
+            Bookmark::after(successor, start, through)
                 .commit(&self.0.database, &Default::default())
                 .await?;
         }

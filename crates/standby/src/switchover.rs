@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use conclave_cluster::Role;
 use conclave_runtime::{Bug, Runtime};
-use conclave_stream::{Kind, Link};
+use conclave_stream::{Kind, Link, Time};
 
 use crate::pair::{ask, insist};
 use crate::service::{Command, Errand};
-use crate::{Pair, Peer, Progress, Result, Settings, Standing, look, refused};
+use crate::{Error, Pair, Peer, Progress, Result, Settings, Standing, look, refused};
 
 /// Writes are stopped only once catching up has taken no longer than this.
 const LAG_MAX: Duration = Duration::from_secs(1);
@@ -19,16 +19,31 @@ impl Pair {
     /// Makes the standby the primary, and the primary its standby. It may be dropped at any point, and called
     /// again. Returns for how long this call has kept writes stopped.
     pub async fn switch_over(&self) -> Result<Duration> {
-        let (old, new) = self.insist(|| self.standings()).await?;
+        let mut before = self.insist(|| self.standings()).await?;
+        loop {
+            let outcome = self.switch_over_from(&before.0, &before.1).await;
+            let Err(Error::Refused(_)) = outcome else { return outcome };
+            // An order of an earlier call may have taken effect only now.
+            let now = self.insist(|| self.standings()).await?;
+            let is_same_switchover = now.1.timeline == before.1.timeline;
+            if !is_same_switchover || now.1.role == before.1.role {
+                return outcome;
+            }
+            self.runtime.probe("switchover: an earlier call had come further");
+            before = now;
+        }
+    }
+
+    async fn switch_over_from(&self, old: &Standing, new: &Standing) -> Result<Duration> {
         let is_heir = new.timeline.parent == Some(old.timeline.id);
         let is_named = old.successor == Some(new.timeline.id);
         let stopped = match (old.role, new.role) {
             (Role::Primary, Role::Standby) if is_heir => {
                 self.close_in(old.timeline.id).await?;
-                self.hand_over(&old, &new).await?
+                self.hand_over(old, new).await?
             }
             (Role::Demoted, Role::Standby) if is_heir && is_named => {
-                self.hand_over(&old, &new).await?
+                self.hand_over(old, new).await?
             }
             (Role::Demoted, Role::Primary) if is_named => Duration::ZERO,
             (Role::Standby, Role::Primary) if is_named => {
@@ -41,7 +56,7 @@ impl Pair {
         };
         let (start, reader) = (self.handover().await?, Kind::Standby.reader(&self.standby.name()));
         let follow =
-            Command::Follow { successor: new.timeline.id, start, lives: new.lives, reader };
+            Command::Follow { successor: new.timeline.id, start, lives: new.lives.clone(), reader };
         self.insist(|| ask::<()>(&*self.primary, follow.clone(), self.settings.request_patience))
             .await?;
         Ok(stopped)
@@ -80,12 +95,12 @@ impl Pair {
         Ok(self.runtime.now() - began)
     }
 
-    /// Where the new primary's stream is kept from.
-    async fn handover(&self) -> Result<Link> {
-        let start: Option<Link> = self
+    /// Where the new primary's stream is kept from, and a time before all its commits.
+    async fn handover(&self) -> Result<(Link, Time)> {
+        let start: Option<(Link, Time)> = self
             .insist(|| ask(&*self.standby, Command::Handover, self.settings.request_patience))
             .await?;
-        start.or(self.runtime.planted(Bug::FollowsAfterLoss).then(Link::default)).ok_or_else(|| {
+        start.or(self.runtime.planted(Bug::FollowsAfterLoss).then(Default::default)).ok_or_else(|| {
             refused("it was promoted without the old primary, which may have commits that it lacks, and so cannot follow it")
         })
     }
@@ -98,9 +113,12 @@ async fn make_primary(
     settings: &Settings,
 ) -> Result<Option<Progress>> {
     let Some(followed) = look(peer, settings).await?.successor else { return Ok(None) };
-    ask(peer, Command::Follower(followed, Errand::Promote(handover)), settings.request_patience)
-        .await
-        .map(Some)
+    let promote = Command::Follower(followed, Errand::Promote(handover));
+    match ask(peer, promote, settings.request_patience).await {
+        // An earlier order was still under way.
+        Err(Error::Refused(_)) if look(peer, settings).await?.role == Role::Primary => Ok(None),
+        progress => progress.map(Some),
+    }
 }
 
 /// Makes a cluster the primary with what it has, whatever has become of the other. Returns how far it had come,

@@ -60,6 +60,7 @@ mod stalls;
 mod standbys;
 mod status;
 mod switchovers;
+mod takeovers;
 mod tenants;
 mod tickets;
 mod upkeep;

@@ -126,6 +126,9 @@ impl Standby {
     pub async fn start(Ledger { run: first, .. }: &Ledger) -> Self {
         let (world, runtime) = (&first.world, &first.runtime);
         let mut shape = with_runs(Shape::draw(world));
+        if first.shape.settings.routing.always_divide {
+            shape = shape.with_ranges(world);
+        }
         shape.layout.instances = shape.layout.instances.min(3);
         shape.layout.disk_size.0 *= 8;
         (shape.accounts, shape.report_pause) = (first.shape.accounts, 2 * SECOND);
@@ -211,4 +214,14 @@ fn a_standby_has_every_row_and_takes_over_whatever_fails_on_either_side() {
         "standby: a reader met an unfinished batch",
         "standby: another relay had come first",
     ]);
+}
+
+#[test]
+fn both_clusters_may_have_homes_of_ranges() {
+    simulate(0..4, async |world: World| {
+        let mut shape = Shape::draw(&world).with_ranges(&world);
+        shape.settings.routing.always_divide = true;
+        scenario_of(world, Shape { has_standby: true, backs_up: false, ..shape }).await;
+    })
+    .assert_reached(&["standby: it followed a whole run", "tree: a leaf was split at a border"]);
 }

@@ -35,41 +35,45 @@ const READ: &str =
 
 /// The first begins as the primary.
 #[derive(Clone)]
-struct Sites {
+pub struct Sites {
     world: World,
-    first: SimulatedCluster,
-    second: SimulatedCluster,
+    pub first: SimulatedCluster,
+    pub second: SimulatedCluster,
 }
 
 impl Sites {
-    async fn start(world: &World) -> Self {
+    pub async fn start(world: &World) -> Self {
         // With a late range for every commit, no standby could keep up.
         Self::start_with(world, |it| it.stream.batch_bytes = it.stream.batch_bytes.max(8 << 10))
             .await
     }
 
     async fn start_with(world: &World, change: impl Fn(&mut Settings)) -> Self {
+        Self::start_as(world, Layout { instances: 3, disks: 3, ..Layout::default() }, change).await
+    }
+
+    /// The `layout` is that of the second.
+    pub async fn start_as(world: &World, layout: Layout, change: impl Fn(&mut Settings)) -> Self {
         let first = drains::start_with(world, 2, &change).await;
         world.heal();
         run(&first, 1, SCHEMA).await;
         let mut settings = Settings::varied(world, 2048);
         change(&mut settings);
-        let layout = Layout { instances: 3, disks: 3, ..Layout::default() };
         let second = SimulatedCluster::second(world, layout, settings.clone());
         create(&first, &second, settings).await;
         Self { world: world.clone(), first, second }
     }
 
-    fn pair(&self) -> Pair {
+    pub fn pair(&self) -> Pair {
         pair_of(&self.world.runtime(), &self.first, &self.second)
     }
 
-    fn relay(&self) -> Task<()> {
+    pub fn relay(&self) -> Task<()> {
         keep_relaying(&self.first, &self.second, false)
     }
 
     /// Does `work` until some process comes to `probe`, and returns that process, paused.
-    async fn until(&self, probe: &'static str, work: impl Future) -> Process {
+    pub async fn until(&self, probe: &'static str, work: impl Future) -> Process {
         let caught = Watched::new(None);
         let noted = caught.clone();
         self.world.observe(move |origin, Probe(name)| {
@@ -85,20 +89,20 @@ impl Sites {
         }
     }
 
-    async fn promote(&self, peer: &dyn Peer) {
+    pub async fn promote(&self, peer: &dyn Peer) {
         let (runtime, settings) = (self.world.runtime(), Default::default());
         self.world.within(2 * PATIENCE, promote(&runtime, peer, &settings)).await.unwrap();
     }
 }
 
-async fn query(cluster: &SimulatedCluster, instance: u16, sql: &str) -> Vec<i64> {
+pub async fn query(cluster: &SimulatedCluster, instance: u16, sql: &str) -> Vec<i64> {
     let reply = ask(&mut connect(cluster, instance).await.unwrap(), sql).await;
     assert_eq!(reply.error, None, "a query failed: {sql}");
     reply.results.concat().concat()
 }
 
 /// Clients that write and read through every instance of both clusters.
-struct Clients {
+pub struct Clients {
     is_stopped: Watched<bool>,
     /// When each was acknowledged.
     tickets: Arc<Mutex<Vec<(Duration, i64)>>>,
@@ -106,7 +110,7 @@ struct Clients {
 }
 
 impl Clients {
-    fn start(Sites { world, first, second }: &Sites) -> Self {
+    pub fn start(Sites { world, first, second }: &Sites) -> Self {
         let mut clients =
             Self { is_stopped: Watched::new(false), tickets: Arc::default(), tasks: Vec::new() };
         for (cluster, instance) in [(first, 1), (first, 2), (second, 1), (second, 2), (second, 3)] {
@@ -128,7 +132,7 @@ impl Clients {
     }
 
     /// Demands that `primary` has all that was acknowledged. Returns the longest time without a commit.
-    async fn finish(self, primary: &SimulatedCluster) -> Duration {
+    pub async fn finish(self, primary: &SimulatedCluster) -> Duration {
         let tickets = self.stop().await;
         let stored = query(primary, 1, "SELECT ticket FROM notes ORDER BY 1").await;
         assert!(stored.is_sorted_by(|a, b| a < b), "a ticket was given twice");

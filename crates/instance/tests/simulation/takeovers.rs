@@ -1,0 +1,161 @@
+//! What a standby's sessions and its operator are told, as it follows and as it takes over.
+
+use conclave_runtime::Watched;
+use conclave_simulator::{DeviceSpeed, Probe, Process, World, simulate};
+use conclave_standby::promote;
+use conclave_stream::Time;
+
+use crate::archive_rules::run;
+use crate::drains::{ask, code, connect};
+use crate::run::SECOND;
+use crate::sites::stretched;
+use crate::standbys::{demand_equality, switch_over};
+use crate::switchovers::{Clients, Sites, query};
+
+#[test]
+fn an_old_primary_that_follows_late_claims_no_commit_that_it_lacks() {
+    simulate(0..2, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let pair = sites.pair();
+        sites.until("switchover: step promoted", pair.switch_over()).await.resume();
+        world.sleep(SECOND).await;
+        run(second, 1, "INSERT INTO notes VALUES (1)").await;
+        let committed = Time::from(first.stack(1).unwrap().runtime.wall_clock());
+        world.sleep(30 * SECOND).await;
+        switch_over(first, second).await;
+        [second.nodes(), second.disks()].concat().iter().for_each(Process::cut_power);
+        let promoted = promote(&pair.runtime, &*pair.primary, &pair.settings).await;
+        let through = promoted.unwrap().unwrap().through;
+        assert_eq!(query(first, 1, "SELECT count(*) FROM notes").await, [0]);
+        assert!(through < committed, "it claims all up to {through}, and lacks one of {committed}");
+        assert!(committed.since(through) < 5 * SECOND);
+    });
+}
+
+/// The first command is killed, but the control node goes on with its order.
+#[test]
+fn a_command_that_is_run_again_at_once_does_not_call_a_promotion_refused() {
+    simulate(0..8, async |world: World| {
+        let sites @ Sites { second, .. } = &Sites::start(&world).await;
+        let pair = sites.pair();
+        let control = sites.until("switchover: step subscribed", pair.switch_over()).await;
+        let slow = DeviceSpeed { service: SECOND / 50, ..Default::default() };
+        (1..=3).for_each(|disk| second.drive(disk).set_speed(slow.clone()));
+        control.resume();
+        match world.seed() % 2 {
+            0 => drop(pair.switch_over().await.unwrap()),
+            _ => sites.promote(&*pair.standby).await,
+        }
+    })
+    .assert_reached(&["switchover: an earlier call had come further"]);
+}
+
+#[test]
+fn the_last_commits_of_an_instance_that_dies_at_the_demotion_are_handed_over() {
+    simulate(0..6, async |world: World| {
+        let rare_ticks = |it: &mut conclave_instance::Settings| {
+            (it.stream.tick_period, it.stream.batch_bytes) = (2 * SECOND, 8 << 10)
+        };
+        let sites @ Sites { first, second, .. } =
+            &Sites::start_as(&world, stretched(3, 4), rare_ticks).await;
+        let (clients, nodes, has_died) =
+            (Clients::start(sites), first.nodes(), Watched::new(false));
+        let step = ["switchover: step demoted", "switchover: step sealed"];
+        let (step, noted) = (step[world.seed() as usize % 2], has_died.clone());
+        world.observe(move |origin, Probe(name)| {
+            if *name == step && !noted.get() {
+                nodes.iter().filter(|it| **it != origin.process).for_each(|it| drop(it.restart()));
+                noted.set(true);
+            }
+        });
+        world.sleep(SECOND).await;
+        switch_over(first, second).await;
+        assert!(has_died.get());
+        clients.finish(second).await;
+        demand_equality(second, first).await;
+        assert_eq!(second.status().await.sites.len(), 3);
+    });
+}
+
+#[test]
+fn a_long_reader_of_a_standby_sees_all_its_rows_or_fails_whatever_the_primary_does_to_them() {
+    const CHANGES: [&str; 6] = [
+        "TRUNCATE days",
+        "DROP TABLE days",
+        "UPDATE days SET filler = repeat('y', 301)",
+        "DELETE FROM days WHERE n % 2 = 0",
+        "ALTER TABLE days SET (retain_from = '10')",
+        "ALTER TABLE days ALTER filler TYPE varchar(2) USING 'z'",
+    ];
+    simulate(0..2 * CHANGES.len() as u64, async |world: World| {
+        let with_runs = |it: &mut conclave_instance::Settings| {
+            (it.compaction, it.stream.batch_bytes) =
+                (conclave_compaction::Settings::small(), 8 << 10)
+        };
+        let sites @ Sites { first, second, .. } =
+            &Sites::start_as(&world, Default::default(), with_runs).await;
+        run(first, 1, "CREATE TABLE days (n int PRIMARY KEY, day int NOT NULL, filler text) WITH (retention_column = day)").await;
+        run(
+            first,
+            1,
+            "INSERT INTO days SELECT n, n / 100, repeat('x', 300) FROM generate_series(1, 2000) n",
+        )
+        .await;
+        demand_equality(first, second).await;
+        let mut reader = connect(second, 2).await.unwrap();
+        assert_eq!(ask(&mut reader, "BEGIN").await.error, None);
+        assert_eq!(ask(&mut reader, "SELECT n FROM totals").await.results.concat(), [[0]]);
+        run(first, 1, "UPDATE totals SET n = 1").await;
+        run(first, 1, CHANGES[world.seed() as usize % CHANGES.len()]).await;
+        let _relay = sites.relay();
+        world.sleep(if world.seed() < CHANGES.len() as u64 { SECOND } else { 25 * SECOND }).await;
+        let reply = ask(&mut reader, "SELECT count(*), sum(length(filler)) FROM days").await;
+        match code(&reply) {
+            None => assert_eq!(reply.results.concat(), [[2000, 600_000]]),
+            Some(code) => assert!(["40001", "72000"].contains(&code), "{:?}", reply.error),
+        }
+    });
+}
+
+/// Its table would be one of those that each cluster keeps to itself.
+#[test]
+fn no_transaction_that_began_on_a_standby_can_write_after_the_promotion() {
+    simulate(0..1, async |world: World| {
+        let sites @ Sites { second, .. } = &Sites::start(&world).await;
+        let mut sessions = Vec::new();
+        for trick in [
+            "BEGIN READ WRITE",
+            "SET TRANSACTION READ WRITE",
+            "SET transaction_read_only = off",
+            "SET LOCAL default_transaction_read_only = off",
+            "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE",
+            "SELECT length(set_config('transaction_read_only', 'off', false))",
+            "RESET transaction_read_only",
+            "RESET default_transaction_read_only",
+            "RESET ALL",
+            "DISCARD ALL",
+        ] {
+            for statements in [[trick, "BEGIN"], ["BEGIN", trick]] {
+                let mut session = connect(second, 2).await.unwrap();
+                for sql in statements {
+                    ask(&mut session, sql).await;
+                }
+                if session.in_transaction {
+                    sessions.push((statements, session));
+                }
+            }
+        }
+        sites.promote(&*sites.pair().standby).await;
+        for (statements, mut session) in sessions {
+            let reply = ask(&mut session, "CREATE TABLE late (n int)").await;
+            assert!(
+                matches!(code(&reply), Some("25006" | "25P02")),
+                "{statements:?}: {:?}",
+                reply.error
+            );
+            ask(&mut session, "ROLLBACK").await;
+            let reply = ask(&mut session, "INSERT INTO notes VALUES (1)").await;
+            assert_eq!(reply.error, None, "{statements:?}");
+        }
+    });
+}
