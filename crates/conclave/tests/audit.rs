@@ -102,6 +102,13 @@ fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized(
 }
 
 #[test]
+fn a_switchover_hands_over_all_that_the_clients_were_told() {
+    let verdict = run(&Round::new(&[Fault::SwitchOverAndBack]));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn a_standby_cluster_has_a_part_of_the_history_that_stands_by_itself() {
     let verdict = run(&Round::new(&[Fault::FollowThroughFailures]));
     println!("{verdict}");

@@ -1,5 +1,6 @@
 //! Pipelines payments, and the calls of [`conclave_rivals::tabs`].
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_rivals::tabs::{Answer, Tab};
@@ -83,6 +84,11 @@ async fn send_some(client: &mut Client, tab: &mut Tab) {
             }
             // Which other errors a fault earns is judged by the other clients' exchanges.
             (Outcome::Refused { code, .. }, _) if ["40", "53", "XX"].contains(&&code[..2]) => {
+                Answer::NoEffect
+            }
+            (Outcome::Refused { code, .. }, _)
+                if code == "25006" && crowd.may_meet_standby.load(Ordering::Relaxed) =>
+            {
                 Answer::NoEffect
             }
             _ => {

@@ -99,6 +99,8 @@ pub struct Crowd {
     deployment: Option<Deployment>,
     pub load: Load,
     pub pauses: Pauses,
+    /// Whether the cluster may have refused a write as a standby does.
+    pub may_meet_standby: AtomicBool,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -134,6 +136,7 @@ impl Crowd {
             deployment,
             load,
             pauses: Pauses::default(),
+            may_meet_standby: AtomicBool::new(false),
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),

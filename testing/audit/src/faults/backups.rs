@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use conclave_instance::Directory;
@@ -242,6 +243,37 @@ pub fn follow_through_failures(stage: &mut Stage) {
     recover(stage);
     standby.restart_everything();
     instances::kill_everything(stage, 1);
+    leave_behind(stage, standby, second);
+}
+
+/// The clients stay where they are, so they read a standby meanwhile. The other cluster must have all that they were told.
+pub fn switch_over_and_back(stage: &mut Stage, hub: u16) {
+    let cluster = stage.cluster;
+    let standby = cluster.create_standby(Options { instances: 2, disks: 4, ..Options::default() });
+    let relay = standby.start_standby_command("follow", cluster);
+    catch_up(stage);
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    stage.excuse_error("25006");
+    stage.crowd.may_meet_standby.store(true, Ordering::Relaxed);
+    let interrupted = standby.start_standby_command("switchover", cluster);
+    sleep_up_to(1000);
+    cluster.restart(Process::Instance(hub));
+    drop(interrupted);
+    for (old, new) in [(cluster, &standby), (&standby, cluster)] {
+        new.await_until("the switchover is finished", || {
+            new.standby_command("switchover", old).ok()
+        });
+        old.await_status("the old primary follows", |it| {
+            it.all_serve() && it.standby_through.is_some()
+        });
+        std::thread::sleep(LINGER);
+    }
+    stage.repair();
+    leave_behind(stage, standby, relay);
+}
+
+fn leave_behind(stage: &mut Stage, standby: Testbed, relay: Running) {
+    let cluster = stage.cluster;
     stage.await_whole();
     if let Err(said) = standby.standby_command("compare", cluster) {
         stage.crowd.object(Claim::Backup, said);
@@ -249,7 +281,7 @@ pub fn follow_through_failures(stage: &mut Stage) {
     let began = stage.crowd.now();
     catch_up(stage);
     standby.kill_all(&[standby.instances(), standby.disks()].concat());
-    drop(second);
+    drop(relay);
     cluster.succeed(["standby", "forget", &standby.config().id.to_string()]);
     let (path, span) = (standby.directory().to_owned(), began..stage.crowd.now());
     stage.backups.push(Taken { path, choice: Choice::Standby(standby.into()), span });

@@ -271,6 +271,8 @@ pub enum Fault {
     ArchiveThroughFailures,
     /// A standby cluster follows while its relay, instances and everything die on both sides. It is compared, and promoted
     FollowThroughFailures,
+    /// The cluster gives its place to a standby as its hub dies, and takes it back. The standby is compared, and promoted
+    SwitchOverAndBack,
     /// Clients hold rows, silently or busily, and others wait for them
     HoldRows,
     /// Callers fall silent in a handshake, a login, a result and a load. This takes five minutes
@@ -504,6 +506,7 @@ impl Fault {
             Self::BackUpOverSlowLink => backups::back_up_over_slow_link(stage, hub),
             Self::ArchiveThroughFailures => backups::archive_through_failures(stage),
             Self::FollowThroughFailures => backups::follow_through_failures(stage),
+            Self::SwitchOverAndBack => backups::switch_over_and_back(stage, hub),
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
             Self::BackUpIncrementally => backups::back_up_incrementally(stage),
