@@ -19,4 +19,4 @@ A large log spills into runs that no tree lists. The stream already kept attache
 
 Tables' definitions are records of the same log, and a slot stores those that held at its restart position. So the feed needs no old catalog.
 
-**Not done.** Retired rows are not sent as deletes, since finding them is the scan that retention exists to avoid. A publication has to accept that by name.
+**Not done.** Retired rows are not sent as deletes, since finding them is the scan that retention exists to avoid. That has to be accepted by name ([515](515-what-clients-of-the-feed-take-to-rise.md)).

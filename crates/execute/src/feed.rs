@@ -7,8 +7,7 @@ use conclave_plan::catalog::{Object, Rights, require_feed_at};
 use conclave_plan::replication::{FeedFunction, Slots, require_plugin};
 use conclave_plan::stop::{Flow, Retry, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
-use conclave_value::{Lsn, Result, SqlError, Value, timestamp_of};
-use parking_lot::Mutex;
+use conclave_value::{Lsn, Result, SqlError, Value};
 
 use crate::Engine;
 use crate::executor::Executor;
@@ -18,8 +17,6 @@ use crate::work::Work;
 #[derive(Default)]
 pub(crate) struct Feed {
     slots: OnceLock<Box<dyn Slots>>,
-    /// When the last transaction was given an id, in microseconds.
-    last_id_time: Mutex<i64>,
 }
 
 /// What a transaction's calls have done outside it. No later run does that again.
@@ -62,13 +59,6 @@ impl Engine {
         self.role().is_none_or(may).then_some(()).ok_or_else(lacks_right)?;
         publications.iter().try_for_each(|name| catalog.publication(name).map(drop))
     }
-
-    /// No two are the same, as long as no instance starts again with its clock set back.
-    fn new_transaction_id(&self) -> i64 {
-        let mut last = self.feed().last_id_time.lock();
-        *last = timestamp_of(self.runtime().wall_clock()).max(*last + 1);
-        *last << 8 | i64::from(self.database().me().node.0)
-    }
 }
 
 pub(crate) async fn call(
@@ -79,8 +69,12 @@ pub(crate) async fn call(
     let (engine, _) = (executor.engine, executor.identity()?);
     match function {
         FeedFunction::TransactionId => {
-            let id = &mut executor.work.tape.feed_calls.transaction_id;
-            Ok(Value::Int(*id.get_or_insert_with(|| engine.new_transaction_id())))
+            if let Some(id) = executor.work.tape.feed_calls.transaction_id {
+                return Ok(Value::Int(id));
+            }
+            executor.work.transaction.confirm_midway().await?;
+            let id = executor.await_workers(engine.slots()?.new_transaction_id()).await??;
+            Ok(Value::Int(*executor.work.tape.feed_calls.transaction_id.insert(id)))
         }
         FeedFunction::CurrentLsn => {
             executor.work.transaction.confirm_midway().await?;

@@ -81,9 +81,16 @@ impl Feed {
 
     /// Asks the stream on behalf of a slot.
     async fn ask(&self, slot: &str, request: Request) -> Result<Bytes> {
+        self.insist(slot, || self.stream.answer(request.clone())).await
+    }
+
+    async fn insist<T, F>(&self, slot: &str, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = conclave_stream::Result<T>>,
+    {
         let deadline = self.runtime().now() + STREAM_PATIENCE;
         loop {
-            match self.stream.answer(request.clone()).await {
+            match attempt().await {
                 Ok(answer) => return Ok(answer),
                 Err(Error::Broken(why)) => return Err(lost(slot, why)),
                 Err(Error::Refused(why)) => {
@@ -140,6 +147,14 @@ impl Slots for Feed {
 
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>> {
         Box::pin(async { Ok(Lsn(self.survey(Reach::Acknowledged).await?.offset)) })
+    }
+
+    fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>> {
+        Box::pin(async {
+            let time = self.insist("", || self.stream.next_time()).await?;
+            // Two members that ask at once may be given the same.
+            Ok(time.0.cast_signed() << 8 | i64::from(self.database.me().node.0))
+        })
     }
 
     fn create<'a>(

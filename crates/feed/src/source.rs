@@ -99,12 +99,15 @@ impl<'t> Source<'t> {
     /// The commits of that segment in the order of the feed.
     ///
     /// A commit may be logged just after an unrelated one from beyond a snapshot's cut. Sorting them keeps the order of
-    /// all that conflict, and makes nearly every snapshot a position.
+    /// all that conflict, and makes nearly every snapshot a position. Their times keep that order too, and unlike the
+    /// logical clock also have unrelated commits as their clients saw them.
     pub fn commits<'c>(&self, contents: &'c Contents) -> Result<Vec<Placed<'c>>> {
         let unplaced = Commit::all_of(&contents.body).map(|commit| Ok((Range::default(), commit?)));
         let mut commits =
             unplaced.collect::<Result<Vec<Placed>, Flaw>>().map_err(|flaw| self.damaged(flaw))?;
-        commits.sort_by_key(|(_, it)| (it.header.position.generation, era_of(it.header.position)));
+        commits.sort_by_key(|(_, it)| {
+            (it.header.position.generation, era_of(it.header.position), it.time())
+        });
         let mut end = self.boundary.position;
         for (positions, commit) in &mut commits {
             *positions = end..Lsn(end.0 + commit.span());

@@ -50,21 +50,40 @@ impl Feed {
 
     /// On the control node, frees the stream of the slots that have been abandoned.
     pub(crate) async fn keep_sweeping(self) {
+        let mut inherited_in = None;
         loop {
             self.runtime().sleep(SWEEP_PERIOD).await;
-            if let Err(error) = self.sweep().await {
+            if let Err(error) = self.sweep().await.and(self.inherit(&mut inherited_in).await) {
                 tracing::debug!(%error, "a sweep of the replication slots was put off");
             }
         }
     }
 
+    /// A copy of the database has the slots' rows, but not their readers. Once it is the primary, it lists them as lost,
+    /// so that operators are told. That is done once for each timeline.
+    async fn inherit(&self, done_in: &mut Option<u64>) -> Result<()> {
+        let membership = self.database.membership();
+        let timeline = membership.view().timeline;
+        let is_due = (membership.is_restore() || timeline.parent.is_some())
+            && self.database.is_primary()
+            && *done_in != Some(timeline.id);
+        let Some(status) = is_due.then(|| self.stream.status()).flatten() else { return Ok(()) };
+        for (name, slot) in self.all_slots().await? {
+            let reader = Kind::Slot.reader(&name);
+            if slot.is_lasting && !status.readers.contains_key(&reader) {
+                self.order::<()>(&name, Order::Inherit(reader)).await?;
+            }
+        }
+        *done_in = Some(timeline.id);
+        Ok(())
+    }
+
     async fn sweep(&self) -> Result<()> {
-        let Some(status) =
-            self.stream.status().filter(|it| it.of_kind(Kind::Slot).next().is_some())
-        else {
+        if self.stream.status().is_none_or(|it| it.of_kind(Kind::Slot).next().is_none()) {
             return Ok(());
-        };
-        let slots = self.all_slots().await?;
+        }
+        // In this order, or the name of a slot that has just been dropped would be taken for a moment.
+        let (slots, status) = (self.all_slots().await?, self.stream.status().unwrap_or_default());
         if !self.database.is_primary() {
             // The rows are the primary's now. A slot that it has dropped or made anew is no longer missed here.
             for (name, reader) in status.of_kind(Kind::Slot).filter(|it| it.1.is_broken) {

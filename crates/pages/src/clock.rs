@@ -75,6 +75,12 @@ impl Clock {
         self.unix_micros.fetch_max(unix_micros, Ordering::SeqCst).max(unix_micros)
     }
 
+    /// The same, but later than any time that it has given or heard of.
+    pub fn date_uniquely(&self, unix_micros: u64) -> u64 {
+        self.date(unix_micros);
+        self.unix_micros.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
     pub fn reading(&self) -> Reading {
         let unix_micros = self.unix_micros.load(Ordering::SeqCst);
         Reading { generation: self.generation(), timestamp: self.now(), unix_micros }

@@ -76,6 +76,8 @@ pub enum Break {
     ClockWentBack,
     #[error("the cluster gave its place to another")]
     Demoted,
+    #[error("it read the cluster of which this one is a copy")]
+    Copied,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

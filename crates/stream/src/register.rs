@@ -18,6 +18,9 @@ pub(crate) const NAME_BYTES_MAX: usize = 400;
 /// The most that a reader takes beside its name, and the register beside its readers.
 const ENTRY_BYTES_MAX: usize = 60;
 
+/// The year 2020. Clients that take positions for signed numbers are right for 68 years from then.
+const POSITIONS_BEGIN: Time = Time(1_577_836_800_000_000);
+
 /// What a reader is, which the start of its name says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -77,7 +80,7 @@ impl Status {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Register {
-    /// Counts the writes.
+    /// Rises with each write.
     pub version: u64,
     /// Names the spool's files. It is there for just as long as some reader is not broken.
     pub spool: Option<u64>,
@@ -119,9 +122,26 @@ impl Register {
         (self.version + 1) << 32
     }
 
+    /// Puts the next stream's positions above those of any that began earlier, on another cluster too. A client
+    /// that has kept such a position would otherwise pass over this cluster's commits up to there.
+    pub fn skip_to(&mut self, now: Time) {
+        let seconds = now.since(POSITIONS_BEGIN).as_secs().min(1 << 31);
+        // The blocks keep their turns.
+        self.version += seconds.saturating_sub(self.version) & !1;
+    }
+
     /// The number of the last segment that no reader needs, if any reader is left.
     pub fn released(&self) -> Option<u64> {
         self.status.readers.values().filter(|it| !it.is_broken).map(|it| it.link.number).min()
+    }
+
+    pub fn inherit(&mut self, name: String, now: Time) {
+        if self.has_room_for(&name) {
+            let (link, last_break) = (Link::default(), Some((now, Break::Copied)));
+            let broken =
+                Reader { link, through: now, has_base: false, is_broken: true, last_break };
+            self.status.readers.entry(name).or_insert(broken);
+        }
     }
 
     pub fn break_readers(

@@ -113,6 +113,11 @@ impl Stream {
         outcome
     }
 
+    /// A time after all that any member was given before the call, whatever their clocks say. It needs no reader.
+    pub async fn next_time(&self) -> Result<Time> {
+        tick::next_time(self.database.forest().pages()).await
+    }
+
     /// Gives an order to the collector, even if the cluster is not the primary.
     pub async fn order(&self, order: Order) -> Result<Vec<u8>> {
         pass_on(self.database.membership(), order).await

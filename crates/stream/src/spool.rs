@@ -68,7 +68,7 @@ pub(crate) struct Opening {
     pub progress: Progress,
     /// The runs that a reader may yet need, each with the segment that attaches it.
     pub attached: BTreeMap<RunId, u64>,
-    /// The feed's position after `link`. It is the body of the frame, and without one it is 0.
+    /// The feed's position after `link`. It is the body of the frame. Without one it is 2³², since clients take 0 for none.
     #[serde(skip)]
     pub offset: u64,
 }
@@ -91,7 +91,7 @@ impl Opening {
         let Some(frame) = frames.next().await? else { return Ok(None) };
         let (mut opening, body) = frame.open::<Self>().map_err(|_| Break::Lost)?;
         let body = body.unpack().map_err(|_| Break::Lost)?;
-        opening.offset = body.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
+        opening.offset = body.first_chunk().map_or(1 << 32, |it| u64::from_le_bytes(*it));
         let mut last = (0, frame);
         while let (offset, Some(frame)) = (frames.place.offset, frames.next().await?) {
             let segment = Segment::of(frame).map_err(|_| Break::Lost)?;

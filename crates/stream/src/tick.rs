@@ -92,6 +92,15 @@ impl Tick {
     }
 }
 
+/// The first two rounds of a tick. Afterwards every member knows of the time, so it outlasts any of them.
+pub(crate) async fn next_time(pages: &Pages) -> Result<Time> {
+    let (clock, view) = (pages.clock(), pages.membership().view());
+    let told = ask_all(pages, &view, Round::Tell).await?;
+    told.iter().for_each(|answer| clock.observe(answer.reading));
+    let time = Time(clock.date_uniquely(Time::from(pages.runtime().wall_clock()).0));
+    ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
+}
+
 pub(crate) async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<Vec<Answer>> {
     let (runtime, call) = (pages.runtime(), &codec::encode(&Call::Tick(round)));
     let ask = |member: Member| async move {

@@ -382,7 +382,11 @@ impl Changer<'_, '_> {
             && match &modify.action {
                 Action::Insert { on_conflict, .. } => on_conflict.is_none(),
                 Action::Update { assignments, .. } => {
-                    !assignments.iter().any(|(column, _)| is_referenced(column))
+                    // A load checks keys only at its end, but a subscriber does so row by row.
+                    let moves_published_keys =
+                        modify.table.is_published() && modify.changes_a_unique_key();
+                    !moves_published_keys
+                        && !assignments.iter().any(|(column, _)| is_referenced(column))
                 }
                 Action::Delete { .. } => referrers.is_empty(),
             }

@@ -191,7 +191,7 @@ impl Definer<'_, '_> {
             }
             AlterAction::Rename(name) => self.rename_table(old, name).await,
             AlterAction::SetRetention(options) => Box::pin(self.set_retention(old, options)).await,
-            AlterAction::ResetRetention => Box::pin(self.age_rows_by(old, None)).await,
+            AlterAction::ResetRetention => Box::pin(self.reset_retention(old)).await,
             _ => Box::pin(self.alter_rarer_part(old, action)).await,
         }
     }

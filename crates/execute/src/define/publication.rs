@@ -20,7 +20,6 @@ fn set_options(publication: &mut Publication, options: &[(String, Option<String>
                 publication.actions = words.map(action_named).collect::<Result<_>>()?;
             }
             ("publish", None) => fail!(SYNTAX_ERROR, "publish requires a parameter"),
-            ("accept_retention", _) => publication.accepts_retention = flag?,
             // No table has partitions.
             ("publish_via_partition_root", _) => _ = flag?,
             _ => fail!(SYNTAX_ERROR, "unrecognized publication parameter: \"{name}\""),
@@ -48,7 +47,6 @@ impl Definer<'_, '_> {
                     name: self.free_publication_name(name)?,
                     is_for_all_tables: tables.is_none(),
                     actions: Action::ALL.into(),
-                    accepts_retention: false,
                 };
                 set_options(&mut new, options)?;
                 let tables = match tables {

@@ -1,4 +1,4 @@
-//! The parameters `retention_column` and `retain_from` of a table.
+//! The parameters `retention_column`, `retain_from` and `retire_silently` of a table.
 
 use std::sync::Arc;
 
@@ -35,6 +35,7 @@ pub(super) fn give_retention(
     context: &Context,
 ) -> Flow<()> {
     table.retention = options.column.as_ref().map(|it| retention_by(table, it)).transpose()?;
+    table.publishing.retires_silently = options.is_silent.unwrap_or(false);
     options.from.iter().try_for_each(|text| raise_horizon(table, text, context))
 }
 
@@ -44,6 +45,7 @@ impl Definer<'_, '_> {
         old: &Arc<Table>,
         options: &RetentionOptions,
     ) -> Flow<()> {
+        let old = &self.set_silence(old, options.is_silent).await?;
         if let Some(column) = &options.column {
             self.age_rows_by(old, Some(retention_by(old, column)?)).await?;
         }
@@ -53,12 +55,25 @@ impl Definer<'_, '_> {
         self.put_table(new).await
     }
 
+    /// The other parameters end with the column.
+    pub(super) async fn reset_retention(&mut self, old: &Arc<Table>) -> Flow<()> {
+        self.age_rows_by(old, None).await?;
+        let ageless = self.catalog().table(&old.name)?.clone();
+        self.set_silence(&ageless, Some(false)).await.map(drop)
+    }
+
+    async fn set_silence(&mut self, old: &Arc<Table>, is_silent: Option<bool>) -> Flow<Arc<Table>> {
+        let Some(is_silent) = is_silent.filter(|&it| it != old.publishing.retires_silently) else {
+            return Ok(old.clone());
+        };
+        let mut new = Table::clone(old);
+        new.publishing.retires_silently = is_silent;
+        self.put_table(new).await?;
+        Ok(self.catalog().table(&old.name)?.clone())
+    }
+
     /// Every value of the table's trees holds its age, so they are written anew. Retired rows are left behind.
-    pub(super) async fn age_rows_by(
-        &mut self,
-        old: &Arc<Table>,
-        retention: Option<Retention>,
-    ) -> Flow<()> {
+    async fn age_rows_by(&mut self, old: &Arc<Table>, retention: Option<Retention>) -> Flow<()> {
         if old.retention.map(|it| it.column) == retention.map(|it| it.column) {
             return Ok(());
         }

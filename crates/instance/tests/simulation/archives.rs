@@ -337,7 +337,7 @@ impl Inquest {
             Break::Lost | Break::Forked => is_damaged,
             Break::NoRoom | Break::TooFarBehind => is_full,
             Break::RedoLost => is_damaged || self.was_outrun.get(),
-            Break::Demoted => false,
+            Break::Demoted | Break::Copied => false,
             Break::ClockWentBack => self.has_time_fallen.get(),
         });
         assert!(has_cause, "the archive was broken without a cause: {why:?}");

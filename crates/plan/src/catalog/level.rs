@@ -10,7 +10,8 @@ use crate::stop::error;
 /// What stored text can have before a parenthesis only since release 0.4,
 const NEW_CALLS: &str = "cube digest grouping hashint4 hashint8 hashtext hashtextextended hmac json_to_record \
     json_to_recordset jsonb_to_record jsonb_to_recordset pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff \
-    rollup sets sha224 sha384 to_number uuid_hash";
+    pg_current_wal_flush_lsn pg_current_wal_insert_lsn pg_current_wal_lsn pg_current_xact_id \
+    rollup sets sha224 sha384 to_number txid_current uuid_hash";
 /// and what anywhere.
 const NEW_NAMES: &str = "ctid pg_lsn xid8";
 

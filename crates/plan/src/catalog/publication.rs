@@ -19,8 +19,6 @@ pub struct Publication {
     pub name: String,
     pub is_for_all_tables: bool,
     pub actions: Vec<Action>,
-    /// Its tables may have a retention column, although no deletes are sent for the rows that expire.
-    pub accepts_retention: bool,
 }
 
 /// What a table's definition says about the feed.
@@ -29,6 +27,9 @@ pub struct Publishing {
     /// `REPLICA IDENTITY FULL`.
     pub has_full_identity: bool,
     pub publications: Vec<Arc<Publication>>,
+    /// It may be published with a retention column, although no deletes are sent for the rows that expire.
+    /// This is the table's to say, since `pg_dump` keeps any parameter of a table, but no new one of a publication.
+    pub retires_silently: bool,
 }
 
 impl Table {
@@ -67,19 +68,18 @@ impl Catalog {
             table.publishing.publications =
                 self.publications().filter(|it| it.is_for_all_tables).cloned().collect();
         }
-        match table.publishing.publications.iter().find(|it| !it.accepts_retention) {
-            Some(publication) if table.retention.is_some() => Err(error!(
+        if table.is_published() && table.retention.is_some() && !table.publishing.retires_silently {
+            let name = &table.name;
+            return Err(error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "publication \"{}\" does not accept table \"{}\" with a retention column",
-                publication.name,
-                table.name
+                "table \"{name}\" cannot both be published and have a retention column"
             )
             .with_detail(
                 "Rows that expire are not sent as deletes, so a key may be inserted twice.",
             )
-            .with_hint("Give the publication the option accept_retention.")),
-            _ => Ok(()),
+            .with_hint("To accept that, give the table the parameter retire_silently."));
         }
+        Ok(())
     }
 }
 

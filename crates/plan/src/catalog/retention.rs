@@ -61,9 +61,14 @@ impl Table {
 
     /// As `pg_class.reloptions` has them.
     pub fn options(&self) -> Option<Vec<String>> {
-        let column = format!("retention_column={}", self.columns[self.retention?.column].name);
+        let column = self.retention.map(|it| &self.columns[it.column].name);
         let from = self.retained_from().map(|it| it.to_text(&Context::default()));
-        Some([column].into_iter().chain(from.map(|it| format!("retain_from={it}"))).collect())
+        let all = [
+            column.map(|it| format!("retention_column={it}")),
+            from.map(|it| format!("retain_from={it}")),
+            self.publishing.retires_silently.then(|| "retire_silently=true".to_owned()),
+        ];
+        Some(Vec::from_iter(all.into_iter().flatten())).filter(|it| !it.is_empty())
     }
 
     /// A row that would be gone at once is refused, so that nobody takes it for stored.

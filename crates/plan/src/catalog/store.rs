@@ -371,16 +371,13 @@ mod tests {
     fn objects_of_the_feed() -> [Object; 3] {
         use crate::catalog::{Publication, Publishing, Role};
         let (name, actions) = ("p".to_owned(), vec![crate::replication::Action::Delete]);
-        let publication = Arc::new(Publication {
-            oid: 8,
-            name,
-            is_for_all_tables: true,
-            actions,
-            accepts_retention: false,
-        });
+        let publication = Arc::new(Publication { oid: 8, name, is_for_all_tables: true, actions });
         let mut table = Table::new("t".into(), Default::default());
-        table.publishing =
-            Publishing { has_full_identity: true, publications: vec![publication.clone()] };
+        table.publishing = Publishing {
+            has_full_identity: true,
+            publications: vec![publication.clone()],
+            retires_silently: false,
+        };
         let role = Role { can_replicate: true, ..codec::decode(b"\x04\x01r\x01\0\0\0").unwrap() };
         [Object::Publication(publication), Object::Table(table.into()), Object::Role(role.into())]
     }
@@ -406,7 +403,7 @@ mod tests {
     fn golden_bytes_of_publishing() {
         let [publication, table, role] = &objects_of_the_feed();
         assert_eq!(object_key(&publication.key()), b"\x01\x08\x01p");
-        assert_eq!(encode_object(publication), b"\x0d\x08\x01p\x01\x01\x02\0");
+        assert_eq!(encode_object(publication), b"\x0d\x08\x01p\x01\x01\x02");
         assert_eq!(
             encode_object(table),
             [&codec::encode(table)[..], b"\x01\x01\x01\x08\x01p\x01\x01\x02\0"].concat()

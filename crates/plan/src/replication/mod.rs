@@ -29,6 +29,9 @@ pub trait Slots: Send + Sync {
     /// It is past all commits that were acknowledged before the call.
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
 
+    /// It is like no other, and above all that were given before the call.
+    fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>>;
+
     fn create<'a>(
         &'a self,
         name: &'a str,

@@ -35,6 +35,8 @@ pub enum Order {
     Locate { reader: String, after: Link },
     /// Answered with a [`crate::Survey`]. Only from [`conclave_types::Level::V0_4`] on.
     Survey(crate::Reach),
+    /// Lists a reader of the cluster that this one was copied from, as broken, unless it is known. From the same level on.
+    Inherit(String),
 }
 
 /// Where a new reader would like to begin. If it cannot, it begins at the present.
@@ -89,6 +91,9 @@ impl Collector {
                 }
             }
             Order::Survey(reach) => Ok(codec::encode(&self.survey(reach).await?)),
+            Order::Inherit(reader) => {
+                self.change(|it| it.inherit(reader, self.now())).await.map(done)
+            }
             Order::Mark => Ok(codec::encode(&self.await_tick(true).await?)),
             Order::NoteBackup(instant) => {
                 self.change(|register| register.status.last_backup = Some(instant)).await.map(done)
@@ -105,8 +110,8 @@ impl Collector {
         self.await_state(|it| (it.register.spool.is_none() || it.live().is_some()).then_some(()))
             .await?;
         let changing = self.changing.lock().await;
-        let register = self.state.read(|state| state.register.clone());
-        let known = register.status.readers.get(&name);
+        let mut register = self.state.read(|state| state.register.clone());
+        let known = register.status.readers.get(&name).copied();
         if let Some(reader) = known.filter(|reader| !reader.is_broken) {
             return Ok(reader.link);
         } else if name.len() > NAME_BYTES_MAX {
@@ -116,7 +121,10 @@ impl Collector {
             return Err(Error::Refused(format!("the change stream has {count} readers already")));
         }
         let (spool, link) = match register.spool.zip(register.released()) {
-            None => self.begin(start, register.first_offset()).await?,
+            None => {
+                register.skip_to(self.now());
+                self.begin(start, register.first_offset()).await?
+            }
             Some((spool, released)) => {
                 let tip = self.state.read(|state| state.live().map(|live| live.tip.link));
                 let tip = tip.ok_or_else(|| for_now("the change stream is just beginning"))?;
@@ -128,9 +136,9 @@ impl Collector {
         };
         let (through, last_break) = (self.now(), known.and_then(|reader| reader.last_break));
         let reader = Reader { link, through, has_base: false, is_broken: false, last_break };
-        let add = |register: &mut super::Register| {
-            register.spool = Some(spool);
-            register.status.readers.insert(name, reader);
+        let add = |saved: &mut super::Register| {
+            (saved.version, saved.spool) = (register.version, Some(spool));
+            saved.status.readers.insert(name, reader);
         };
         self.change_with(&changing, add).await.map(|()| link)
     }

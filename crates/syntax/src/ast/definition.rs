@@ -26,11 +26,12 @@ pub struct CreateTable {
     pub retention: RetentionOptions,
 }
 
-/// A table's parameters `retention_column` and `retain_from`.
+/// A table's parameters `retention_column`, `retain_from` and `retire_silently`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RetentionOptions {
     pub column: Option<String>,
     pub from: Option<String>,
+    pub is_silent: Option<bool>,
 }
 
 /// `LIKE table`, with what it is to include.

@@ -155,6 +155,13 @@ impl Parser<'_> {
             let option = match name.as_str() {
                 "retention_column" => &mut retention.column,
                 "retain_from" => &mut retention.from,
+                "retire_silently" => {
+                    let flag = value.as_deref().map_or(Some(true), conclave_value::parse_bool);
+                    let message = format!("parameter \"{name}\" needs a Boolean value");
+                    let unfit = || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
+                    retention.is_silent = Some(flag.ok_or_else(unfit)?);
+                    continue;
+                }
                 _ => {
                     self.require_tuning(&name)?;
                     continue;
@@ -171,8 +178,13 @@ impl Parser<'_> {
     fn reset_parameters(&mut self) -> Result<AlterAction> {
         let given = self.option_list()?;
         let ends_retention = given.iter().any(|(name, _)| name == "retention_column");
+        let mut action = AlterAction::Tune(None);
         for (name, _) in &given {
             match name.as_str() {
+                "retire_silently" => {
+                    let options = RetentionOptions { is_silent: Some(false), ..Default::default() };
+                    action = AlterAction::SetRetention(options);
+                }
                 "retention_column" | "retain_from" if ends_retention => {}
                 "retain_from" => {
                     return Err(SqlError::new(
@@ -183,7 +195,7 @@ impl Parser<'_> {
                 _ => self.require_tuning(name)?,
             }
         }
-        Ok(if ends_retention { AlterAction::ResetRetention } else { AlterAction::Tune(None) })
+        Ok(if ends_retention { AlterAction::ResetRetention } else { action })
     }
 
     fn require_tuning(&self, name: &str) -> Result<()> {

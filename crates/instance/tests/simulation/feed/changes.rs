@@ -70,9 +70,9 @@ async fn small_changes(world: World) {
             "CREATE TABLE d AS SELECT id FROM q; CREATE TEMPORARY TABLE t AS TABLE d; DROP TABLE c",
             "III",
         ),
-        ("ALTER PUBLICATION f SET (accept_retention)", ""),
+        ("ALTER PUBLICATION f SET (publish = 'insert, update, delete, truncate')", ""),
         (
-            "CREATE TABLE aged (id int PRIMARY KEY, day int NOT NULL) WITH (retention_column = day)",
+            "CREATE TABLE aged (id int PRIMARY KEY, day int NOT NULL) WITH (retention_column = day, retire_silently)",
             "",
         ),
         ("INSERT INTO aged VALUES (1, 1), (2, 5)", "II"),
@@ -83,9 +83,22 @@ async fn small_changes(world: World) {
         compare(&cluster, &mut follower).await;
         assert_eq!(std::mem::take(&mut follower.replica.as_mut().unwrap().tags), tags, "{sql}");
     }
-    let refused =
-        ask(&mut connect(&cluster, 1).await.unwrap(), "CREATE PUBLICATION g FOR TABLE aged").await;
-    assert_eq!(code(&refused), Some("55000"));
+    // As `pg_dump` would make it again.
+    let dumped = "DO $$ BEGIN EXECUTE (SELECT format('CREATE TABLE twin (day int NOT NULL) WITH (%s)', array_to_string(reloptions, ','))
+        FROM pg_class WHERE relname = 'aged'); END $$";
+    for (sql, expected) in [
+        (dumped, None),
+        ("ALTER TABLE twin RESET (retire_silently)", Some("55000")),
+        ("ALTER TABLE twin SET (retire_silently = perhaps)", Some("22023")),
+        ("ALTER TABLE twin RESET (retention_column)", None),
+        ("ALTER TABLE twin SET (retention_column = day)", Some("55000")),
+        ("ALTER TABLE twin SET (retention_column = day, retire_silently = 'true')", None),
+        ("DROP PUBLICATION f; ALTER TABLE aged SET (retire_silently = off)", None),
+        ("CREATE PUBLICATION g FOR TABLE aged", Some("55000")),
+    ] {
+        let reply = ask(&mut connect(&cluster, 1).await.unwrap(), sql).await;
+        assert_eq!(code(&reply), expected, "{sql}");
+    }
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The feed: a slot that is read through a whole run of faults, and each of its rules where it matters most.
 
 mod changes;
+mod order;
+mod paths;
 mod slots;
 
 use conclave_bench::{Dialer, Target};

@@ -71,7 +71,7 @@ async fn a_slot_outlives_all_instances(world: World) {
     assert!(is_kept, "what was not confirmed is not kept");
     run(&cluster, 2, &increment(2)).await;
     compare(&cluster, &mut follower).await;
-    run(&cluster, 2, "SELECT count(*) FROM pg_replication_slot_advance('f', 'FFFF/0')").await;
+    run(&cluster, 2, "SELECT count(*) FROM pg_replication_slot_advance('f', 'FFFFFFFF/0')").await;
     assert_eq!(count_slots(&cluster, "confirmed_flush_lsn = pg_current_wal_lsn()").await, 1);
 }
 
@@ -222,10 +222,17 @@ fn nothing_of_the_feed_is_stored_before_the_upgrade_is_final() {
             "CREATE PUBLICATION f FOR ALL TABLES",
             "ALTER TABLE counts REPLICA IDENTITY FULL",
             "CREATE ROLE r REPLICATION",
+            "CREATE TABLE t (n bigint CHECK (n > 0::xid8))",
+            "CREATE TABLE t (n bigint DEFAULT txid_current())",
             "SELECT pg_create_logical_replication_slot('f', 'pgoutput')",
         ] {
             let reply = ask(&mut connection, sql).await;
-            assert!(reply.error.is_some_and(|(_, message)| message.contains("be final")), "{sql}");
+            assert!(
+                reply
+                    .error
+                    .is_some_and(|(code, message)| code == "55000" && message.contains("final")),
+                "{sql}"
+            );
         }
         assert_eq!(count_slots(&cluster, "true").await, 0);
     });
