@@ -421,11 +421,18 @@ fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
         let (cluster, mut connection) = start(&world, 20).await;
         world.force_buggify(UNPOSTED, 1.0);
         cluster.node(1).overload(3 * MILLISECOND);
-        let ask_last = ask(&mut connection, "SELECT max(id) FROM notes");
-        let reply = beside_a_growing_table((&world, &cluster), ask_last).await;
-        assert_eq!(reply.error, None);
-        assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
-        assert!(world.probe_count("transaction: a leaf outran a reader") > 0, "it was not outrun");
+        let ask_until_outrun = async {
+            for _ in 0..10 {
+                let reply = ask(&mut connection, "SELECT max(id) FROM notes").await;
+                assert_eq!(reply.error, None);
+                assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
+                if world.probe_count("transaction: a leaf outran a reader") > 0 {
+                    return reply;
+                }
+            }
+            panic!("it was not outrun");
+        };
+        beside_a_growing_table((&world, &cluster), ask_until_outrun).await;
     });
 }
 

@@ -71,13 +71,11 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
     });
 }
 
-/// Freeing takes many more steps than the `TRUNCATE` does, which is itself answered in time.
+/// Freeing takes many more steps than the `TRUNCATE` does.
 #[test]
 #[should_panic(expected = "the runs are still there")]
 fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
     simulate(0..2, |world| async move {
-        // A hub or a master that moved on a whim would make the `TRUNCATE` itself overdue.
-        world.configure(|settings| settings.buggify = false);
         let cluster = start(&world).await;
         let mut client = connect(&cluster, 1).await;
         client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
@@ -86,8 +84,8 @@ fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
         world.sleep(Duration::from_secs(5)).await;
         let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
         let before = deleted();
-        (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(800)));
         client.run("TRUNCATE t").await;
+        (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(800)));
         world.sleep(Duration::from_secs(10)).await;
         let in_time = deleted() > before;
         world.until(Duration::from_secs(120), || deleted() > before).await;
