@@ -14,7 +14,7 @@ or three links of 600 MB/s. So no rate would have done for one member.
 An errand can outlive its control node, and put an old block over a newer one after the next resync has passed. So that begins only once every member has ended its errand. The planted bug `ResyncOvertakesErrands` shows it.
 
 **A disk that was lost together with a member** was compared in full, since the member had made no will. That is every lost machine and every lost site. The mirrors already remember in which epoch each part was written,
-so it is now compared wherever they were written since the last epoch in which it was online. After weeks without an epoch that is still much.
+so it seemed enough to compare it wherever they were written since the last epoch in which it was online. [That was wrong](../bugs/a-write-straddles-an-epoch.md), and it is compared in full again.
 
 The simulator shows three disks each keeping its rate. No rate was measured on real devices.
 

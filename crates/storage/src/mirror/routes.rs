@@ -66,8 +66,6 @@ pub(super) struct Link {
     pub since: Epoch,
     /// When this member first saw it online, or else first saw it away.
     turned_at: Instant,
-    /// The last epoch in which this member saw it online.
-    online_in: Option<Epoch>,
     /// `None` while the disk is offline.
     pub client: Option<DataClient>,
     pub tracker: Tracker,
@@ -114,7 +112,7 @@ impl State {
 fn inherit_writes(
     (view, is_first_view): (&View, bool),
     disk: DiskId,
-    Link { tracker, online_in, since, .. }: &Link,
+    tracker: &Tracker,
     bequests: Option<Vec<Bequest>>,
 ) {
     match view.disks[&disk].behind {
@@ -122,12 +120,11 @@ fn inherit_writes(
         None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
         // It was online until the cold start, which replays whatever followed the last stamp.
         Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
-        Some(behind) => match (bequests, online_in.filter(|_| *since == behind.since)) {
-            (Some(bequests), _) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
-            _ if is_first_view => tracker.start_without_past(),
-            // They went together, as a machine or a site does, so there was no time for a will.
-            (None, Some(epoch)) => tracker.leave_to_the_mirrors(epoch),
-            (None, None) => tracker.lose_track(),
+        Some(_) => match bequests {
+            Some(bequests) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
+            None if is_first_view => tracker.start_without_past(),
+            // The mirrors cannot tell: a write may have reached them many epochs before it gave the disk up.
+            None => tracker.lose_track(),
         },
     }
 }
@@ -163,9 +160,7 @@ impl Disks {
             old.view.epoch <= view.epoch,
             "storage invariant 3: reads go back to an older view"
         );
-        let link = |(id, disk): (&DiskId, &Disk)| {
-            (*id, self.link(view.epoch, *id, disk, old.links.get(id)))
-        };
+        let link = |(id, disk): (&DiskId, &Disk)| (*id, self.link(*id, disk, old.links.get(id)));
         let links: BTreeMap<DiskId, Link> = view.disks.iter().map(link).collect();
         for removed in old.links.iter().filter(|(id, _)| !links.contains_key(id)) {
             removed.1.client.iter().for_each(DataClient::close);
@@ -173,7 +168,7 @@ impl Disks {
         if inherit {
             for (id, link) in &links {
                 let bequests = self.bequests.of_those_gone(&old.view, &view, *id);
-                inherit_writes((&view, old.links.is_empty()), *id, link, bequests);
+                inherit_writes((&view, old.links.is_empty()), *id, &link.tracker, bequests);
             }
         }
         self.bequests.forget_those_gone(&view);
@@ -186,7 +181,7 @@ impl Disks {
         Ok(())
     }
 
-    fn link(&self, epoch: Epoch, id: DiskId, disk: &Disk, old: Option<&Link>) -> Link {
+    fn link(&self, id: DiskId, disk: &Disk, old: Option<&Link>) -> Link {
         let in_group = disk.in_group();
         let mut client = old.and_then(|old| old.client.clone());
         // Closing fails the requests that wait for this disk, and they look for another way.
@@ -211,7 +206,6 @@ impl Disks {
         Link {
             state: disk.state,
             turned_at: unturned.map_or_else(|| self.runtime.now(), |old| old.turned_at),
-            online_in: is_online(disk.state).then_some(epoch).or(old.and_then(|old| old.online_in)),
             since: disk.since,
             client: in_group.then(|| client.unwrap_or_else(connect)),
             tracker: old.map_or_else(|| Tracker::new(self.grain), |old| old.tracker.clone()),

@@ -183,13 +183,6 @@ impl Tracker {
         self.0.update(|state| state.recent.before_joining = true);
     }
 
-    /// Notes that the disk was online when it was fenced in `epoch`, and may lack whatever its mirrors have had since.
-    pub fn leave_to_the_mirrors(&self, epoch: Epoch) {
-        self.rely_on(Stamp { epoch, count: 0 });
-        let changes = Changes { mirrored_since: Some(epoch), ..Changes::default() };
-        self.0.update(|state| state.recent.merge(&changes));
-    }
-
     /// Takes `bequest` for the writes of all who were gone before this member joined.
     pub fn inherit_past(&self, bequest: &Bequest) {
         self.rely_on(bequest.relied_on);

@@ -7,7 +7,7 @@ use conclave_disk::Event;
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Lane, catch_bug, simulate};
 use conclave_storage::Options;
-use conclave_types::{Level, NodeId};
+use conclave_types::{DiskId, Level, NodeId};
 
 use crate::mirrors::until_state;
 use crate::*;
@@ -100,7 +100,7 @@ fn an_errand_undoes_no_write_whichever_of_its_two_members_dies() {
 }
 
 #[test]
-fn a_disk_that_is_lost_with_a_member_is_not_compared_in_full() {
+fn a_disk_that_is_lost_with_a_member_gets_all_its_writes() {
     simulate(0..12, |world| async move {
         let cluster =
             Cluster::start(&world, Shape { nodes: 3, ..five_votes() }, testing::settings()).await;
@@ -116,7 +116,35 @@ fn a_disk_that_is_lost_with_a_member_is_not_compared_in_full() {
         write_block(&cluster.file(2, "file").await, world.random_in(0..blocks), 3).await;
         world.sleep(5 * SECOND).await;
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
-        assert!(has_gone_back || world.probe_count("storage: a disk was compared in full") == 0);
+        assert_mirrors_agree(&cluster).await;
+    });
+}
+
+/// The mirror takes a write before some epoch's fence, and the disk is still online in that epoch.
+#[test]
+fn a_write_that_straddles_an_epoch_is_copied_although_its_member_has_left_no_will() {
+    simulate(0..8, |world| async move {
+        world.heal();
+        let cluster =
+            Cluster::start(&world, Shape { nodes: 4, ..five_votes() }, testing::settings()).await;
+        make_file(&cluster, 1).await;
+        let (file, writer, disk) =
+            (cluster.file(3, "file").await, cluster.node(3), cluster.disk(7));
+        world.sleep(5 * SECOND).await;
+        world.cut_lane(&writer, &disk, Lane::DiskData);
+        let lose_the_disk = async {
+            world.sleep(SECOND / 50).await;
+            cluster.disk(5).kill();
+            until_state(&cluster, 5, DiskState::Offline, PATIENCE).await;
+            assert!(cluster.next_life(1).await.membership.view().is_online(DiskId(7)));
+            disk.kill();
+        };
+        tokio::join!(biased; write_block(&file, 0, 2), lose_the_disk);
+        // A change of members outdates the will.
+        writer.pause();
+        cluster.node(4).kill();
+        world.within(PATIENCE, cluster.members([1, 2])).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
         assert_mirrors_agree(&cluster).await;
     });
 }
