@@ -12,6 +12,9 @@ use crate::record::{Record, Token};
 /// Of a disk that was away for more forks than these, only the origin is compared.
 const FORKS_MAX: usize = 64;
 
+/// A fork with this epoch names the origin of a history that was given up. It outlasts all other forks.
+const GIVEN_UP: Epoch = Epoch(u64::MAX);
+
 /// The epochs at which a history may have parted from another, each with its proposer's token.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -35,14 +38,15 @@ impl Lineage {
         self.origin.get_or_insert(proposer);
         self.forks.push(Fork { epoch, proposer, last_stamp });
         if self.forks.len() > FORKS_MAX {
-            self.forks.remove(0);
+            let older_half = &self.forks[..FORKS_MAX / 2];
+            self.forks.remove(older_half.iter().position(|it| it.epoch != GIVEN_UP).unwrap_or(0));
         }
     }
 
-    /// Begins a history that is related to no other, and takes the place of this one. Its fork names the old origin.
-    pub fn break_away(&mut self, epoch: Epoch, origin: Token) {
+    /// Begins a history that is related to no other, and takes the place of this one.
+    pub fn break_away(&mut self, origin: Token) {
         let old = self.origin.replace(origin).expect("a formatted cluster has an origin");
-        self.fork(epoch, old, None);
+        self.fork(GIVEN_UP, old, None);
     }
 
     /// Whether this history has broken away from `other`. However many votes that has, it then never prevails.
@@ -119,6 +123,17 @@ mod tests {
 
         let held = [(DiskId(1), &plain), (DiskId(2), &later), (DiskId(3), &plain)];
         assert_eq!(prevailing(&held), Some(&plain));
+    }
+
+    #[test]
+    fn a_history_that_broke_away_prevails_after_any_number_of_forks() {
+        let old = next(&fixture::first_record(1, 3, &[]), Some(1));
+        let mut opened = next(&old, None);
+        opened.lineage.break_away(Token(2));
+        let last = (3..1000).fold(opened.clone(), |record, token| next(&record, Some(token)));
+        let held = [(DiskId(1), &old), (DiskId(2), &old), (DiskId(3), &last)];
+        assert!(prevailing(&held) == Some(&last) && last.is_related_to(&opened));
+        assert_eq!(last.lineage.forks.len(), FORKS_MAX);
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! The majority may have gone on without these disks, and nothing on them could show it. So this is never
 //! lossless. What it does promise is a database as of one moment: the disks that are kept were all current
-//! in their newest record, and their seats have the redo of every page that was written.
+//! in their newest record, and their seats have the redo of every page that was written. A seat that had only just
+//! come online may lack some. Only the logs show that, so it is recovery that refuses.
 //!
 //! No ballot can decide the new record, so it is simply put on those disks. It begins a history of its own, in which
 //! the others are strangers until they are blank (invariant 11). A cold start follows.
@@ -17,7 +18,8 @@ use conclave_types::{DiskId, Epoch, Level, NodeId};
 use crate::format::PATIENCE;
 use crate::observe::{Surveys, blank_or_old, find_disks, refuse_strangers};
 use crate::record::{Hindsight, Record, Token};
-use crate::{Config, DiskEvent, DiskState, Error, Event, MissingDisks, Reason, Timeline, View};
+use crate::{Config, DiskEvent, DiskState, Error, Event, MissingDisks, Reason};
+use crate::{Role, Timeline, View};
 
 /// So many epochs are skipped, so that the disks refuse the fences of a majority that was not stopped after all.
 const EPOCHS_SKIPPED: u64 = 10_000;
@@ -158,7 +160,8 @@ fn break_away(
     base.view.members.iter().for_each(|&it| record.evict(it, Reason::Left, Duration::ZERO));
     for &disk in base.view.disks.keys() {
         if !kept.contains(&disk) {
-            record.move_disk(disk, DiskState::Offline, DiskEvent::Silent);
+            // A server that the record names is not asked for its history, and this one may only be cut off.
+            record.move_disk(disk, DiskState::Offline, DiskEvent::Silent).boot = BootId::default();
         }
         let entry = record.view.disks.get_mut(&disk).expect("a successor has the same disks");
         if let Some(Survey { header, .. }) =
@@ -171,14 +174,17 @@ fn break_away(
         }
     }
     let voters = kept.iter().copied().filter(|&disk| base.view.has_online_seat(disk));
-    record.view.move_seats(&voters.collect());
+    record.view.keep_only_seats(&voters.collect());
     (record.former_vote_disks, record.former_mirror_sets) = Default::default();
     if !runtime.planted(Bug::OpenedSiteKeepsLineage) {
-        record.lineage.break_away(epoch, Token(id));
+        record.lineage.break_away(Token(id));
     }
-    // A cluster that is not the primary has made no commit that this could lose.
-    if record.view.demotion.is_none() {
-        record.view.timeline = Timeline { id, parent: Some(base.view.timeline.id), since: epoch };
-    }
+    let old = base.view.timeline;
+    record.view.timeline = match base.view.role() {
+        Role::Primary => Timeline { id, parent: Some(old.id), since: epoch },
+        // The majority may have been promoted, and have committed on the old one.
+        Role::Standby => Timeline { id, ..old },
+        Role::Demoted => old,
+    };
     record
 }

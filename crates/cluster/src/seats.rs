@@ -130,6 +130,14 @@ impl View {
         }
     }
 
+    /// For a minority that is opened. Its seats go on saying since when they have been sent every write.
+    pub(crate) fn keep_only_seats(&mut self, voters: &BTreeSet<DiskId>) {
+        let mut kept = self.vote_seats.clone();
+        kept.retain(|seat| voters.contains(&seat.disk));
+        self.move_seats(voters);
+        self.vote_seats.iter_mut().zip(kept).for_each(|(now, then)| now.changed = then.changed);
+    }
+
     /// Zones only add to what a write must reach, so no seat has moved.
     pub(crate) fn rezone_seats(&mut self, zones: Zones) {
         let before = self.seats();

@@ -60,6 +60,7 @@ pub(crate) async fn start(
 ) -> Result<Transmission> {
     let (tenure, runtime) = (Tenure::take(feed, name, pid).await?, feed.runtime());
     let progress = tenure.change(None, |slot| slot).await?.ok_or_else(not_serving)?;
+    tenure.break_if_forked().await?;
     let survey = feed.survey(Reach::AsItIs).await?;
     let missing = format!("Its client has confirmed {}.", progress.confirmed);
     match survey.status.readers.get(&Kind::Slot.reader(name)) {

@@ -35,6 +35,8 @@ pub(crate) struct Slot {
     pub is_lasting: bool,
     /// Absent while it is made or dropped.
     pub progress: Option<Progress>,
+    /// The one on which it was made. On any other, its client may have commits that the cluster lacks.
+    pub timeline: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,8 +189,9 @@ mod tests {
             User { founding_id: 9, member: codec::decode(&[1, 2]).unwrap(), pid: 3, token: 4 };
         let boundary = Boundary { link: Link::start_of(77), position: Lsn(5) };
         let progress = Progress { boundary, restart: Lsn(6), confirmed: Lsn(7) };
-        let slot = Slot { user: Some(user), is_lasting: true, progress: Some(progress) };
-        let stored = [1, 1, 9, 1, 2, 6, 4, 1, 1, 77, 0, 0, 5, 6, 7];
+        let slot =
+            Slot { user: Some(user), is_lasting: true, progress: Some(progress), timeline: 8 };
+        let stored = [1, 1, 9, 1, 2, 6, 4, 1, 1, 77, 0, 0, 5, 6, 7, 8];
         assert_eq!((key(SLOT_PREFIX, "s"), encode(&slot)), (b"\x0cs".into(), stored.into()));
         assert_eq!(decode("s", &stored).ok(), Some(slot));
     }

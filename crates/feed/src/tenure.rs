@@ -35,6 +35,10 @@ impl Feed {
         slot.user.filter(|it| it.founding_id == view.founding_id && !view.has_evicted(it.member))
     }
 
+    pub(crate) fn timeline(&self) -> u64 {
+        self.database.membership().view().timeline.id
+    }
+
     pub(crate) fn is_abandoned(&self, slot: &Slot) -> bool {
         !slot.is_lasting && self.user_of(slot).is_none()
     }
@@ -94,6 +98,14 @@ impl Feed {
             }
             return Ok(());
         }
+        for (name, _) in status.of_kind(Kind::Slot).filter(|it| !it.1.is_broken) {
+            if slots
+                .iter()
+                .any(|(own, it)| own == name && it.is_lasting && it.timeline != self.timeline())
+            {
+                Tenure::take(self, name, 0).await?.break_if_forked().await?;
+            }
+        }
         let readers = status.of_kind(Kind::Slot).map(|(name, _)| name);
         let mut names = Vec::from_iter(readers.filter(|name| slots.iter().all(|it| it.0 != *name)));
         names.extend(slots.iter().filter(|it| self.is_abandoned(&it.1)).map(|it| it.0.as_str()));
@@ -143,7 +155,8 @@ impl Tenure {
                 .with_hint("It must have 1 to 63 lower case letters, digits and underscores."));
         }
         let tenure = Self::new(feed, name, pid);
-        let new = Slot { user: Some(tenure.user), is_lasting: false, progress: None };
+        let timeline = feed.timeline();
+        let new = Slot { user: Some(tenure.user), is_lasting: false, progress: None, timeline };
         let reserving = feed.change_slot(name, None, move |feed, name, old| match old {
             Some(old) if !feed.is_abandoned(&old) => {
                 fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")
@@ -198,6 +211,17 @@ impl Tenure {
             Ok(Some(change(old.filter(|it| it.user == user).ok_or_else(not_serving)?)))
         });
         Ok(changing.await?.and_then(|slot| slot.progress))
+    }
+
+    /// A slot is lost once a minority has been opened.
+    pub async fn break_if_forked(&self) -> Result<()> {
+        let Self { feed, name, .. } = self;
+        let slots = feed.all_slots().await?;
+        if slots.iter().any(|(own, slot)| own == name && slot.timeline != feed.timeline()) {
+            let (reader, why) = (Some(Kind::Slot.reader(name)), conclave_stream::Break::Forked);
+            feed.order::<()>(name, Order::Break { reader, why }).await?;
+        }
+        Ok(())
     }
 
     pub async fn remove(&self) -> Result<()> {

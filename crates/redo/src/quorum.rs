@@ -92,7 +92,7 @@ impl Quorum {
     /// was written by the seating `since`.
     pub(crate) fn may_have_been_durable(&self, deny: SeatSet, since: Seating) -> bool {
         if self.is_minority_of(since) {
-            return self.those(|_| true) & !deny != 0;
+            return deny & self.steady_since(since) != self.those(|_| true);
         }
         let all_moved = self.those(|seat| seat.moved > since.epoch);
         // Each of these was a group by itself, until the seats came to span three.
@@ -128,15 +128,19 @@ impl Quorum {
     /// The same for a write that waits for every seat that is online.
     pub(crate) fn may_have_reached_all(&self, deny: SeatSet, since: Seating) -> bool {
         match self.is_minority_of(since) {
-            true => deny == 0,
+            true => deny & self.steady_since(since) == 0,
             false => self.in_any_history(deny, since, |have, online| have == online),
         }
     }
 
     /// Whether these seats are a [`Minority`](conclave_cluster::Minority) that has been opened since `then`. The operator
-    /// has given up what only the others had, so each of these is believed.
+    /// has given up what only the others had, so each of these is believed, unless it may have been away.
     fn is_minority_of(&self, then: Seating) -> bool {
         self.seats.len() < COPIES as usize && self.seats.len() < then.seats.into()
+    }
+
+    fn steady_since(&self, then: Seating) -> SeatSet {
+        self.those(|seat| seat.changed <= then.epoch)
     }
 
     /// Tries each liar, and each seat that has changed both as online and as offline.

@@ -1,11 +1,13 @@
 //! Most votes are lost for good, and the operator opens the site that is left.
 
-use conclave_cluster::{Error, Minority, Unopenable};
+use conclave_cluster::{Error, Minority, Published, Unopenable};
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Lane, Probe, Process, World, catch_bug, simulate};
+use conclave_types::DiskId;
 
+use crate::archive_rules::run;
 use crate::drains::{Clients, ask, connect, increment, start_as};
 use crate::run::{PATIENCE, SECOND};
 use crate::sites::{site, stretched};
@@ -122,13 +124,17 @@ fn a_site_that_was_left_behind_is_not_opened() {
     assert!(failure.contains("old pages would be served"), "{failure}");
 }
 
+/// Disks 5 to 9 only vote, and site 2 has 7 and 8.
+fn with_votes_apart() -> Layout {
+    let (vote_hosts, vote_sites) =
+        (vec![Layout::default().disk_hosts.remove(0); 5], vec![1, 1, 2, 2, 3]);
+    Layout { vote_hosts, vote_sites, ..stretched(2, 4) }
+}
+
 /// One seat of site 2 is away, and the other is late. The rest would make a quorum.
 async fn commit_while_a_site_is_late(world: World) {
     world.heal();
-    let (vote_hosts, vote_sites) =
-        (vec![Layout::default().disk_hosts.remove(0); 5], vec![1, 1, 2, 2, 3]);
-    let cluster =
-        start_as(&world, Layout { vote_hosts, vote_sites, ..stretched(2, 4) }, |_| {}).await;
+    let cluster = start_as(&world, with_votes_apart(), |_| {}).await;
     let mut connection = connect(&cluster, 1).await.unwrap();
     cluster.disk(7).kill();
     if world.seed() % 2 == 1 {
@@ -154,4 +160,113 @@ fn no_commit_passes_a_site_with_data_by() {
     simulate(0..4, commit_while_a_site_is_late);
     let failure = catch_bug(Bug::QuorumIgnoresZones, 0..4, commit_while_a_site_is_late);
     assert!(failure.contains("lacks a commit"), "{failure}");
+}
+
+async fn commit_without_site_2(cluster: &SimulatedCluster) {
+    cluster.world.partition(&all_but_site_2(cluster), &site(cluster, 2));
+    cluster.world.sleep(10 * SECOND).await;
+    run(cluster, 1, &increment(1)).await;
+}
+
+async fn stop_the_instances_and_open_site_2(cluster: &SimulatedCluster) {
+    let (world, config) = (&cluster.world, cluster.deployment.cluster_config(&Default::default()));
+    cluster.nodes().iter().for_each(Process::kill);
+    world.sleep(3 * SECOND).await;
+    let operator = world.process("operator");
+    world.partition(&all_but_site_2(cluster), std::slice::from_ref(&operator));
+    operator.start(move |runtime| {
+        let config = config.clone();
+        async move {
+            let minority = Minority::find(&runtime, &config).await.unwrap();
+            minority.open(&runtime, &config).await.unwrap();
+            std::future::pending().await
+        }
+    });
+    world.sleep(3 * SECOND).await;
+    cluster.node(2).revive();
+    assert_eq!(sum(cluster).await, 0);
+}
+
+/// Its client might go on from a position of the other history, and so pass over commits of this one.
+#[test]
+fn a_slot_is_lost_when_a_site_is_opened() {
+    simulate(0..2, |world| async move {
+        world.heal();
+        let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+        run(&cluster, 1, "CREATE PUBLICATION f FOR TABLE counts").await;
+        let mut follower = crate::feed::follower(&cluster);
+        follower.begin(1, 1).await.unwrap();
+        leave_only_the_disks_of_site_2(&cluster).await;
+        open(&cluster).await.unwrap();
+        cluster.node(2).revive();
+        assert_eq!(sum(&cluster).await, 0);
+        if world.seed() % 2 == 1 {
+            world.sleep(5 * SECOND).await;
+            let readers = cluster.stack(2).unwrap().stream.status().unwrap().readers;
+            assert!(readers["slot:f"].is_broken, "nothing tells the operator");
+        }
+        let ended = world.runtime().timeout(10 * SECOND, follower.follow(2, u64::MAX)).await;
+        let error = ended.expect("the slot goes on in another history").unwrap_err();
+        assert!(error.is("55000"), "{error}");
+        follower.begin(2, 2).await.unwrap();
+        run(&cluster, 2, &increment(1)).await;
+        world.within(PATIENCE, follower.compare(2)).await.unwrap();
+    });
+}
+
+/// The majority goes on for a while. Only its instance is then stopped, so its disk servers are those that the record names.
+#[test]
+fn disks_that_were_only_cut_off_are_kept_out_too() {
+    simulate(0..4, |world| async move {
+        world.heal();
+        let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+        let lost = all_but_site_2(&cluster);
+        commit_without_site_2(&cluster).await;
+        stop_the_instances_and_open_site_2(&cluster).await;
+        if world.seed() % 2 == 1 {
+            // The operator's word was wrong.
+            cluster.node(1).revive();
+            world.until(20 * SECOND, || cluster.has_loaded_catalog(1)).await;
+        }
+
+        world.heal();
+        world.sleep(20 * SECOND).await;
+        for instance in [2, 1] {
+            let view = cluster.stack(instance).unwrap().membership.view();
+            let is_back = view.group().any(|(disk, _)| lost.contains(&cluster.disk(disk.0)));
+            assert!(!is_back, "a lost disk was taken back");
+        }
+        assert_eq!(sum(&cluster).await, 0);
+    });
+}
+
+/// A seat is online before its rings are refilled. Until then it denies the commits that it has missed.
+#[test]
+fn a_seat_that_has_only_just_returned_does_not_cut_a_log_short_in_silence() {
+    simulate(0..4, |world| async move {
+        world.heal();
+        let cluster = start_as(&world, with_votes_apart(), |_| {}).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        [7, 8].iter().for_each(|&disk| cluster.disk(disk).kill());
+        world.sleep(2 * SECOND).await;
+        for _ in 0..20 {
+            assert_eq!(ask(&mut connection, &increment(1)).await.error, None);
+        }
+        let has_time = world.seed() >= 2;
+        let mut nodes = (!has_time).then(|| cluster.nodes());
+        world.observe(move |_, Published { view, .. }| {
+            let nodes = nodes.take_if(|_| view.has_online_seat(DiskId(8)));
+            nodes.iter().flatten().for_each(Process::cut_power);
+        });
+        cluster.disk(8).revive();
+        world.sleep(5 * SECOND).await;
+        assert_eq!(cluster.node(1).is_alive(), has_time);
+        leave_only_the_disks_of_site_2(&cluster).await;
+        open(&cluster).await.unwrap();
+        cluster.node(2).revive();
+        let is_in_doubt = || world.probe_count("redo: a log is damaged") > 0;
+        world.until(20 * SECOND, || is_in_doubt() || cluster.has_loaded_catalog(2)).await;
+        assert!(is_in_doubt() || sum(&cluster).await == 20, "a log was cut short in silence");
+        assert_eq!(is_in_doubt(), !has_time);
+    });
 }

@@ -32,7 +32,7 @@ fn follower_as(cluster: &SimulatedCluster, user: &str) -> Follower {
     Follower::new(&cluster.world.runtime(), Dialer::new(target).unwrap().into(), "f")
 }
 
-fn follower(cluster: &SimulatedCluster) -> Follower {
+pub fn follower(cluster: &SimulatedCluster) -> Follower {
     follower_as(cluster, &cluster.deployment.config.user)
 }
 
