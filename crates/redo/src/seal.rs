@@ -83,8 +83,6 @@ struct Poll {
     found: Option<(Frame, Bytes)>,
     holders: Vec<VoteSeat>,
     deny: SeatSet,
-    /// Some seat has not even a filler there.
-    has_zeros: bool,
 }
 
 struct Polls {
@@ -153,9 +151,6 @@ impl Search<'_> {
             | self.short_of(next, &beyond.quorum).await?;
         if beyond.quorum.may_have_been_durable(deny, seating) || end.lsn < self.cut.position {
             self.ring.runtime.probe("redo: too few deny the block after a log's end");
-            if beyond.blocks.first().is_some_and(|hole| hole.has_zeros) {
-                self.ring.runtime.probe("redo: a log's end is in doubt, and its filler is missing");
-            }
             let flaw = format!("block {next} may have been acknowledged, and no vote disk has it");
             let name = LogEnd::new(self.member, next);
             Doubt { name, flaw, has_failed_seat: beyond.has_failed_seat }
@@ -223,9 +218,6 @@ impl Search<'_> {
             Ok(Poll {
                 number,
                 found: block.and_then(|(_, block)| Some((Frame::of(number, &block)?, block))),
-                has_zeros: words.iter().flatten().any(|(word, block)| {
-                    *word == Testimony::CannotTell && block.iter().all(|byte| *byte == 0)
-                }),
                 holders: holders.map(|(seat, _)| *seat).collect(),
                 deny: who(Testimony::Denies)
                     | if damage_denies { who(Testimony::CannotTell) } else { 0 },

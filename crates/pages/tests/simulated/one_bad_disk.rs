@@ -242,6 +242,7 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     let at_risk = only_on(&rig, bad.0);
     let are_two_of_three = view.seats().len() == 3 && pair.iter().all(|disk| view.disks[disk].vote);
     let is_beyond_budget = damage != Damage::LostWrites && are_two_of_three;
+    let undamaged = cluster.drive(bad.0).snapshot();
     let mut machines = cluster.nodes();
     if world.chance(0.5) {
         damage.strike(&world, &cluster.drive(bad.0), earlier);
@@ -258,14 +259,13 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     machines.extend(world.chance(0.5).then(|| cluster.disk(away.0)));
     restart_at_random(&world, &machines).await;
     world.heal();
-    if world.runtime().timeout(PATIENCE / 2, rig.settled()).await.is_err() {
+    let has_stopped = stays_stopped(&rig).await;
+    if has_stopped && damage == Damage::LostWrites && are_two_of_three {
+        expect_to_lack_only_fillers(&rig, &cluster.drive(bad.0), undamaged).await;
+    } else if has_stopped {
         let doubts = ["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
-        // A lost filler leaves zeros, which is damage that shows.
-        let lacks_a_filler =
-            world.probe_count("redo: a log's end is in doubt, and its filler is missing") > 0;
         assert!(
-            (is_beyond_budget || are_two_of_three && lacks_a_filler)
-                && doubts.iter().any(|it| world.probe_count(it) > 0),
+            is_beyond_budget && doubts.iter().any(|it| world.probe_count(it) > 0),
             "the cluster has stopped"
         );
         return;
@@ -281,6 +281,54 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     cluster.nodes().iter().for_each(|node| drop(node.restart()));
     world.within(PATIENCE, rig.settled()).await;
     expect_all_pages_but(&rig, at_risk, is_beyond_budget).await;
+}
+
+async fn stays_stopped(rig: &Rig) -> bool {
+    rig.world.runtime().timeout(PATIENCE / 2, rig.settled()).await.is_err()
+}
+
+/// A lost filler leaves zeros. With one of three seats away, they look just like a commit that has rotted
+/// there, and that the last seat has dropped. Recovery must stop for that, and for no other lost write.
+async fn expect_to_lack_only_fillers(rig: &Rig, drive: &Drive, undamaged: Snapshot) {
+    let restart = || rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    let doubts = rig.world.probe_count("redo: too few deny the block after a log's end");
+    restart();
+    assert!(doubts > 0 && stays_stopped(rig).await, "the cluster has stopped");
+    let image = rig.world.drive("the undamaged image");
+    image.restore(undamaged);
+    for offset in fillers_on(&image) {
+        if drive.peek(offset, BLOCK_SIZE) == [0; BLOCK_SIZE][..] {
+            drive.poke(offset, &image.peek(offset, BLOCK_SIZE));
+        }
+    }
+    restart();
+    assert!(!stays_stopped(rig).await, "the cluster has stopped");
+}
+
+#[test]
+fn a_cluster_that_stops_for_lost_fillers_lacks_nothing_else() {
+    simulate(0..2, |world| async move {
+        let workload = Workload::new(300, 1, 5, 0);
+        let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
+        rig.run_clients();
+        rig.cluster.disk(1).kill();
+        world.sleep(2 * SECOND).await;
+        rig.cluster.node(2).cut_power();
+        let drive = rig.cluster.drive(3);
+        let undamaged = drive.snapshot();
+        fillers_on(&drive).into_iter().for_each(|offset| drive.poke(offset, &[0; BLOCK_SIZE]));
+        world.sleep(5 * SECOND).await;
+        world.heal();
+        assert!(stays_stopped(&rig).await);
+        expect_to_lack_only_fillers(&rig, &drive, undamaged).await;
+        rig.heal_and_verify().await;
+    });
+}
+
+fn fillers_on(drive: &Drive) -> Vec<u64> {
+    let is_filler = |block: &[u8]| block[4] == b'F' && block[..512] == block[512..1024];
+    let data = drive.used_blocks().into_iter().filter(|offset| *offset >= RESERVED_BYTES);
+    data.filter(|offset| is_filler(&drive.peek(*offset, BLOCK_SIZE))).collect()
 }
 
 async fn expect_all_pages_but(rig: &Rig, at_risk: BTreeSet<PageId>, is_beyond_budget: bool) {

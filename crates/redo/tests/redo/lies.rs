@@ -60,6 +60,21 @@ fn on_three_seats_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_i
     });
 }
 
+/// Nothing is lost, but the disks say just what they do in the test above.
+#[test]
+#[should_panic(expected = "the outcome is Stops")]
+fn known_issue_a_log_on_three_seats_outlasts_a_dropped_filler_while_one_is_away() {
+    simulate(0..1, |world| async move {
+        let mut scene = Scene::set(&world, 3).await;
+        scene.stop(&[3]).await;
+        let last = scene.commit(b"a payment").await;
+        scene.poke(2, scene.after(last), &ZEROS);
+        scene.kill_writer().await;
+        scene.bring_back(&[3]).await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
 #[test]
 fn a_dropped_commit_is_not_missed_after_a_restart_beside_blank_disks() {
     simulate(0..8, |world| async move {

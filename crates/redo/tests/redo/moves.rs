@@ -79,6 +79,21 @@ fn nor_does_one_that_dies_as_two_hosts_become_three() {
     }
 }
 
+/// The new seat is blank, and what the old one denies does not count.
+#[test]
+#[should_panic(expected = "the outcome is Stops")]
+fn known_issue_a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::set(&world, 3).await;
+        scene.stop(&[3]).await;
+        kill_the_writer_at_the_move(&scene);
+        scene.order_move(2, 11).await;
+        world.until(PATIENCE, || !scene.cluster.node(2).is_alive()).await;
+        scene.bring_back(&[3]).await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
 /// A commit follows the last look at the log. One seat drops it, the copies of others rot, and one is merely late.
 async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, writer_dies: bool) {
     let mut scene = Scene::set(&world, seats).await;
