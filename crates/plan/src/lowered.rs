@@ -8,7 +8,9 @@ use std::sync::Arc;
 use conclave_transaction::{Direction, Intent, LockMode};
 use conclave_value::{Collation, Result, Text, Type, Value};
 
-use crate::catalog::{Need, Oid, Path, Referrer, RoutineId, SchemaVersion, Table};
+use crate::catalog::{
+    Need, Oid, Path, Referrer, RoutineId, SchemaVersion, Table, encode_columns, has_null,
+};
 use crate::memory::Reservation;
 use crate::plan::{Expression, Operation, Slot};
 use crate::routine::Program;
@@ -197,10 +199,12 @@ pub struct PossibleRow {
     pub values: Vec<Register>,
 }
 
-/// Reads a row by a unique key, whose values are in their places in the row already.
+/// Reads a row by a unique key.
 pub struct Lookup {
     pub table: Arc<Table>,
     pub path: Path,
+    /// One for each column or expression of the path.
+    pub key: Box<[Register]>,
     pub row: Register,
     pub wanted: Vec<bool>,
     pub intent: Intent,
@@ -247,6 +251,15 @@ impl Step {
             | Self::Fetch(_, target) => Some(target),
             _ => None,
         }
+    }
+}
+
+impl Lookup {
+    /// Returns false if a part of the key is null, which equals nothing.
+    #[inline]
+    pub fn encode_key(&self, registers: &[Value], output: &mut Vec<u8>) -> bool {
+        encode_columns(&self.key, registers, output);
+        !has_null(&self.key, registers)
     }
 }
 

@@ -51,6 +51,11 @@ fn routine_cursors() {
 }
 
 #[test]
+fn lowering() {
+    compare(include_str!("cases/lowering.sql"));
+}
+
+#[test]
 fn tables() {
     compare(include_str!("cases/tables.sql"));
 }

@@ -335,17 +335,17 @@ impl<'m> Machine<'m, '_> {
     /// [`Self::find`], if that takes no wait and no index.
     #[inline]
     fn try_find(&mut self, lookup: &Lookup) -> Flow<Option<bool>> {
-        let (table, row) = (&lookup.table, &mut self.frame.slots[lookup.row..]);
+        let (table, registers) = (&lookup.table, &mut self.frame.slots[..]);
         let Work { transaction, key, .. } = &mut *self.executor.work;
         let is_simple = lookup.path == Path::Primary
             && !self.executor.is_loading
-            && table.encode_sought(Path::Primary, row, key)
+            && lookup.encode_key(registers, key)
             && key.len() <= KEY_LENGTH_MAX;
         let as_of = lookup.as_of.map(|it| self.points[it]);
         let found =
             if is_simple { transaction.try_get(table.tree_for(key), key, as_of) } else { None };
         if let Some(Some(value)) = found {
-            table.decode_wanted(key, value, &lookup.wanted, row)?;
+            table.decode_wanted(key, value, &lookup.wanted, &mut registers[lookup.row..])?;
         }
         Ok(found.map(|it| it.is_some()))
     }
@@ -353,9 +353,9 @@ impl<'m> Machine<'m, '_> {
     #[inline]
     async fn find(&mut self, lookup: &Lookup) -> Flow<bool> {
         let Lookup { ref table, path, row, intent, .. } = *lookup;
-        let (row, as_of) = (&mut self.frame.slots[row..], lookup.as_of.map(|it| self.points[it]));
         let mut key = take(&mut self.executor.work.key);
-        let mut is_found = table.encode_sought(path, row, &mut key);
+        let mut is_found = lookup.encode_key(&self.frame.slots, &mut key);
+        let (row, as_of) = (&mut self.frame.slots[row..], lookup.as_of.map(|it| self.points[it]));
         if is_found && path != Path::Primary {
             let entry = self.executor.get(table, table.tree_of(path), &key, intent, as_of).await?;
             is_found = entry.map(|row_key| row_key.clone_into(&mut key)).is_some();

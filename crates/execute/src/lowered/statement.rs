@@ -364,7 +364,9 @@ impl<'e, 'a> Lowering<'e, 'a> {
         require(scan.has_whole_keys() && !scan.skips_locked)?;
         let (table, path, width) = (&scan.table, scan.access.path, scan.table.width());
         let (mut keys, mut wanted) = (vec![Vec::new()], scan.wanted.clone());
-        for (choices, &column) in scan.access.equal.iter().zip(table.columns_of(path)) {
+        // An index on expressions has none.
+        let columns = table.columns_of(path);
+        for (position, choices) in scan.access.equal.iter().enumerate() {
             let (values, first) = match choices {
                 Choices::One(value) => (std::slice::from_ref(value), self.register(value)?),
                 Choices::List(values) if values.len() <= LIST_LENGTH_MAX => {
@@ -379,10 +381,12 @@ impl<'e, 'a> Lowering<'e, 'a> {
                 }
                 _ => return Err(Unfit::Instruction),
             };
-            let stored = table.columns[column].declared.base;
-            wanted[column] &= !values.iter().all(|value| stands_for(value.base(), stored));
+            if let Some(&column) = columns.get(position) {
+                let stored = table.columns[column].declared.base;
+                wanted[column] &= !values.iter().all(|value| stands_for(value.base(), stored));
+            }
             let extended = |key: Vec<_>| {
-                (first..first + values.len()).map(move |it| [&key[..], &[(column, it)]].concat())
+                (first..first + values.len()).map(move |it| [&key[..], &[it]].concat())
             };
             keys = keys.into_iter().flat_map(extended).collect();
         }
@@ -392,8 +396,10 @@ impl<'e, 'a> Lowering<'e, 'a> {
             self.row(|this, absent| {
                 let (row, table, wanted) =
                     (this.code.allocate(width), table.clone(), wanted.clone());
-                key.into_iter().for_each(|(column, value)| this.code.copy(row + column, value));
-                let lookup = Lookup { table, path, row, wanted, intent: scan.intent, as_of };
+                assert!(key.len() == table.key_length(path), "invariant L1: a key lacks a part");
+                columns.iter().zip(&key).for_each(|(column, &it)| this.code.copy(row + column, it));
+                let (key, intent) = (key.into(), scan.intent);
+                let lookup = Lookup { table, path, key, row, wanted, intent, as_of };
                 this.code.push(Step::Find(Box::new(lookup), absent));
                 this.statement.slots.extend(scan.row().zip(row..));
                 this.jump_unless_all(&scan.filter, absent)?;

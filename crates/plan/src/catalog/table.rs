@@ -608,12 +608,6 @@ impl Table {
         }
     }
 
-    /// The key of a unique `path` that these values would have. Returns false if one is null, which equals nothing.
-    pub fn encode_sought(&self, path: Path, row: &[Value], output: &mut Vec<u8>) -> bool {
-        encode_columns(self.columns_of(path), row, output);
-        !has_null(self.columns_of(path), row)
-    }
-
     pub fn check_types<'r>(&self, row: &'r [Value]) -> Result<TypedRow<'r>> {
         for (column, value) in self.columns.iter().zip(&row[..self.columns.len()]) {
             if !column.is_dropped {

@@ -18,6 +18,7 @@ const SCHEMA: &str = "
     CREATE TABLE b (a int REFERENCES a, k int, n int NOT NULL DEFAULT 1, s serial, PRIMARY KEY (a, k));
     CREATE TABLE c (id int PRIMARY KEY, gone int, name varchar(6) REFERENCES a (name) INITIALLY DEFERRED, n int);
     ALTER TABLE c DROP COLUMN gone; CREATE INDEX ON c (n);
+    CREATE UNIQUE INDEX ON a (upper(name)); CREATE UNIQUE INDEX ON b ((a + 1), k); CREATE UNIQUE INDEX ON c (name) WHERE n = 1;
     CREATE TABLE log (s serial, what text, twice int GENERATED ALWAYS AS (s * 2) STORED);
     INSERT INTO a SELECT g, 'n' || g, g, g FROM generate_series(0, 4) g;
     CREATE SEQUENCE turns; CREATE USER bank; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO bank;
@@ -76,6 +77,15 @@ const STATEMENTS: &[&str] = &[
     "SELECT id, n FROM a WHERE id = # AND n > #",
     "SELECT id, # FROM a WHERE name = 'n' || # LIMIT 1 FOR SHARE",
     "SELECT id, n FROM a WHERE id IN (#, #, #) ORDER BY id DESC FOR UPDATE",
+    "SELECT id, n FROM a WHERE upper(name) = 'N' || #",
+    "UPDATE a SET n = # WHERE upper(name) IN ('N1', 'N' || #) RETURNING id, n",
+    "DELETE FROM b WHERE a + 1 = # AND k = # RETURNING a, k",
+    "SELECT id, # FROM c WHERE name = 'n' || # AND n = 1",
+    "SELECT a, n FROM b WHERE (a, k) IN ((#, #), (#, 1))",
+    "SELECT id, n FROM a WHERE id = # OR name = 'n' || #",
+    "SELECT id, # FROM a WHERE name IS NULL",
+    "WITH RECURSIVE w (v) AS (SELECT # % 3 UNION SELECT v + 1 FROM w WHERE v < least(#, 4))
+        SELECT v, (SELECT max(v) FROM w) FROM w EXCEPT SELECT #, 4 ORDER BY 1",
     "SELECT id, 6 / n FROM a WHERE id IN (#, #)",
     "SELECT k, a.n FROM b JOIN a ON id = b.n WHERE b.a = # AND k = #",
     "SELECT id, # FROM a WHERE id = # FOR NO KEY UPDATE NOWAIT",
