@@ -36,7 +36,7 @@ The price of the choice is that a row's write still costs about 1,100 instructio
 The last three show no gain. Without LTO, decision 380 counted 32,000 for the transfer and 8,600 for the point read. Nothing was timed, and no misses of caches were counted.
 
 **A ledger that nothing was tuned to.** `wallets.sql` was written after the lowering, and gained only 13% from it. Six of its instructions were interpreted, and each paid about 6,000 for a copy of all variables, rows among them.
-They now get only those that they use (`Instruction::reads`). So its last column is no longer an untuned figure. Scans of ranges, aggregates and `FOREACH` still have no steps.
+They now get only those that they use (`Program::reads`). So its last column is no longer an untuned figure. Scans of ranges, aggregates and `FOREACH` still have no steps.
 
 **Wrong guesses.**
 - Joining copies into one step saved 100 instructions of a transfer, where 800 were expected. A copy costs 22 for its bounds and tags, and its dispatch only 10.

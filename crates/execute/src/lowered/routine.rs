@@ -297,11 +297,10 @@ impl Lowering<'_, '_> {
         if self.executor.reach().may_change_surroundings(&routines) {
             return Err(Unfit::Everything);
         }
-        let (mut reads, mut writes) =
-            (instruction.reads(), Vec::from_iter(instruction.targets().iter().map(|it| it.slot)));
-        reads
-            .iter_mut()
-            .for_each(|all| all.extend(program.records[position].iter().map(|it| it.0)));
+        let (reads, mut writes) = (
+            program.reads(position).map(BTreeSet::from_iter),
+            Vec::from_iter(instruction.targets().iter().map(|it| it.slot)),
+        );
         if let Instruction::Assign(slot, _) = instruction {
             writes.push(*slot);
         }

@@ -136,7 +136,7 @@ impl Binder<'_> {
             return Ok(self.read(&arguments.get(position).ok_or_else(missing)?.clone()));
         }
         let (slot, collation) = match self.variables {
-            Some(variables) => (variables.numbered.get(position).copied(), Collation::OfCall),
+            Some(variables) => (variables.read_numbered(position), Collation::OfCall),
             None => {
                 (Some(position).filter(|_| position < self.parameters.len()), Collation::Default)
             }

@@ -106,6 +106,8 @@ pub struct Uses {
     /// Once for each time that it is read or changed, through views too.
     pub tables: Vec<Arc<Table>>,
     pub routines: Vec<RoutineId>,
+    /// In a routine, the slots of those that it names.
+    pub variables: Vec<Slot>,
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     /// An index might serve it only if it spells out the same constants, which parameters do not.
@@ -208,6 +210,7 @@ impl Uses {
         self.rights.forbidden = self.rights.forbidden.take().or(other.rights.forbidden);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);
+        self.variables.extend(other.variables);
         self.nesting = self.nesting.max(other.nesting);
         self.scans |= other.scans;
         self.locks_rows |= other.locks_rows;

@@ -193,7 +193,7 @@ impl Compiler<'_> {
         self.program.memory_bytes += binder.memory_bytes();
         let (slot_count, uses) = binder.finish();
         self.program.slot_count = self.program.slot_count.max(slot_count);
-        self.uses.add(uses);
+        self.uses.add(Uses { variables: self.variables.take_named(), ..uses });
         bound.unwrap_or_else(|error| Expression::failure(unplaced(error), Type::Text))
     }
 
@@ -439,7 +439,7 @@ impl Compiler<'_> {
         }
         self.require_room()?;
         let binder = || Binder::in_routine(self.catalog, &self.variables);
-        let plan = match is_loop {
+        let mut plan = match is_loop {
             true => match binder().plan_loop(statement, false)? {
                 plan if Self::needs_locks_of_cursor(&plan) => {
                     binder().plan_loop(statement, true)?
@@ -456,6 +456,7 @@ impl Compiler<'_> {
         if plan.writes() && !self.routine.volatile {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
         }
+        plan.uses.variables = self.variables.take_named();
         Ok(Arc::new(plan))
     }
 

@@ -1,5 +1,7 @@
 //! The variables that are in scope at a point of a routine.
 
+use std::collections::BTreeSet;
+
 use conclave_types::HashMap;
 use conclave_value::{Collation, DeclaredType, Result, SqlError, Type, Value, fuel};
 use parking_lot::Mutex;
@@ -19,13 +21,15 @@ pub struct Variables {
     /// One for each slot in use.
     types: Vec<Type>,
     /// Where `$1`, `$2` and so on are.
-    pub numbered: Vec<Slot>,
+    pub(super) numbered: Vec<Slot>,
     /// A name that is also a column's means the column, as in a routine written in SQL.
     pub yield_to_columns: bool,
     /// The records that the next instruction has been found to get with other fields than the text gives.
     pub(super) found: Vec<Record>,
     /// The records that the next instruction reads: their slots, and the shapes that it expects.
     pub(super) reads: Mutex<Vec<(Slot, i64)>>,
+    /// The slots in all that the binder has been given for its statement or expression.
+    named: Mutex<BTreeSet<Slot>>,
 }
 
 pub(super) struct Entry {
@@ -247,6 +251,23 @@ impl Variables {
         record
     }
 
+    /// Every value passes through here on its way to the binder.
+    fn noted(&self, value: Expression) -> Expression {
+        let mut named = self.named.lock();
+        value.visit(&mut |part| named.extend(part.as_slot()));
+        value
+    }
+
+    /// Must follow the binding of each statement or expression.
+    pub(super) fn take_named(&self) -> Vec<Slot> {
+        Vec::from_iter(std::mem::take(&mut *self.named.lock()))
+    }
+
+    /// The slot of `$1` for 0, and so on.
+    pub(crate) fn read_numbered(&self, position: usize) -> Option<Slot> {
+        self.numbered.get(position).copied().inspect(|&slot| _ = self.named.lock().insert(slot))
+    }
+
     /// A field of the record or the row that has this name, in the block of this `label` if there is one.
     pub(crate) fn read_field(
         &self,
@@ -254,11 +275,12 @@ impl Variables {
         row: &str,
         name: &str,
     ) -> Option<Result<Expression>> {
-        match self.find(label, row)? {
-            Kind::Record(record) => Some(self.as_read(record).field(row, name)),
-            Kind::Cursor(_) => None,
-            Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name)),
-        }
+        let value = match self.find(label, row)? {
+            Kind::Record(record) => self.as_read(record).field(row, name),
+            Kind::Cursor(_) => return None,
+            Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name))?,
+        };
+        Some(value.map(|it| self.noted(it)))
     }
 
     /// The value of a variable or of a record's field, if the name means one.
@@ -266,13 +288,14 @@ impl Variables {
         if let Some(field) = qualifier.and_then(|row| self.read_field(None, row, name)) {
             return Some(field);
         }
-        Some(match self.find(qualifier, name)? {
+        let value = match self.find(qualifier, name)? {
             Kind::Scalar(scalar) => {
                 Ok(scalar.value().collated(scalar.declared.collation().max(Collation::OfCall)))
             }
             Kind::Record(record) => self.as_read(record).whole(name),
             Kind::Cursor(_) => Err(SqlError::unsupported("a cursor as a value")),
-        })
+        };
+        Some(value.map(|it| self.noted(it)))
     }
 
     /// For `record.*`.
@@ -282,12 +305,18 @@ impl Variables {
             Kind::Cursor(_) => return None,
             Kind::Scalar(row) => {
                 return Some(
-                    bind::fields(&row.value())?.into_iter().map(|(a, b)| (b, a)).collect(),
+                    bind::fields(&self.noted(row.value()))?
+                        .into_iter()
+                        .map(|(a, b)| (b, a))
+                        .collect(),
                 );
             }
         };
-        let values =
-            record.scalars().ok()?.into_iter().map(|field| record.guarded(name, field.value()));
+        let values = record
+            .scalars()
+            .ok()?
+            .into_iter()
+            .map(|field| self.noted(record.guarded(name, field.value())));
         Some(values.zip(record.fields.iter().map(|field| field.name.clone())).collect())
     }
 }
