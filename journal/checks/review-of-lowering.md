@@ -13,5 +13,7 @@
 **Changed without a bug.** An interpreted instruction gets only the variables that it reads, and any other is null. They were found by a walk over its plan, which the next new field of a node would have
 escaped unseen. Now `Variables` notes each slot that it hands to the binder, and nothing walks a plan. So windows, recursions and spools no longer get all variables either.
 
+**A lucky test.** With more shapes of statements, the drawn comparison no longer noticed the planted `LoweredStatementSeesItsChanges`: none of its fixed statements showed it. The first one now does.
+
 **Only read:** races of a kept form with DDL or a `REVOKE` of another session; when an inlined `SECURITY DEFINER` call is excused; what the feed is given; retention; tables that are split into ranges.
 Locks are compared only by `simulation/lowering.rs`.

@@ -73,6 +73,7 @@ const CONDITIONS: &[&str] = &[
 ];
 
 const STATEMENTS: &[&str] = &[
+    "SELECT bump(2), (SELECT n::int FROM a WHERE id = 2)",
     "SELECT #, #",
     "SELECT id, n FROM a WHERE id = # AND n > #",
     "SELECT id, # FROM a WHERE name = 'n' || # LIMIT 1 FOR SHARE",
