@@ -274,6 +274,7 @@ mod tests {
             let mut changes = vec![Vec::new()];
             let size = edit_in_place(&old, &edits, &PlainRows, &mut changes[0]);
             assert_eq!(edit_in_place(&old, &edits, &NoRows, &mut Vec::new()), size);
+            assert_eq!(edit_in_place(&old, &edits, &WithOldValues, &mut Vec::new()), size);
             if size.is_none() {
                 let split = Split::new(node, &edits, &PlainRows, None);
                 let pages = vec![PageId(9); split.piece_count()];
@@ -321,6 +322,51 @@ mod tests {
                 }
                 prop_assert_eq!(low, None);
                 prop_assert_eq!(held, Vec::from_iter(model.clone()));
+            }
+        }
+    }
+
+    /// As the catalog's rows are logged.
+    struct WithOldValues;
+
+    impl Describe for WithOldValues {
+        fn describe(&self, edited: &crate::Edited) -> Option<crate::Meaning> {
+            PlainRows.describe(edited).map(|it| crate::Meaning { logs_old: true, ..it })
+        }
+    }
+
+    proptest! {
+        /// Release 0.3 replays these steps in the long way.
+        #[test]
+        fn resizing_and_cutting_off_leave_the_bytes_of_the_long_way(
+            batches in vec(batch(), 1..6),
+            length in prop_oneof![0..40usize, 120..136usize, 0..1000usize],
+        ) {
+            let value = vec![7; length];
+            for old in batches.iter().fold(empty_level(), apply_batch) {
+                let node = Node::new(&old);
+                for index in 0..node.count() {
+                    let (cell, mut short, mut long) = (node.cell(index), old, old);
+                    node::remove(&mut long, index);
+                    let fits = node::try_insert(&mut long, index, cell.suffix, &value);
+                    prop_assert_eq!(node::replace(&mut short, index, &value), fits);
+                    if fits.is_some() && length != cell.value.len() {
+                        prop_assert!(short[HEADER_SIZE..] == long[HEADER_SIZE..]);
+                        prop_assert_eq!(Node::new(&short).size(), Node::new(&long).size());
+                    }
+
+                    let high = node.entry(index).0.to_vec();
+                    if index > 0 {
+                        let (next, mut short, mut long) = ((&high[..], PageId(5)), old, [0; BODY_SIZE]);
+                        let shape = Shape { next: Some(next), ..node.shape() };
+                        let fits = shape.size(node.entries().take(index)) <= BODY_SIZE;
+                        prop_assert_eq!(node::cut_off(&mut short, index, next).is_some(), fits);
+                        if fits {
+                            node::build(&mut long, shape, node.entries().take(index));
+                            prop_assert!(short == long);
+                        }
+                    }
+                }
             }
         }
     }
