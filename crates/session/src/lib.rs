@@ -721,6 +721,14 @@ impl Session {
         matches!(self.state, State::Open(..))
     }
 
+    /// Whether its end would take something from its client, even between transactions.
+    pub fn has_belongings(&self) -> bool {
+        !self.identity.locks.is_empty()
+            || self.identity.tenancy.lock().is_some()
+            || !self.identity.held_cursors.is_empty()
+            || !self.configuration.channels.is_empty()
+    }
+
     /// Lets go of an evicted engine, so that its memory is freed. The transaction that was open
     /// fails with 57P03 at its next statement.
     pub fn release_engine(&mut self) {

@@ -240,6 +240,10 @@ impl Connection {
             .with_hint("Nothing that is unanswered has been run. Connect again.")),
             Welcome::All => Ok(()),
             Welcome::Shed | Welcome::InTransaction if self.session.holds_engine() => Ok(()),
+            // An idle client does not look at its socket, and would go on believing that it has its locks.
+            Welcome::Shed if self.session.has_belongings() || self.socket.replication.is_some() => {
+                Ok(())
+            }
             Welcome::Shed => Err(SqlError::new(
                 SqlState::ADMIN_SHUTDOWN,
                 "terminating connection because this instance is a busy home",

@@ -1,5 +1,6 @@
 //! Tenants in shared tables, on homes of their own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ use conclave_instance::{Settings, Stop};
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::{Task, Watched};
 use conclave_simulator::{World, simulate};
+use conclave_transaction::testing::drain;
+use conclave_transaction::{Cursor, Direction, Intent};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -40,6 +43,8 @@ fn any_instances_may_die_while_ranges_move_and_are_flushed() {
 
 const INSTANCES: u16 = 5;
 const TENANTS: i64 = 10;
+/// It outlasts a silent member's eviction, although here each commit takes a block of its own.
+const LOG_BYTES: u64 = 8 << 20;
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (tenant int, id int, paid bigint, got bigint, PRIMARY KEY (tenant, id));
@@ -78,11 +83,18 @@ impl Bank {
         world: &World,
         vary: fn(&mut conclave_routing::Settings),
     ) -> (Self, Vec<Task<()>>) {
+        Self::open_with_logs_of(world, LOG_BYTES, vary).await
+    }
+
+    async fn open_with_logs_of(
+        world: &World,
+        log_bytes: u64,
+        vary: fn(&mut conclave_routing::Settings),
+    ) -> (Self, Vec<Task<()>>) {
         world.configure(|settings| settings.buggify = false);
         let mut settings = Settings::varied(world, 2048);
         settings.pages = conclave_pages::testing::Setup::small(2048).pages;
-        // No log is cut while a member is paused, and here each commit takes a block of its own.
-        settings.pages.redo.capacity_bytes = 8 << 20;
+        settings.pages.redo.capacity_bytes = log_bytes;
         (settings.routing.split_rate, settings.routing.standby) = (Some(50), StandbyPolicy::Always);
         (settings.tree.spare_pages, settings.tree.batch_pages) = (32, 16);
         settings.compaction.delta_bytes = 16 << 10;
@@ -171,6 +183,31 @@ impl Bank {
             .await
     }
 
+    /// Those of whose accounts it is the home of most.
+    async fn tenants_of(&self, instance: u16) -> BTreeSet<i64> {
+        let stack = self.cluster.stack(instance).unwrap();
+        let mut names = stack.engine.names_of_trees().into_iter();
+        let (tree, _) = names.find(|it| it.1 == "accounts").unwrap();
+        let mut reader = stack.database.begin();
+        reader.use_snapshot().await.unwrap();
+        let all = Cursor::new(tree, &[], None, Direction::Forward, Intent::Read);
+        let rows = drain(&mut reader, all, 500).await.unwrap();
+        let is_own = |key: &[u8]| stack.router.other_owner(tree, key).is_none();
+        let tenants = (0..).zip(rows.chunks(50));
+        tenants
+            .filter(|(_, rows)| rows.iter().filter(|it| is_own(&it.0)).count() > 25)
+            .map(|it| it.0)
+            .collect()
+    }
+
+    async fn strike(&self, victim: u16, failure: Failure) {
+        match failure {
+            Failure::Kill => self.cluster.node(victim).kill(),
+            Failure::Pause => self.cluster.node(victim).pause(),
+            Failure::Drain => self.cluster.stop(victim, Stop::Drain).await,
+        }
+    }
+
     /// Checks the books, and returns how many outcomes were unknown.
     async fn close(&self, clients: Vec<Task<()>>) -> i64 {
         let world = &self.cluster.world;
@@ -229,36 +266,180 @@ fn tenants_get_homes_that_commit_and_flush_their_ranges_until_they_pay_each_othe
     ]);
 }
 
+#[derive(Clone, Copy)]
+enum Failure {
+    Kill,
+    Pause,
+    Drain,
+}
+
+const FAILURES: [Failure; 3] = [Failure::Kill, Failure::Pause, Failure::Drain];
+
+async fn a_home_of_ranges_fails(world: World, failure: Failure, log_bytes: u64) {
+    let (bank, clients) = Bank::open_with_logs_of(&world, log_bytes, |_| ()).await;
+    bank.spread().await;
+    world.sleep(4 * SECOND).await;
+    let victim = bank.spread().await[world.seed() as usize % 2].instance.0;
+    let own = bank.tenants_of(victim).await;
+    assert!((1..=4).contains(&own.len()), "it has {own:?}");
+    bank.waits.lock().clear();
+    bank.strike(victim, failure).await;
+    world.sleep(3500 * MILLISECOND).await;
+    let earlier = bank.waits.lock().len();
+    world.sleep(500 * MILLISECOND).await;
+    let waits = bank.waits.lock().clone();
+    let long = waits.iter().filter(|it| it.0 != victim && it.2 >= 100 * MILLISECOND);
+    let held_up = BTreeSet::from_iter(long.map(|it| it.1));
+    assert!(held_up.is_subset(&own), "other homes' tenants waited: {held_up:?}, for {own:?}");
+    // A payment that is still waiting is not among those.
+    let paying = BTreeSet::from_iter(waits[earlier..].iter().map(|it| (it.0, it.1)));
+    for instance in (1..=INSTANCES).filter(|&it| it != victim) {
+        assert!((0..TENANTS).all(|it| paying.contains(&(instance, it))), "only {paying:?} pay");
+    }
+    bank.homes_when(0, |homes| homes.len() == usize::from(INSTANCES) - 1).await;
+    bank.cluster.node(victim).restart();
+    world.heal_and_demand(PATIENCE, bank.spread()).await;
+    bank.close(clients).await;
+}
+
 #[test]
 fn a_home_of_ranges_that_fails_holds_up_only_its_own_tenants() {
-    simulate(0..6, |world| async move {
-        let (bank, clients) = Bank::open(&world, |_| ()).await;
-        bank.spread().await;
-        world.sleep(4 * SECOND).await;
-        let home = bank.spread().await.remove(world.seed() as usize % 2);
-        let (victim, (own, all)) = (home.instance.0, home.groups[0].ranges.unwrap());
-        // A range may have two tenants.
-        let own = own + TENANTS as usize - all;
-        assert!(own <= 4, "{home:?}");
-        bank.waits.lock().clear();
-        match world.seed() % 3 {
-            0 => bank.cluster.node(victim).kill(),
-            1 => bank.cluster.node(victim).pause(),
-            _ => bank.cluster.stop(victim, Stop::Drain).await,
-        }
-        world.sleep(4 * SECOND).await;
-        let waits = bank.waits.lock().clone();
-        let was_held_up = |&tenant: &i64| {
-            waits.iter().any(|it| it.0 != victim && it.1 == tenant && it.2 >= 100 * MILLISECOND)
-        };
-        let held_up = Vec::from_iter((0..TENANTS).filter(was_held_up));
-        assert!(held_up.len() <= own, "{held_up:?} waited for {home:?}");
-        bank.homes_when(0, |homes| homes.len() == usize::from(INSTANCES) - 1).await;
-        bank.cluster.node(victim).restart();
-        world.heal_and_demand(PATIENCE, bank.spread()).await;
-        bank.close(clients).await;
+    simulate(0..6, |world| {
+        a_home_of_ranges_fails(world.clone(), FAILURES[world.seed() as usize % 3], LOG_BYTES)
     })
     .assert_reached(&["placement: a division was inherited", "placement: another home drained"]);
+}
+
+/// No checkpoint ends while a member is silent, so no log is cut.
+#[test]
+#[should_panic(expected = "other homes' tenants waited")]
+fn known_issue_a_silent_home_holds_up_no_others_whose_logs_are_small() {
+    simulate(0..6, |world| a_home_of_ranges_fails(world, Failure::Pause, LOG_BYTES / 2));
+}
+
+/// Other homes still hold passes of the old term then. Every other lock outlasts the time after which a domain is idle.
+#[test]
+fn a_row_lock_holds_that_is_taken_just_as_its_domain_is_vacated() {
+    const VACATED: &str = "locks: vacated an idle domain";
+    simulate(0..3, |world| async move {
+        let (bank, clients) = Bank::open(&world, |it| it.always_divide = true).await;
+        bank.spread().await;
+        for round in 0..8 {
+            let any = || 1 + world.random_in(0..INSTANCES.into()) as u16;
+            let mut clerk = connect(&bank.cluster, any()).await.unwrap();
+            let mut rival = connect(&bank.cluster, any()).await.unwrap();
+            let count = world.probe_count(VACATED);
+            world.until(5 * SECOND, || round == 0 || world.probe_count(VACATED) > count).await;
+            world.sleep(world.random_duration(Duration::ZERO..4 * MILLISECOND)).await;
+            let tenant = world.random_in(0..TENANTS as u64);
+            let read = format!("SELECT paid FROM accounts WHERE tenant = {tenant} ORDER BY id");
+            let locked = ask(&mut clerk, &format!("BEGIN; {read} FOR UPDATE")).await;
+            assert_eq!((code(&locked), locked.results.concat().len()), (None, 50));
+            world.sleep([200, 1700][round % 2] * MILLISECOND).await;
+            let refused = ask(&mut rival, &format!("{read} FOR UPDATE NOWAIT")).await;
+            assert_eq!(code(&refused), Some("55P03"));
+            assert_eq!(ask(&mut rival, &read).await.results.concat(), locked.results.concat());
+            assert_eq!(ask(&mut clerk, "COMMIT").await.error, None);
+        }
+        assert_eq!(bank.close(clients).await, 0);
+    });
+}
+
+/// Its key is costly enough to be sent along with a chain. A call that ran twice would find it taken.
+const TURNS: &str = "
+    CREATE TABLE turns (tenant int, name text, line bigint, turn bigint, PRIMARY KEY (tenant, name));
+    CREATE PROCEDURE take_turn(own bigint, l bigint, t bigint) LANGUAGE plpgsql AS $$
+    BEGIN
+        UPDATE accounts SET got = got + 1 WHERE tenant = own AND id = t % 50;
+        UPDATE accounts SET got = got - 1 WHERE tenant = own AND id = l % 50;
+        INSERT INTO turns VALUES (own, md5(l::text || '/' || t::text), l, t);
+    END $$";
+
+/// The numbered calls of one connection.
+#[derive(Clone, Copy, Debug, Default)]
+struct Line {
+    sent: i64,
+    committed: i64,
+    /// Later calls may commit after one that was refused.
+    was_refused: bool,
+}
+
+async fn keep_taking_turns(bank: Bank, instance: u16, lines: Arc<Mutex<Vec<Line>>>) {
+    let world = &bank.cluster.world;
+    'lines: while !bank.habits.get().is_closed {
+        world.sleep(100 * MILLISECOND).await;
+        let Ok(mut connection) = connect(&bank.cluster, instance).await else { continue };
+        let number = lines.lock().len();
+        lines.lock().push(Line::default());
+        let mut line = Line::default();
+        loop {
+            while line.sent < line.committed + 8 && !bank.habits.get().is_closed {
+                let tenant = world.random_in(0..TENANTS as u64) as i64;
+                for _ in 0..world.random_in(1..4) {
+                    line.sent += 1;
+                    let arguments = [tenant, number as i64, line.sent];
+                    connection.queue(&[Statement::new("CALL take_turn($1, $2, $3)", &arguments)]);
+                }
+            }
+            lines.lock()[number] = line;
+            if line.committed == line.sent {
+                return;
+            }
+            match connection.reply().await.as_ref().map(code) {
+                Ok(None) => line.committed += 1,
+                Ok(Some("57P03")) => break lines.lock()[number].was_refused = true,
+                Ok(Some(DRAINED)) => break lines.lock()[number].sent = line.committed,
+                Ok(Some("08007")) | Err(_) => continue 'lines,
+                Ok(Some(code)) => panic!("a call failed with {code}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn the_calls_of_a_pipeline_commit_once_and_in_order_while_their_homes_fail() {
+    const COUNTS: &str = "SELECT line, count(*), max(turn) FROM turns GROUP BY line";
+    simulate(0..6, |world| async move {
+        let (bank, mut clients) = Bank::open(&world, |it| it.always_divide = true).await;
+        assert_eq!(ask(&mut connect(&bank.cluster, 1).await.unwrap(), TURNS).await.error, None);
+        let lines = Arc::<Mutex<Vec<Line>>>::default();
+        clients.extend((1..=INSTANCES).map(|instance| {
+            world.runtime().spawn_owned(keep_taking_turns(bank.clone(), instance, lines.clone()))
+        }));
+        let victim = bank.spread().await[world.seed() as usize % 2].instance.0;
+        let mut auditor = connect(&bank.cluster, victim % INSTANCES + 1).await.unwrap();
+        let mut seen = Vec::new();
+        let mut audit = async || {
+            let reply = ask(&mut auditor, COUNTS).await;
+            assert_eq!(reply.error, None);
+            seen.extend(reply.results.concat());
+            reply.results.concat()
+        };
+        for round in 0..8 {
+            if round == 4 {
+                bank.strike(victim, FAILURES[world.seed() as usize % 3]).await;
+                world.sleep(4 * SECOND).await;
+            }
+            audit().await;
+        }
+        bank.cluster.node(victim).restart();
+        bank.close(clients).await;
+        let (last, lines) = (audit().await, lines.lock().clone());
+        for row in seen {
+            let line = lines[row[0] as usize];
+            assert!(row[1] == row[2] || line.was_refused, "a call overtook another: {row:?}");
+        }
+        for (number, line) in (0..).zip(lines) {
+            let count = last.iter().find(|row| row[0] == number).map_or(0, |row| row[1]);
+            assert!((line.committed..=line.sent).contains(&count), "{count} calls of {line:?}");
+        }
+    })
+    .assert_reached(&[
+        "sql: another home ended a chain",
+        "sql: a chain took its predictions along",
+        "placement: another home died, and its standby was ready",
+        "placement: a division was inherited",
+    ]);
 }
 
 #[test]
@@ -335,5 +516,38 @@ fn a_lone_busy_home_sheds_its_clients_and_takes_them_again_once_it_is_idle() {
         assert!(connect(&bank.cluster, hub).await.is_err());
         assert_eq!(bank.close(clients).await, 0);
         assert!(connect(&bank.cluster, hub).await.is_ok());
+    });
+}
+
+#[test]
+fn a_home_sheds_no_session_that_would_lose_something_by_it() {
+    simulate([0], |world| async move {
+        let (bank, clients) =
+            Bank::open(&world, |it| (it.split_rate, it.shed_rate) = (None, Some(200))).await;
+        let hub = bank.homes_when(5, |homes| homes.len() == 1).await[0].instance.0;
+        let mut keepers = Vec::new();
+        for (take, give_up) in [
+            ("SELECT count(*) FROM (SELECT pg_advisory_lock(7)) it", Some("DISCARD ALL")),
+            ("LISTEN news", Some("UNLISTEN news")),
+            ("DECLARE kept CURSOR WITH HOLD FOR SELECT 1", Some("CLOSE kept")),
+            ("CREATE TEMPORARY TABLE notes (id int)", None),
+        ] {
+            let mut keeper = connect(&bank.cluster, hub).await.unwrap();
+            assert_eq!(ask(&mut keeper, take).await.error, None);
+            keepers.push((keeper, take, give_up));
+        }
+        world.sleep(6 * SECOND).await;
+        assert!(connect(&bank.cluster, hub).await.is_err());
+        let mut rival = connect(&bank.cluster, hub % INSTANCES + 1).await.unwrap();
+        let taken = ask(&mut rival, "SELECT pg_try_advisory_lock(7)::int").await.results;
+        assert_eq!(taken, [[[0]]], "a lock was taken from its holder");
+        for (mut keeper, take, give_up) in keepers {
+            assert_eq!(ask(&mut keeper, "SELECT 1").await.error, None, "after {take}");
+            if let Some(give_up) = give_up {
+                assert_eq!(ask(&mut keeper, give_up).await.error, None);
+                assert_eq!(code(&ask(&mut keeper, "SELECT 1").await), Some(DRAINED));
+            }
+        }
+        assert_eq!(bank.close(clients).await, 0);
     });
 }
