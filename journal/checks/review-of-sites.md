@@ -13,6 +13,7 @@ Four of their tests were seen to fail first. That of the slot was not, and the s
 | `a_disk_that_is_lost_with_a_member_…` | Changed by this review. It no longer forbids a full comparison, since that mechanism is deleted. |
 
 Of 330 seeds of the first on three votes, three stop loudly. Two are the known issue of the metadata's fillers. The third, a death just as a vote moves beside a disk that is away, is now a known issue too.
+With zeros in place of lost writes, seed 2 showed a panic: a member that outlived the control node met metadata whose end was in doubt. It now leaves, and is refused like any newcomer. The test is unchanged.
 
 ## The stuttering disk host
 

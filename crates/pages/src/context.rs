@@ -31,11 +31,17 @@ impl Context {
         Self { runtime, settings, me: membership.me(), membership, counters: Arc::default() }
     }
 
-    /// Starts a task that ends quietly on eviction. The layers below ride out every other failure.
+    /// Starts a task that ends quietly on eviction. The layers below ride out every other failure, but for
+    /// damaged metadata. The member then leaves, and its next life is refused with the way out.
     pub fn spawn(&self, task: impl Future<Output = Result<(), Error>> + Send + 'static) {
+        let membership = self.membership.clone();
         self.runtime.spawn(async move {
             match task.await {
                 Ok(()) | Err(Error::Evicted) => {}
+                Err(error @ Error::DamagedMetadata(_)) => {
+                    tracing::error!(%error, "the page cache cannot go on");
+                    membership.leave().await;
+                }
                 Err(error) => panic!("the page cache cannot go on: {error}"),
             }
         });

@@ -18,6 +18,9 @@ pub enum Error {
     /// The data file or a log is missing or damaged.
     #[error("{0}")]
     Storage(String),
+    /// No member can take the disk group over.
+    #[error("{0}")]
+    DamagedMetadata(String),
 }
 
 impl From<conclave_cluster::Evicted> for Error {
@@ -31,6 +34,7 @@ impl From<conclave_storage::Error> for Error {
         match error {
             conclave_storage::Error::Evicted => Self::Evicted,
             conclave_storage::Error::NoSpace { .. } => Self::NoSpace,
+            conclave_storage::Error::Damaged(_) => Self::DamagedMetadata(error.to_string()),
             other => Self::Storage(other.to_string()),
         }
     }
@@ -41,6 +45,9 @@ impl From<conclave_redo::Error> for Error {
         match error {
             conclave_redo::Error::Evicted => Self::Evicted,
             conclave_redo::Error::TooLarge { .. } => Self::TooLarge,
+            conclave_redo::Error::Storage(error @ conclave_storage::Error::Damaged(_)) => {
+                error.into()
+            }
             other => Self::Storage(other.to_string()),
         }
     }

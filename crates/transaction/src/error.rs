@@ -41,7 +41,9 @@ impl From<conclave_pages::Error> for Error {
             Pages::Evicted | Pages::Unavailable => Self::Unavailable,
             Pages::NoSpace => Self::NoSpace,
             Pages::TooLarge => Self::TooLarge,
-            Pages::Corrupt(_) | Pages::Storage(_) => Self::Corrupt(error.to_string()),
+            Pages::Corrupt(_) | Pages::Storage(_) | Pages::DamagedMetadata(_) => {
+                Self::Corrupt(error.to_string())
+            }
         }
     }
 }
