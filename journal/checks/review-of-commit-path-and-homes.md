@@ -33,3 +33,5 @@ An independent review of decisions 470 to 473, 480 to 483, and 491 to 493. It fo
 | `busy_logs_share_the_writes_of_a_device` | Stricter: more seeds, and the same limits. |
 | The model of flushes | The same property and sizes, with three more mistakes. The old flushes of both keys are among its starts. |
 | `a_repair_mends_a_run_that_is_not_listed_yet`, `a_leaf_that_is_ahead_of_its_manifest_is_reported`, the twins, the office, the audit's payments | As strict. |
+| `a_reader_that_the_last_leaf_outruns_takes_a_snapshot` | As strict. It may ask ten times, but checks every answer, and each seed must still be outrun. |
+| `known_issue_saturated_machines_give_space_back_in_ten_seconds` | As strict about the space. It no longer demands that the `TRUNCATE` be answered at 800 ms a step. That had been luck: 0.3.0 answers 08007 in 5 of 12 seeds, against 8 reported now. It is the known issue of 08007 on saturated machines. |
