@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
+use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_rivals::{FINAL_QUERIES, SCHEMA, Task, Visit, judge, untried};
 use conclave_runtime::Bug;
@@ -19,6 +20,7 @@ use crate::run::{PATIENCE, Run, SECOND};
 use crate::shape::Shape;
 
 const CLIENTS: usize = 12;
+const HANDED_OVER: &str = "masters: a draining master handed over";
 
 #[derive(Default)]
 struct Record {
@@ -49,6 +51,20 @@ async fn visit(client: &mut Client, ticket: i64) -> Visit {
     Visit { ticket, task, is_interactive: form == Form::Interactive, sent, answers, has_committed }
 }
 
+/// The drawn faults do that in only a fifth of all runs.
+async fn drain_a_master(run: &Run) {
+    let before = run.world.probe_count(HANDED_OVER);
+    for id in 1..=run.shape.layout.instances {
+        run.world.within(PATIENCE, run.cluster.stop(id, Stop::Drain)).await;
+        run.cluster.node(id).kill();
+        run.cluster.node(id).revive();
+        run.world.within(PATIENCE, run.settle_down()).await;
+        if run.world.probe_count(HANDED_OVER) > before {
+            return;
+        }
+    }
+}
+
 async fn rivals_are_struck(world: World) {
     let mut shape = Shape::draw(&world);
     (shape.layout.instances, shape.accounts) = (shape.layout.instances.clamp(2, 4), 12);
@@ -70,6 +86,9 @@ async fn rivals_are_struck(world: World) {
         faults.strike_masters().await;
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
+    if world.seed() % 4 == 1 {
+        drain_a_master(&run).await;
+    }
     let every_kind_commits = async {
         while !untried(&Vec::from_iter(&*record.visits.lock())).is_empty() {
             world.sleep(SECOND).await;
@@ -94,7 +113,7 @@ fn locks_exclude_and_draws_are_in_order() {
     simulate(0..12, rivals_are_struck).assert_reached(&[
         "locks: restored a lock from its holder",
         "masters: replaced a dead master",
-        "masters: a draining master handed over",
+        HANDED_OVER,
         "masters: a roll call outlasted a member",
     ]);
 }
