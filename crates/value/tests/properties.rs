@@ -36,6 +36,19 @@ fn numerics() -> impl Strategy<Value = Numeric> {
     .prop_map(|text| Numeric::parse(&text).unwrap())
 }
 
+fn documents() -> impl Strategy<Value = String> {
+    r#"null|true|false|-?[0-2](\.[05])?|"[ab]{0,2}""#.prop_recursive(3, 8, 3, |inner| {
+        let members = prop::collection::vec(
+            ("[ab]{0,2}", inner.clone()).prop_map(|(name, it)| format!("{name:?}: {it}")),
+            0..3,
+        );
+        prop_oneof![
+            prop::collection::vec(inner, 0..3).prop_map(|it| format!("[{}]", it.join(","))),
+            members.prop_map(|it| format!("{{{}}}", it.join(",")))
+        ]
+    })
+}
+
 fn values(base: Type) -> BoxedStrategy<Value> {
     let texts = || prop_oneof!["[ a\u{1}\\\\.N\",\t\n\r\u{10FFFF}]{0,5}", "\\PC{0,80}"];
     let timestamps = || prop_oneof![integers(58), Just(i64::MIN), Just(i64::MAX)];
@@ -60,6 +73,9 @@ fn values(base: Type) -> BoxedStrategy<Value> {
                 Value::from_text(Type::Inet, &format!("{host}/{prefix}"), &Context::default())
                     .unwrap()
             })
+            .boxed(),
+        Type::Jsonb => documents()
+            .prop_map(|it| Value::from_text(Type::Jsonb, &it, &Context::default()).unwrap())
             .boxed(),
         Type::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
         Type::Date => integers(22).prop_map(|days| Value::Date(days as i32)).boxed(),
@@ -152,7 +168,7 @@ fn golden_bytes_of_infinities_arrays_and_documents() {
         assert_eq!(key::decode(base, &mut &bytes[..]), Ok(read(base, text)));
         format!("{bytes:02x?}").replace(['[', ']', ',', ' '], "")
     });
-    assert_eq!(keys, ["81fe", "7e", "", ""]);
+    assert_eq!(keys, ["81fe", "7e", "027ff5f4ff02810a1500010a", "070a6301060c047ff5f4ff02fe050a"]);
 }
 
 proptest! {
