@@ -140,9 +140,30 @@ fn shipping_or_writing_a_page_before_its_redo_is_caught() {
     assert_caught(Bug::WriteBeforeRedo, &["ahead of its redo"]);
 }
 
+/// It has the row, and wakes up without having heard of its eviction.
+async fn an_evicted_instance_is_asked(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, read) = (drains::start(&world, 2).await, "SELECT n FROM counts WHERE id = 1");
+    let (mut first, increment) = (connect(&cluster, 1).await.unwrap(), drains::increment(1));
+    for text in [&increment, read, read] {
+        assert_eq!(ask(&mut first, text).await.error, None);
+    }
+    cluster.node(1).pause();
+    world.partition(&[cluster.node(1)], &[vec![cluster.node(2)], cluster.disks()].concat());
+    world.sleep(5 * SECOND).await;
+    assert_eq!(ask(&mut connect(&cluster, 2).await.unwrap(), &increment).await.error, None);
+    let wake = async {
+        world.sleep(SECOND).await;
+        cluster.node(1).resume()
+    };
+    let (reply, ()) = futures::future::join(first.query(&[read.to_owned().into()]), wake).await;
+    assert!(reply.is_err() || reply.is_ok_and(|it| it.error.is_some()), "its answer is stale");
+}
+
 #[test]
 fn reading_without_a_membership_check_is_caught() {
-    assert_caught(Bug::NoMembershipCheckOnReads, &["no serial order", "stale"]);
+    simulate(0..8, an_evicted_instance_is_asked);
+    catch_bug_by(Bug::NoMembershipCheckOnReads, &["stale"], 0..400, an_evicted_instance_is_asked);
 }
 
 #[test]
