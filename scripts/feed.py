@@ -14,19 +14,18 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-CONCLAVE, RATE, SECONDS = (
-    sys.argv[1:] + ["target/release/conclave", "100000", "10"][len(sys.argv) - 1 :]
-)
+CONCLAVE, RATE, SECONDS = sys.argv[1:] + ["target/release/conclave", "100000", "10"][len(sys.argv) - 1 :]
 KEEPALIVE = b"d\0\0\0\x16k"
 
 
-def conclave(arguments):
+def conclave(arguments: str) -> str:
     return subprocess.check_output([CONCLAVE, *arguments.split()], text=True)
 
 
-def processor_seconds():
+def processor_seconds() -> float:
     """Of all instances."""
     files = Path(os.environ["CONCLAVE_DIR"]).glob("run/instance-*.pid")
     stats = [Path(f"/proc/{int(it.read_text())}/stat").read_text() for it in files]
@@ -34,7 +33,7 @@ def processor_seconds():
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def measure(title, work):
+def measure(title: str, work: Callable[[], int]) -> int:
     """`work` returns how many payments it has dealt with."""
     started, used = time.monotonic(), processor_seconds()
     payments = work()
@@ -49,11 +48,11 @@ def measure(title, work):
     return payments
 
 
-def ask(sql):
+def ask(sql: str) -> str:
     return subprocess.check_output(["psql", "-XAtc", sql], text=True).strip()
 
 
-def pay():
+def pay() -> int:
     path = os.environ["CONCLAVE_DIR"] + "/run.json"
     traffic = f"--connections 8 --pipeline 500 --rate {RATE} --warmup 0s --duration {SECONDS}s"
     conclave(f"bench --accounts 100000 --steps run {traffic} --json {path} --quiet")
@@ -61,31 +60,23 @@ def pay():
     return round(run["settled_per_second"] * run["seconds"])
 
 
-def discard(slot, end):
+def discard(slot: str, end: int) -> None:
     """Reads the socket itself, since a driver is slower than the feed. A feed that has caught up says where it is."""
     libpq = ctypes.CDLL("libpq.so.5")
     libpq.PQconnectdb.restype, libpq.PQsocket.argtypes = (
         ctypes.c_void_p,
         [ctypes.c_void_p],
     )
-    with socket.socket(
-        fileno=libpq.PQsocket(
-            libpq.PQconnectdb(b"replication=database sslmode=disable")
-        )
-    ) as raw:
+    with socket.socket(fileno=libpq.PQsocket(libpq.PQconnectdb(b"replication=database sslmode=disable"))) as raw:
         raw.settimeout(60)
         command = f"START_REPLICATION SLOT {slot} LOGICAL 0/0 (proto_version '1', publication_names 'ledger')\0"
         raw.sendall(b"Q" + struct.pack("!I", 4 + len(command)) + command.encode())
         tail = b""
-        while not (
-            tail.startswith(KEEPALIVE) and int.from_bytes(tail[6:14], "big") >= end
-        ):
-            tail = (tail + (raw.recv(1 << 20) or sys.exit("the feed has ended"))[-23:])[
-                -23:
-            ]
+        while not (tail.startswith(KEEPALIVE) and int.from_bytes(tail[6:14], "big") >= end):
+            tail = (tail + (raw.recv(1 << 20) or sys.exit("the feed has ended"))[-23:])[-23:]
 
 
-def receive(slot, end):
+def receive(slot: str, end: str) -> None:
     options = "--start --no-loop --file=/dev/null --fsync-interval=0 -o proto_version=1 -o publication_names=ledger"
     subprocess.run(
         [
@@ -102,10 +93,8 @@ def receive(slot, end):
     )
 
 
-def run():
-    os.environ.update(
-        word.split("=", 1) for word in shlex.split(conclave("env")) if "=" in word
-    )
+def run() -> None:
+    os.environ.update(word.split("=", 1) for word in shlex.split(conclave("env")) if "=" in word)
     conclave("bench --accounts 100000 --steps load --quiet")
     pay()
     measure("settled, with no feed", pay)
@@ -116,22 +105,23 @@ def run():
     start = int(ask(offset))
     payments = measure("settled, published and spooled", pay)
     end, position = int(ask(offset)), ask("SELECT pg_current_wal_lsn()::text")
-    measure("sent to a client that discards", lambda: discard("a", end) or payments)
-    measure("sent to pg_recvlogical", lambda: receive("b", position) or payments)
+
+    def deliver(read: Callable[[], None]) -> int:
+        read()
+        return payments
+
+    measure("sent to a client that discards", lambda: deliver(lambda: discard("a", end)))
+    measure("sent to pg_recvlogical", lambda: deliver(lambda: receive("b", position)))
     ask("SELECT pg_drop_replication_slot('a'), pg_drop_replication_slot('b')")
     ask("DROP PUBLICATION ledger")
     measure("settled, with no feed again", pay)
     print(f"A payment moves the position by {(end - start) / payments:.0f} bytes.")
 
 
-with tempfile.TemporaryDirectory(
-    prefix="conclave-feed.", dir=os.environ.get("TMPDIR", "/var/tmp")
-) as directory:
+with tempfile.TemporaryDirectory(prefix="conclave-feed.", dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
     os.environ["CONCLAVE_DIR"] = directory
     try:
-        conclave(
-            f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', '23000')}"
-        )
+        conclave(f"up --detach --instances 2 --disks 6 --port {os.environ.get('PORT', '23000')}")
         run()
     finally:
         conclave("down")
