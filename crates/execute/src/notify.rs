@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, error, fail};
-use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, Transaction, TreeId};
 use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ const PAYLOAD_BYTES_MAX: usize = 7999;
 const CHANNEL_BYTES_MAX: usize = 63;
 const CHANNELS_MAX: usize = 4096;
 const BATCH_ROWS: usize = 256;
+/// So little that a listener seldom needs a snapshot.
+const BATCH_BYTES: u64 = 32 << 10;
 
 /// Some of one transaction's.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,15 +70,20 @@ pub async fn read(
     end: u64,
 ) -> Flow<(Vec<(u64, Notifications)>, u64)> {
     let (mut transaction, mut all) = (engine.database().begin(), Vec::new());
-    let mut cursor = Cursor::new(
-        TreeId::ROOT,
-        &key_at(start),
-        Some(&key_at(end)),
-        Direction::Forward,
-        Intent::Read,
-    );
-    let rows = transaction.scan(&mut cursor, BATCH_ROWS).await?;
-    transaction.confirm().await?;
+    let [low, high] = [start, end.min(start + BATCH_BYTES)].map(key_at);
+    let rows = loop {
+        let mut cursor =
+            Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
+        let outcome = match transaction.scan(&mut cursor, BATCH_ROWS).await {
+            Ok(rows) => transaction.confirm().await.map(|()| rows),
+            failure => failure,
+        };
+        match outcome {
+            // A read that counts as long ends so every time, until it is restarted on a snapshot.
+            Err(Error::Conflict) => transaction.restart().await?,
+            outcome => break outcome?,
+        }
+    };
     if rows.get(0).is_none_or(|(key, _)| key != key_at(start)) {
         fail!(
             PROGRAM_LIMIT_EXCEEDED,
@@ -120,10 +127,32 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
 pub(crate) async fn enqueue(executor: &mut Executor<'_>) -> Flow<()> {
     let (pending, mut seen) =
         (executor.work.attempt.deferred.take_notifications(), BTreeSet::new());
-    let mut rest = Vec::from_iter(pending.iter().filter(|it| seen.insert(*it)).cloned())
-        .into_iter()
-        .peekable();
-    let (pid, transaction) = (executor.work.locks.session().pid, &mut executor.work.transaction);
+    let sent = Vec::from_iter(pending.iter().filter(|it| seen.insert(*it)).cloned());
+    let work = &mut *executor.work;
+    let all = Notifications { pid: work.locks.session().pid, sent };
+    if !work.is_draft() {
+        return append(&mut work.transaction, &all).await;
+    }
+    // Its writes to the queue would be dropped. This one only sees to it that it is committed as a draft.
+    let end = read_end(&mut work.transaction, Intent::Write).await?;
+    work.transaction.put(TreeId::ROOT, END_KEY, &codec::encode(&end))?;
+    work.attempt.deferred.of_draft = Some(all.into());
+    Ok(())
+}
+
+/// For the transaction that commits a draft.
+pub(crate) async fn adopt(executor: &mut Executor<'_>, transaction: &mut Transaction) -> Flow<()> {
+    match executor.work.attempt.deferred.of_draft.clone() {
+        Some(all) => {
+            executor.engine.runtime().probe("sql: a draft sent notifications");
+            append(transaction, &all).await
+        }
+        None => Ok(()),
+    }
+}
+
+async fn append(transaction: &mut Transaction, all: &Notifications) -> Flow<()> {
+    let (pid, mut rest) = (all.pid, all.sent.clone().into_iter().peekable());
     let start = read_end(transaction, Intent::Write).await?;
     let mut end = start;
     while rest.peek().is_some() {

@@ -297,6 +297,7 @@ impl Settled {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         note_names(transaction, &barred, &self.unbarred, catalog.version).await?;
+        Box::pin(crate::notify::adopt(executor, transaction)).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)

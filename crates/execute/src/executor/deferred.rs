@@ -16,6 +16,8 @@ pub struct Deferred {
     /// Channels and payloads, the latest first.
     notifications: ListSync<(String, String)>,
     notified_bytes: usize,
+    /// Those of a draft that has come to its commit.
+    pub(crate) of_draft: Option<std::sync::Arc<crate::notify::Notifications>>,
 }
 
 #[derive(Clone)]

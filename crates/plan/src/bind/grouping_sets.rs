@@ -35,7 +35,7 @@ impl Binder<'_> {
         input: Node,
         GroupingSets { keys, sets, calls, groupings }: GroupingSets,
         names: &Names,
-        mut after: impl Iterator<Item = &'e mut Expression>,
+        after: impl Iterator<Item = &'e mut Expression>,
     ) -> Result<Node> {
         let whole = Grouping {
             input,
@@ -53,11 +53,18 @@ impl Binder<'_> {
         {
             unsupported!("grouping sets over rows that may differ each time that they are read");
         }
-        after.try_for_each(|it| restate(it, names, &whole.keys, shown))?;
+        let after = Vec::from_iter(after);
+        let repeated = Vec::from_iter(
+            whole.keys.iter().map(|it| &it.1).filter(|it| is_repeated_constant(it, &after)),
+        );
+        after.into_iter().try_for_each(|it| restate(it, names, &whole.keys, shown))?;
         let (all, mut branches) = ([Vec::from_iter(0..whole.keys.len())], Vec::new());
         for set in if sets.is_empty() { &all } else { sets } {
             self.count_parts(node.size() + whole.keys.len() * set.len())?;
             let has = |key: &Expression| set.iter().any(|&at| whole.keys[at].1 == *key);
+            if !repeated.iter().copied().all(has) {
+                unsupported!("repeating a constant that only some grouping sets have");
+            }
             let value = |(slot, key): &(Slot, Expression)| match has(key) {
                 true => key.kept_in(key.as_slot().unwrap_or(*slot)),
                 false => Expression::null(key.declared),
@@ -92,6 +99,15 @@ impl Binder<'_> {
         let unlimited = Limit { count: Expression::null(Type::Int8), ..Limit::one() };
         Ok(Node::Append(branches).limited(unlimited))
     }
+}
+
+/// A set that lacks such a key would make all its namesakes null too.
+fn is_repeated_constant(key: &Expression, all: &[&mut Expression]) -> bool {
+    let holds_it = |it: &Expression| it.any(&|part| part == key);
+    key.as_constant().is_some()
+        && conclave_value::fuel::note(all.len())
+        && (all.iter().filter(|it| ***it == *key).count() > 1
+            || all.iter().flat_map(|it| &it.operands).any(holds_it))
 }
 
 /// Makes an expression read the keys as a set shows them, in the slots from `shown` on.

@@ -3,6 +3,7 @@
 use std::mem::{replace, take};
 use std::sync::Arc;
 
+use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, FunctionCall, Privilege, Statement};
 use conclave_value::{Coercion, Result, Type, Value, resolve_function};
 
@@ -70,6 +71,29 @@ impl Binder<'_> {
         self.trace(|trace| trace.meaning.uses.push(super::Use::Routine(routine.oid)));
     }
 
+    /// A view must mean the same under any search path, such as the empty one of a dump.
+    fn require_full_names(&self, routine: &Routine) -> Result<()> {
+        let query = routine.body.trim_matches(|it: char| it == ';' || it.is_whitespace());
+        let Ok(references) = conclave_syntax::references(query) else {
+            unsupported!("a view of a polymorphic function with a comment after its semicolon")
+        };
+        for (referent, name) in references.iter().filter(|it| ast::schema_of(&it.1).is_none()) {
+            let is_the_users = match referent {
+                Referent::Function => !self.catalog.visible_routines(name).is_empty(),
+                Referent::Relation | Referent::Type => {
+                    self.catalog.relation(&self.catalog.resolve(name)).is_ok()
+                }
+                _ => false,
+            };
+            if is_the_users {
+                unsupported!(
+                    "a view of a polymorphic function that names {name} without its schema"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// The `arguments` have the types that the parameters stand for.
     pub(super) fn polymorphic_call(
         &mut self,
@@ -78,6 +102,9 @@ impl Binder<'_> {
         result: Type,
     ) -> Result<Expression> {
         self.note_inlined(routine);
+        if self.is_in_view || self.trace.is_some() {
+            self.require_full_names(routine)?;
+        }
         let (query, slots) = (routine.only_query()?, self.allocate(arguments.len()));
         let names = routine.parameters.iter().map(|it| it.name.clone().unwrap_or_default());
         let name = |((name, slot), value): (_, &Expression)| Name {
@@ -112,6 +139,10 @@ impl Binder<'_> {
             unsupported!(
                 "a volatile polymorphic function that reads tables, or none of its arguments,"
             );
+        }
+        // A part of the body that reads no argument is run only once for all calls.
+        if !value.is_steady() {
+            unsupported!("a polymorphic function that calls a volatile one, or one for rows,");
         }
 
         let mut value = self.convert(value, result, Coercion::Assignment)?;
@@ -169,6 +200,14 @@ impl Binder<'_> {
         )?;
         if step.base() != state {
             fail!(DATATYPE_MISMATCH, "return type of the transition function is not {state}");
+        }
+        let is_alike = state == element
+            || [state, element].iter().all(|it| matches!(it, Type::Text | Type::Varchar));
+        if is_strict && initial.is_none() && !is_alike {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "a strict transition function needs an initial value, since {element} is not {state}"
+            );
         }
         let folded = self.task(Task::Fold { first, is_strict }, vec![group, start, step], state);
         match finish {

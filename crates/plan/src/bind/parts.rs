@@ -251,6 +251,24 @@ impl Binder<'_> {
         )
     }
 
+    /// A tool that copies a table by ranges of `ctid` must get an error, rather than no rows.
+    pub(super) fn beside_row_identity(
+        &mut self,
+        operands: Vec<Expression>,
+    ) -> Result<Vec<Expression>> {
+        let is_identity = |it: &Expression| matches!(it.operation, Operation::Function(it) if it.name() == "text of key");
+        if !operands.iter().any(is_identity) {
+            return Ok(operands);
+        }
+        let checked = |it: Expression| match it.base() {
+            Type::Unknown => {
+                self.apply(resolve_function("given text of key", &[Type::Text])?, vec![it])
+            }
+            _ => Ok(it),
+        };
+        operands.into_iter().map(checked).collect()
+    }
+
     /// Those of a function that gives records, with the columns that `alias` defines.
     pub(super) fn rows_as_defined(
         &mut self,

@@ -380,7 +380,8 @@ impl Binder<'_> {
             _ => right,
         };
         let resolved = resolve_operator(symbol, left.as_ref().map(Expression::base), right.base())?;
-        self.apply(resolved, left.into_iter().chain([right]).collect())
+        let operands = self.beside_row_identity(left.into_iter().chain([right]).collect())?;
+        self.apply(resolved, operands)
     }
 
     pub(super) fn apply(

@@ -198,7 +198,8 @@ impl Names {
     /// The relation and the name of the column in `slot`.
     pub fn owner_of(&self, slot: Slot) -> Option<(&Relation, &str)> {
         self.relations.iter().find_map(|relation| {
-            Some((relation, &*relation.columns.iter().find(|column| column.slot == slot)?.name))
+            let column = relation.columns.iter().find(|it| it.slot == slot).map(|it| &*it.name);
+            Some((relation, column.or(relation.stored_key.contains(&slot).then_some("ctid"))?))
         })
     }
 }

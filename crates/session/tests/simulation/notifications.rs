@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use conclave_session::Engine;
 use conclave_simulator::{World, simulate};
+use conclave_transaction::Settings;
 use conclave_transaction::testing::Cluster;
 
 use crate::connection::Connection;
-use crate::{connect, pair, start};
+use crate::{connect, pair, start, start_with};
 
 /// Returns all that it has heard.
 async fn hear(listener: &mut Connection) -> Result<String, String> {
@@ -43,6 +44,57 @@ fn notifications_and_channels_follow_their_transactions() {
         listener.run("LISTEN jobs; NOTIFY jobs, 'own'").await;
         assert_eq!(hear(&mut listener).await.unwrap(), "a d own");
     });
+}
+
+#[test]
+fn bursts_are_heard_as_the_queue_wraps_but_not_by_one_who_falls_behind() {
+    simulate(0..2, async |world| {
+        let settings = Settings {
+            long_read_leaves: 1,
+            transaction_memory_bytes: 128 << 20,
+            ..Settings::small()
+        };
+        let cluster = start_with(&world, 2, settings).await;
+        let (mut sender, mut listener) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        let mut laggard = connect(&cluster, 1).await;
+        listener.run("LISTEN jobs").await;
+        laggard.run("LISTEN jobs").await;
+        for _ in 0..125 {
+            sender
+                .run("SELECT pg_notify('jobs', rpad(n::text, 7000)) FROM generate_series(1, 20) n")
+                .await;
+            hear_all(&world, &mut listener, 20).await;
+            let heard = listener.inbox.heard.drain(..).map(|it| it.trim().parse::<u32>().unwrap());
+            assert!(heard.eq(1..=20));
+        }
+        assert_eq!(hear(&mut laggard).await.unwrap_err(), "54000");
+    });
+}
+
+#[test]
+fn a_draft_sends_its_own_among_those_of_others() {
+    simulate(0..3, async |world| {
+        let (_cluster, mut sender, mut listener) = pair(&world).await;
+        sender.run("CREATE TABLE large AS SELECT n FROM generate_series(1, 100000) n").await;
+        listener.run("LISTEN jobs").await;
+        sender.run("BEGIN; NOTIFY jobs, 'b'; CREATE INDEX ON large (n); NOTIFY jobs, 'c'").await;
+        listener.run("NOTIFY jobs, 'a'").await;
+        sender.run("COMMIT").await;
+        listener.run("NOTIFY jobs, 'd'").await;
+        hear_all(&world, &mut listener, 4).await;
+        assert_eq!(listener.inbox.heard.join(" "), "a b c d");
+        assert!(world.probe_count("sql: a draft sent notifications") > 0);
+    });
+}
+
+async fn hear_all(world: &World, listener: &mut Connection, count: usize) {
+    for _ in 0..100 {
+        hear(listener).await.unwrap();
+        if listener.inbox.heard.len() >= count {
+            break;
+        }
+        world.sleep(Duration::from_millis(20)).await;
+    }
 }
 
 async fn send_on(world: &World, cluster: &Cluster<Engine>, node: u16, is_over: &Arc<AtomicBool>) {

@@ -36,6 +36,7 @@ static CONVERSIONS: &[Function] = overloads! {
     "member as text"(json: Json, name: Text) -> Text = or_null!(unquoted(column(json, name)?)?);
     "member as array"(json: Json, name: Text) -> Text = match or_null!(column(json, name)?) {
         text if text.starts_with('"') => or_null!(unquoted(Some(text))?),
+        items if elements(items)?.iter().any(|it| it.starts_with('[')) => return Err(crate::array::several_dimensions()),
         items => each_element(&Value::Json(items.into()), true)?.to_text(&Context::default()),
     };
     "to_jsonb"(value: Any) [context] -> Jsonb = text_of(value, context);

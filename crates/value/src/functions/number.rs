@@ -100,7 +100,7 @@ static NUMERIC: &[Function] = overloads! {
     "ceil" | "ceiling"(a: Numeric) -> Numeric = a.round(0, Rounding::Up)?;
     "floor"(a: Numeric) -> Numeric = a.round(0, Rounding::Down)?;
     "trim_scale"(a: Numeric) -> Numeric = Numeric::trim_scale(a)?;
-    "scale"(a: Numeric) -> Int4 = or_null!((!a.is_nan()).then(|| a.scale()));
+    "scale"(a: Numeric) -> Int4 = or_null!(a.is_finite().then(|| a.scale()));
 };
 
 static FLOAT: &[Function] = overloads! {

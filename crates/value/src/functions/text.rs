@@ -93,6 +93,10 @@ static BYTES: &[Function] = overloads! {
     ">>="(outer: Inet, inner: Inet) -> Bool = outer.covers(inner);
     "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
+    "given text of key"(text: Text) -> Text = match text.trim_start().starts_with('(') {
+        true => return Err(SqlError::unsupported("comparing ctid with a place in a file")),
+        false => text,
+    };
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
     "convert_to"(text: Text, encoding: Text) -> Bytea = in_encoding(text, encoding)?;
     "convert_from"(bytes: Bytea, encoding: Text) -> Text = crate::Encoding::named(encoding)?.decode(bytes)?.into_owned();

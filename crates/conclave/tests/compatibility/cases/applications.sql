@@ -77,7 +77,11 @@ SELECT payer, asset, count(*) FROM moves GROUP BY payer, GROUPING SETS ((asset),
 SELECT payer, count(*) FROM moves WHERE false GROUP BY ROLLUP (payer)
 SELECT coalesce(payer::text, 'all'), rank() OVER (ORDER BY sum(amount)) FROM moves GROUP BY ROLLUP (payer) ORDER BY 1
 SELECT grouping(amount) FROM moves GROUP BY ROLLUP (payer)
+SELECT 'k', payer, count(*) || 'k' FROM moves GROUP BY 1, ROLLUP (2) ORDER BY 2
+refused: SELECT 'k', count(*) || 'k' FROM moves GROUP BY ROLLUP (1)
+SELECT scale('Infinity'::numeric)
 -- Records from documents.
+refused: SELECT * FROM json_to_record('{"a": [[1, 2], [3, 4]]}') AS t(a text[])
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}, {"b": null, "c": [1]}]') AS t(a int, b text, c jsonb)
 SELECT * FROM json_to_record('{"a": "2027-01-08"}') AS t(a date, b int)
 CREATE FUNCTION lines() RETURNS SETOF record LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN FOR r IN SELECT id, asset FROM moves ORDER BY 1 LOOP RETURN NEXT r; END LOOP; END $$
@@ -93,8 +97,24 @@ SELECT first(id), digits(id), first_of(1, NULL), first_of('a'::text, 'b') FROM m
 DROP FUNCTION joined
 DROP FUNCTION digits(int)
 DROP AGGREGATE digits(int)
+CREATE FUNCTION plus(numeric, int) RETURNS numeric LANGUAGE sql STRICT AS 'SELECT $1 + $2'
+CREATE AGGREGATE total(int) (SFUNC = plus, STYPE = numeric)
+CREATE SEQUENCE tickets; CREATE FUNCTION ticket(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT $1::text || (SELECT nextval('tickets')) $$
+refused: SELECT ticket(id) FROM moves
+CREATE FUNCTION above(anyelement) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM moves WHERE id > $1;'
+refused: CREATE VIEW later AS SELECT above(3)
+CREATE OR REPLACE FUNCTION above(anyelement) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM public.moves WHERE id > $1; '
+CREATE VIEW later AS SELECT above(3), first(id ORDER BY id) FROM moves
+SELECT * FROM later
+refused: CREATE OR REPLACE FUNCTION above(anyelement) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM moves'
+-- A unique index on an expression leads to its row.
+CREATE TABLE users (mail text, logins int); CREATE UNIQUE INDEX ON users (lower(mail)); INSERT INTO users VALUES ('Ada', 0)
+UPDATE users SET logins = logins + 1 WHERE lower(mail) = 'ada'
+SELECT * FROM users WHERE lower(mail) = 'ada'
 -- The common uses of `ctid`.
 CREATE TABLE staged (line text); INSERT INTO staged VALUES ('a'), ('a'), ('b'), ('b'), ('b')
+SELECT ctid FROM staged GROUP BY line
+refused: SELECT * FROM staged WHERE ctid BETWEEN '(0,0)' AND '(100,0)'
 DELETE FROM staged a USING staged b WHERE a.ctid < b.ctid AND a.line = b.line
 DELETE FROM staged WHERE ctid IN (SELECT ctid FROM staged ORDER BY line LIMIT 1) RETURNING *
 DELETE FROM moves WHERE ctid = ANY (ARRAY(SELECT ctid FROM moves ORDER BY id LIMIT 2))
