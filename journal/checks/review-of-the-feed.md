@@ -14,13 +14,15 @@
 | The sweep could take the name of a slot that had just been dropped, and so refuse its maker | by reading | mended; no test |
 
 **Held** (`feed/paths.rs`): an insert and a delete of one row, an update that changes nothing, handlers and deferred triggers in contended calls, `COMMIT` and `ROLLBACK` in a procedure,
-`SET NULL`, `WITH`, undone `TRUNCATE` and `DROP`, changes of keys and enums, a table that is published under an open transaction, and the life of an imported snapshot.
+`SET NULL`, `WITH`, undone `TRUNCATE` and `DROP`, changes of keys and enums, a table that is published under an open transaction, and the life of an imported snapshot. So did tables that are divided into ranges, under faults.
 Every write of a table's row goes through `write_row` or `publish_in_bulk`, also that of a lowered statement.
 
 **Run after the changes:** all the feed's simulations, its two tests of the audit, its test of a switchover, and a PostgreSQL subscriber, `pg_recvlogical` and Debezium.
-By hand, once: a dump that loads, and a restored cluster whose `status` names its lost slot.
+The two longest also passed seeds 100 to 123. By hand, once: a dump that loads, and a restored cluster whose `status` names its lost slot.
 
-**Only read:** tables that are split into ranges; retries under `READ COMMITTED`; spilled logs against reclaiming, beyond the test that there was; the bounds on memory and disks.
+**Only read:** retries under `READ COMMITTED`; spilled logs against reclaiming, beyond the test that there was; the bounds on memory and disks.
 A large `DELETE` from a published table needs room for its change log, so on full disks only `TRUNCATE` may work. A role with `REPLICATION` can fill the register, and so keep out a new archive or standby.
+
+After `sites open` the same stream goes on if an archive keeps it, so positions may repeat. A client must drop its stored position with its lost slot.
 
 **The changed tests** were compared with their commits. None was loosened.

@@ -133,3 +133,15 @@ fn a_slot_gives_the_tables_while_they_move_among_homes() {
     })
     .assert_reached(&["feed: a slot led through a whole run", "placement: a group was moved"]);
 }
+
+#[test]
+fn a_slot_gives_the_tables_while_they_are_divided_into_ranges() {
+    simulate(0..6, async |world: World| {
+        let shape = Shape { has_feed: true, ..Shape::draw(&world).with_ranges(&world) };
+        scenario_with(world, shape, Faults::strike_homes).await;
+    })
+    .assert_reached(&[
+        "feed: a slot led through a whole run",
+        "tree: a leaf was split at a border",
+    ]);
+}
