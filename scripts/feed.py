@@ -94,7 +94,7 @@ def receive(slot: str, end: str) -> None:
 
 
 def run() -> None:
-    os.environ.update(word.split("=", 1) for word in shlex.split(conclave("env")) if "=" in word)
+    os.environ.update(word.partition("=")[::2] for word in shlex.split(conclave("env")) if "=" in word)
     conclave("bench --accounts 100000 --steps load --quiet")
     pay()
     measure("settled, with no feed", pay)
