@@ -198,7 +198,8 @@ impl Compactor {
         self.mark((tree, coverage.after.next()), &mut range, &retrieval).await?;
         let rows = Rows::from_iter(rows.iter().filter(|(key, _)| range.contains(key)));
         let (prefixer, pace) = ((self.prefixers)(tree).await, Pace::new(PACE));
-        let first_bytes = self.settings.retrieval_bytes() as u64;
+        // Each file is one more wait in which a rival may come first, and takes a whole extent anyway.
+        let first_bytes = self.extent_size().max(self.settings.retrieval_bytes() as u64);
         let remnants = Remnants { prefixer, pace, first_bytes };
         let excise = async { Ok(levels.excise(&range, &remnants).await?) };
         let ((), excision) =

@@ -40,6 +40,7 @@ impl Levels {
                 all.extend(left);
             }
         }
+        self.store.stamp(&all).await?;
         self.store.require_two_copies(&all).await?;
         Ok(Excision { range: range.clone(), edit, remnants: all })
     }
@@ -106,6 +107,6 @@ impl Remnants {
             writer.drain().await?;
             run.store.runtime().yield_now().await;
         }
-        writer.finish().await
+        writer.finish_unstamped().await
     }
 }
