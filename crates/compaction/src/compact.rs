@@ -196,6 +196,8 @@ impl Compactor {
         }
         let published = self.publish_edit(tree, compaction, &compaction.edit(&outputs)).await;
         let (unlisted, delay) = match published {
+            // The next merge waits for their space. A reader that is late finds the new runs.
+            Ok(()) if turn.is_some() => (compaction.input_ids().collect(), Duration::ZERO),
             Ok(()) => (compaction.input_ids().collect(), self.settings.delete_delay),
             // Nobody can be reading what was never listed.
             Err(Error::Conflict) => {

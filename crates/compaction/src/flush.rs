@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use conclave_runs::{NewRun, Pace, Purpose};
+use conclave_runs::{Levels, NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
     Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId,
@@ -125,7 +125,7 @@ impl Compactor {
             is_own(tree) && depth(tree) < self.settings.depth_max && !busy.contains_key(&tree)
         };
         if busy.len() < FLUSHES_MAX
-            && let Some((tree, take)) = self.next_flush(&mut agenda, may)
+            && let Some((tree, take)) = self.next_flush(&mut agenda, may, busy.is_empty())
         {
             let flush = self.clone().flush_or_rest(tree, take, pace.clone(), shared.clone());
             busy.insert(tree, self.runtime().spawn_owned(flush));
@@ -143,12 +143,25 @@ impl Compactor {
         &self,
         Agenda { budget, usage, .. }: &mut Agenda,
         may: impl Fn(TreeId) -> bool,
+        is_idle: bool,
     ) -> Option<(TreeId, Take)> {
         let with_runs = || self.database().known_manifests().into_keys().filter(|&it| may(it));
         if self.room.get().is_full
             && let Some(tree) =
                 budget.take_deleting(&may).or_else(|| budget.take_unsearched(with_runs()))
         {
+            return Some((tree, Take::Tombstones));
+        }
+        // Tight disks put off all other flushes, so deletes would free nothing until they were full. These runs
+        // take space that the database may still grow into, so each waits until the last has been buried.
+        let is_buried = |levels: &Arc<Levels>| levels.burials().next().is_none();
+        if self.room.get().is_tight
+            && is_idle
+            && self.database().known_manifests().values().all(|it| is_buried(&it.levels))
+            && let Some(tree) =
+                budget.take_deleting(|it| may(it) && self.database().has_runs_of(it))
+        {
+            self.runtime().probe("flush: tombstones were taken before the disks were full");
             return Some((tree, Take::Tombstones));
         }
         let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
@@ -172,6 +185,11 @@ impl Compactor {
             ranges.push(KeyRange::all());
         }
         ranges.iter_mut().for_each(|range| range.advance_to(&start, Direction::Forward));
+        if take != Take::Tombstones && self.was_last_flushed_elsewhere(tree, &ranges) {
+            // New marks would stop its trim, and the runs would then have those rows twice.
+            self.runtime().probe("flush: it waited for another member's trim");
+            self.runtime().sleep(self.settings.retry_pause).await;
+        }
         match self.flush_at((tree, ranges), take, pace).await {
             Ok(()) if take == Take::AllAndLeaves => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
@@ -187,6 +205,14 @@ impl Compactor {
                 agenda.lock().budget.add([(tree, growth)], &self.settings);
             }
         }
+    }
+
+    fn was_last_flushed_elsewhere(&self, tree: TreeId, ranges: &[KeyRange]) -> bool {
+        let Some(manifest) = self.database().known_manifests().remove(&tree) else { return false };
+        let flushed = manifest.levels.runs().take_while(|(rank, _)| rank.is_flushed());
+        let is_within = |keys| ranges.iter().any(|range| range.joined_with(keys) == *range);
+        let last = flushed.map(|(_, run)| run.meta()).find(|meta| is_within(&meta.keys));
+        last.is_some_and(|meta| meta.id.maker != self.database().me())
     }
 
     /// Moves into runs the rows that `tree` has now, but for those that change meanwhile.

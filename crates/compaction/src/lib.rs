@@ -31,7 +31,7 @@
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
 //!    While flushes are behind, large commits are slowed, and small ones never.
 //! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
-//!    time as the disk group's headroom can take.
+//!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
 #![recursion_limit = "256"] // Proving that a flush is `Send` goes through every layer below.
 

@@ -826,3 +826,28 @@ fn a_manifest_may_be_larger_than_the_cache() {
         assert!(newcomer.read_manifests().await.unwrap().is_empty());
     });
 }
+
+/// As when a tree changes its home in the middle of a flush.
+#[test]
+fn rows_that_another_member_has_yet_to_trim_are_not_flushed_again() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (second, delta_bytes) = (Duration::from_secs(1), 5 << 10);
+        let settings = Settings { delta_bytes, trim_delay: second * 3 / 4, ..Settings::off() };
+        let (_cluster, nodes, tree) = start(&world, settings).await;
+        world.sleep(2 * second).await;
+        let at = usize::from(nodes[0].database.hub_to_be().node.0) - 1;
+        let (home, other) = (&nodes[at], &nodes[(at + 1) % 3]);
+        fill(&home.database, tree, 18, |_| vec![7; 200]).await;
+        let grow = async {
+            world.until(10 * second, || world.probe_count("flush: published") > 0).await;
+            let mut writer = home.database.begin();
+            committed!(writer, { (1..11).try_for_each(|key| writer.put(tree, &[key], &[7; 200]))? })
+        };
+        try_join(other.compactor.flush(tree), grow).await.unwrap();
+        world.sleep(5 * second).await;
+        let [first, next] = [other, home].map(|it| it.compactor.statistics().flushed_bytes);
+        assert!((1..first).contains(&next), "{next} bytes were flushed after {first}");
+    })
+    .assert_reached(&["flush: it waited for another member's trim"]);
+}

@@ -28,7 +28,7 @@ impl Rank {
     pub const BOTTOM: Self = Self(0);
     pub(crate) const FIRST_FLUSHED: Self = Self(64);
 
-    pub(crate) fn is_flushed(self) -> bool {
+    pub fn is_flushed(self) -> bool {
         self >= Self::FIRST_FLUSHED
     }
 }

@@ -183,18 +183,29 @@ fn a_large_delete_that_is_refused_leaves_room_for_deletes_in_parts() {
 }
 
 /// Each delete reaches over all of the table, so that no merge of all that it touches would fit.
+fn scattered_deletes(rows: i64) -> Vec<String> {
+    let step = rows / 50 + 1;
+    let delete = |first| {
+        let ids = Vec::from_iter((first..rows).step_by(step as usize).map(|id| id.to_string()));
+        format!("DELETE FROM bulk WHERE id IN ({})", ids.join(", "))
+    };
+    Vec::from_iter((0..step).map(delete))
+}
+
 #[test]
 fn deletes_of_rows_in_runs_give_their_space_back() {
-    let deletes = |rows: i64| {
-        let step = rows / 50 + 1;
-        let delete = |first| {
-            let ids = Vec::from_iter((first..rows).step_by(step as usize).map(|id| id.to_string()));
-            format!("DELETE FROM bulk WHERE id IN ({})", ids.join(", "))
-        };
-        Vec::from_iter((0..step).map(delete))
-    };
-    simulate(0..2, |world| is_emptied_with(world.clone(), with_runs(&world), deletes))
+    simulate(0..2, |world| is_emptied_with(world.clone(), with_runs(&world), scattered_deletes))
         .assert_reached(&["flush: only tombstones were taken"]);
+}
+
+/// Its dozen merges take turns, so such a wait for each would come to a minute.
+#[test]
+fn a_purge_of_full_disks_does_not_wait_for_readers() {
+    simulate(0..1, |world| {
+        let mut settings = with_runs(&world);
+        settings.compaction.delete_delay = 5 * SECOND;
+        is_emptied_with(world, settings, scattered_deletes)
+    });
 }
 
 /// The tombstones are too few for a flush, and no instance is left that has counted them.
