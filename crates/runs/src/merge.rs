@@ -28,6 +28,11 @@ impl Compaction {
         pace: Pace,
         purpose: Purpose,
     ) -> Result<Vec<NewRun>> {
+        // A run that it passed could sink out of its way meanwhile, and have lost its tombstones to it.
+        debug_assert!(
+            self.levels.admits(&self.edit(&[]), self.target),
+            "invariant 5: it passes no run"
+        );
         let (mut outputs, mut balance) = (Vec::new(), Balance::default());
         let edges = self.cuts.iter().map(|cut| &cut[..]);
         let edges = Vec::from_iter([&[][..]].into_iter().chain(edges).chain([KeyRange::END]));

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runs::{Compaction, Edit, Error, Levels, Listed, Pace, Prefixer, Settings, Store};
+use conclave_runs::{
+    Compaction, Edit, Error, Excision, Expiry, Levels, Listed, Pace, Prefixer, Purpose, Rank,
+    Remnants, Settings, Store,
+};
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
@@ -67,7 +70,7 @@ impl Tree {
             Some(edit) => edit,
             None => compaction.edit(
                 &compaction
-                    .merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Compacting)
+                    .merge(prefixer(), Pace::new(1 << 20), Purpose::Compacting)
                     .await
                     .unwrap(),
             ),
@@ -403,8 +406,7 @@ fn a_merge_gives_no_runs_that_have_lost_a_disk_while_they_were_written() {
         world.observe(move |_, Probe(name)| {
             disk.take_if(|_| *name == "runs: a write began").inspect(|disk| disk.kill());
         });
-        let merge =
-            || compaction.merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Merging);
+        let merge = || compaction.merge(prefixer(), Pace::new(1 << 20), Purpose::Merging);
         assert!(merge().await.is_err(), "rows that had two copies have one");
         assert!(!cluster.disk(4).is_alive());
         tree.apply(&compaction.edit(&merge().await.unwrap())).await;
@@ -444,4 +446,138 @@ fn merges_stay_small_and_few_are_spoilt_by_those_that_overtake_it() {
         tree.compare(&world).await;
     };
     simulate(0..4, scenario).assert_reached(&["runs: a run ended where one beneath it does"]);
+}
+
+const OVERTAKEN: &str = "test: a merge was listed after another had overtaken it";
+const SPOILT: &str = "test: a merge was refused";
+const CUT_OUT: &str = "test: a range was cut out while merges were under way";
+const CUT_UP: &str = "test: a merge was too large for its room";
+
+const EXPIRED: &[u8] = b"expired";
+
+/// Written, and not yet listed.
+enum Work {
+    /// With the count of merges that had been listed when it began.
+    Merge(Edit, Rank, usize),
+    Excision(Excision),
+}
+
+fn random_range(world: &World) -> KeyRange {
+    let (key, other) = (random_key(world), random_key(world));
+    KeyRange::new((&key).min(&other), &conclave_types::key_after((&key).max(&other)))
+}
+
+/// Any merge that a member may choose, for any reason and with any room.
+fn any_compaction(world: &World, levels: &Arc<Levels>) -> Option<Compaction> {
+    let mut all = Vec::from_iter(levels.due_compactions());
+    if world.chance(0.3) {
+        all.extend(levels.runs().filter_map(|(_, run)| levels.rewriting(run.meta().id)));
+    }
+    let at = world.random_in(0..all.len().max(1) as u64) as usize;
+    let whole = all.into_iter().nth(at)?;
+    let bytes = whole.input_bytes();
+    let part = whole.within(bytes / world.choose(&[1, 1, 2, 4]));
+    if part.input_bytes() < bytes {
+        world.runtime().probe(CUT_UP);
+    }
+    Some(part)
+}
+
+async fn sweep(tree: &Tree, under_way: &[Work]) {
+    let unlisted = under_way.iter().flat_map(|work| match work {
+        Work::Merge(edit, ..) | Work::Excision(Excision { edit, .. }) => &edit.added,
+    });
+    let mut needed = BTreeSet::from_iter(unlisted.map(|it| it.meta.id));
+    needed.extend(tree.levels.runs().map(|(_, run)| run.meta().id));
+    for id in tree.store.files().await.unwrap().into_iter().filter(|id| !needed.contains(id)) {
+        tree.store.delete(id).await.unwrap();
+    }
+}
+
+/// Nobody knows of another's work, and each is listed whenever the runs still admit it.
+async fn merges_overtake_each_other(world: World) {
+    let settings = Settings { run_bytes: 24 << 10, ..Settings::small() };
+    let (_cluster, mut tree) = start(&world, settings).await;
+    let expiry = (world.seed() % 2 == 1).then(|| -> Expiry { Arc::new(|it| it == EXPIRED) });
+    let (pace, mut under_way, mut listed) = (Pace::new(Pace::UNLIMITED), Vec::new(), 0);
+    for round in 0..80 {
+        let range = if world.chance(0.3) { KeyRange::all() } else { random_range(&world) };
+        let keys = (0..world.random_in(1..150)).map(|_| random_key(&world));
+        let keys = keys.filter(|key| range.contains(key)).chain([range.low.to_vec()]);
+        let value = || match world.random_in(0..8) {
+            0 => None,
+            1 if expiry.is_some() => Some(EXPIRED.to_vec()),
+            _ => Some(vec![round; 20]),
+        };
+        tree.flush(keys.map(|key| (key, value())).collect()).await;
+        for _ in 0..3 {
+            if let Some(merge) = any_compaction(&world, &tree.levels) {
+                let merge = merge.expiring(expiry.clone());
+                let outputs = merge.merge(prefixer(), pace.clone(), Purpose::Merging);
+                let edit = match merge.as_move() {
+                    Some(edit) => edit,
+                    None => merge.edit(&outputs.await.unwrap()),
+                };
+                assert!(tree.levels.admits(&edit, merge.target()), "it passes a run");
+                under_way.push(Work::Merge(edit, merge.target(), listed));
+            }
+            if world.chance(0.1) {
+                let low = [random_key(&world), vec![1, 1]].concat();
+                let range = KeyRange::new(&low[..2], &[low[0], low[1] + 1]);
+                let remnants =
+                    Remnants { prefixer: prefixer(), pace: pace.clone(), first_bytes: 8 << 10 };
+                under_way
+                    .push(Work::Excision(tree.levels.excise(&range, &remnants).await.unwrap()));
+            }
+            for work in Vec::from_iter(under_way.extract_if(.., |_| world.chance(0.5))) {
+                match work {
+                    Work::Merge(edit, target, began) if tree.levels.admits(&edit, target) => {
+                        if began < listed {
+                            world.runtime().probe(OVERTAKEN);
+                        }
+                        listed += 1;
+                        tree.apply(&edit).await;
+                    }
+                    Work::Excision(cut) if tree.levels.admits_excision(&cut) => {
+                        if under_way.iter().any(|it| matches!(it, Work::Merge(..))) {
+                            world.runtime().probe(CUT_OUT);
+                        }
+                        tree.model.retain(|key, _| !cut.range.contains(key));
+                        tree.apply(&cut.edit).await;
+                    }
+                    Work::Merge(..) => world.runtime().probe(SPOILT),
+                    Work::Excision(_) => {}
+                }
+            }
+        }
+        let found = tree.scan(KeyRange::all(), Direction::Forward, usize::MAX).await;
+        let written = tree.model.iter().filter_map(|(key, it)| Some((key.clone(), it.clone()?)));
+        let is_alive = |row: &(Vec<u8>, Vec<u8>)| row.1 != EXPIRED;
+        assert!(found.into_iter().filter(is_alive).eq(written.filter(is_alive)), "other rows");
+        sweep(&tree, &under_way).await;
+        if expiry.is_none() && round % 20 == 19 {
+            tree.compare(&world).await;
+        }
+    }
+}
+
+#[test]
+fn merges_and_excisions_that_overtake_each_other_change_no_answer() {
+    simulate(0..8, merges_overtake_each_other).assert_reached(&[
+        OVERTAKEN,
+        SPOILT,
+        CUT_OUT,
+        CUT_UP,
+        "runs: a merge met an expired row",
+        "runs: a run ended where one beneath it does",
+    ]);
+}
+
+#[test]
+fn mistakes_of_merges_that_overtake_each_other_are_caught() {
+    for bug in
+        [Bug::CompactionIgnoresRivals, Bug::DropTombstonesEarly, Bug::ExpiryLeavesNoTombstone]
+    {
+        catch_bug(bug, 0..8, merges_overtake_each_other);
+    }
 }
