@@ -241,7 +241,10 @@ fn servers_tell_their_manager_when_they_serve_or_never_will_and_outlive_sighup()
     cluster.kill_all(&[Process::Instance(1), Process::Disk(4)]);
     let (disk, instance) = (start("disk", "4"), start("instance", "1"));
     let status = cluster.status();
-    assert!(status.all_serve() && status.disks[3].engine.as_deref() == Some("threads"));
+    assert!(
+        status.all_serve() && status.disks[3].engine.as_deref() == Some("threads"),
+        "{status:?}"
+    );
     assert!(cluster.succeed(["status"]).contains("in place of io_uring"));
     instance.wait_with_output().unwrap();
     assert_fails(disk.wait_with_output().unwrap(), 1, "threads (no io_uring: CONCLAVE_DISK_ENGINE");

@@ -9,6 +9,7 @@ use conclave_pages::EmptyCache;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 
+use crate::catalog::CatalogState;
 use crate::departure::{Departure, Stop};
 use crate::monitor::{self, Vitals};
 use crate::{Deployment, RememberedDisks, Settings, Stack, admin};
@@ -99,9 +100,12 @@ impl Instance {
         }
     }
 
-    /// Waits until some incarnation serves.
+    /// Waits until some incarnation serves, and has read its catalog.
     pub async fn serves(&self) {
-        self.phase.wait_until(|phase| matches!(phase, Phase::Serving(_))).await;
+        let is_ready = || matches!(self.phase.get(), Phase::Serving(it) if it.catalog.get() != CatalogState::Loading);
+        while !is_ready() {
+            self.runtime.sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Makes [`Instance::run`] return. A drain can be cut short, but not called off.
