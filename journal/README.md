@@ -250,6 +250,34 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Collecting the change stream](decisions/430-collecting-the-change-stream.md)
 - [Applying the stream](decisions/431-applying-the-stream.md)
 - [Retention by a horizon](decisions/440-retention.md)
+- [Merges in columns, on all members](decisions/450-merges-in-columns.md)
+- [A run's prefix ends and planes, each in one piece](decisions/451-ends-in-one-piece.md)
+- [The collapse that did not return, and loading side by side](decisions/452-the-collapse-that-did-not-return.md)
+- [Lowering short statements](decisions/460-lowering.md)
+- [Why the bursts of the full mix took 130 ms](decisions/470-the-bursts-of-the-full-mix.md)
+- [Urgent tasks, and threads that come in time](decisions/471-urgent-tasks.md)
+- [Seats take turns with their fillers](decisions/472-fillers-in-turn.md)
+- [A payment over delayed links](decisions/473-round-trips.md)
+- [A wider hub, and predicting once](decisions/474-the-figures-of-a-wider-hub.md)
+- [What finding and changing a leaf waits for](decisions/480-what-finding-a-leaf-waits-for.md)
+- [Flushing scattered updates](decisions/481-scattered-updates.md)
+- [A reader for each range of keys](decisions/482-readers-of-ranges.md)
+- [Short logs without a standby](decisions/483-short-logs-without-a-standby.md)
+- [Flushes by range](decisions/490-flushes-by-range.md)
+- [Finding tenants in the traffic](decisions/491-finding-tenants.md)
+- [Pipelines that mix homes](decisions/492-pipelines-that-mix-homes.md)
+- [Shedding a home's clients](decisions/493-shedding-clients.md)
+- [Sites](decisions/500-sites.md)
+- [Opening a minority](decisions/501-opening-a-minority.md)
+- [Resync on all members](decisions/502-resync-on-all-members.md)
+- [SQL logs its changes for the feed](decisions/510-sql-logs-its-changes-for-the-feed.md)
+- [The feed's positions and snapshots](decisions/511-the-feeds-positions-and-snapshots.md)
+- [What the feed costs](decisions/512-what-the-feed-costs.md)
+- [What clients of the feed take to rise](decisions/515-what-clients-of-the-feed-take-to-rise.md)
+- [The standby cluster](decisions/520-the-standby-cluster.md)
+- [What a standby and an archive cost](decisions/521-what-a-standby-costs.md)
+- [Backups of terabytes](decisions/522-backups-of-terabytes.md)
+- [What real ledgers need](decisions/530-what-real-ledgers-need.md)
 
 ## Checks of 0.2.0
 
@@ -267,6 +295,13 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Review of the change stream, the archive and retention](checks/review-of-the-stream-and-retention.md)
 - [Fault tests that changed for 0.3.0](checks/changed-tests-0.3.0.md)
 - [Review of the speed work in the executor, transactions, trees and runs](checks/review-of-the-executor-and-trees.md)
+- [Review of the commit path, and of homes for ranges](checks/review-of-commit-path-and-homes.md)
+- [An independent review of lowering](checks/review-of-lowering.md)
+- [An independent review of merges in columns, joined ends and flushes by range](checks/review-of-merges-in-columns.md)
+- [Review of the new SQL and plans](checks/review-of-new-sql.md)
+- [An independent review of sites, minorities and shared resyncs](checks/review-of-sites.md)
+- [An independent review of the feed](checks/review-of-the-feed.md)
+- [An independent review of the standby cluster, the roll from 0.3.0, and large backups](checks/review-of-the-standby-and-the-roll.md)
 
 ## Bugs
 
@@ -638,3 +673,18 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Timers gave up last copies](bugs/timers-gave-up-last-copies.md)
 - [Waits behind chains and the lane, and homes that flapped](bugs/waits-behind-chains-and-the-lane.md)
 - [A transaction yielded its locks a thousand times in one instant](bugs/yielding-without-end.md)
+- [A backup trusted files that nobody had read](bugs/a-backup-trusted-files-that-nobody-had-read.md)
+- [A lowered look-up by an index on expressions found nothing](bugs/a-key-without-columns.md)
+- [A large update gave the feed a key twice](bugs/a-large-update-gave-the-feed-a-key-twice.md)
+- [A log overran its share of a device's writes](bugs/a-log-overran-its-share-of-writes.md)
+- [A new primary gave the old one's positions](bugs/a-new-primary-gave-the-old-ones-positions.md)
+- [A standby claimed commits that it lacked](bugs/a-standby-claimed-commits-that-it-lacked.md)
+- [A write straddled an epoch, and a resync passed it over](bugs/a-write-straddles-an-epoch.md)
+- [An opened minority believed too much](bugs/an-opened-minority-believed-too-much.md)
+- [Notifications that nobody heard](bugs/notifications-that-nobody-heard.md)
+- [Retrievals that never published](bugs/retrievals-too-slow-for-their-rivals.md)
+- [A day's rows were flushed twice](bugs/rows-flushed-twice.md)
+- [Shedding freed a session's locks](bugs/shedding-freed-a-sessions-locks.md)
+- [Deletes on full disks gave their space back late](bugs/slow-purges-of-full-disks.md)
+- [A wait for the log passed for time on the processor](bugs/the-log-passed-for-the-processor.md)
+- [What 0.3.0 could not read during a roll](bugs/what-0.3.0-could-not-read.md)
