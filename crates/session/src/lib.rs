@@ -321,8 +321,10 @@ impl Session {
         if is_ready {
             self.chaining.count_answered(1);
             if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
-                // Its own come before the end of its request, as in PostgreSQL. An error will show again.
-                _ = Box::pin(self.hear(engine, client)).await;
+                // Its own come before the end of its request, as in PostgreSQL. An error here would pass for the request's.
+                if Box::pin(self.hear(engine, client)).await.is_err() {
+                    self.identity.canceller.terminate();
+                }
             }
             self.report_changes(client);
             client.ready(self.status());

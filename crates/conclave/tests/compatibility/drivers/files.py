@@ -56,3 +56,13 @@ with psycopg.connect(autocommit=True) as connection:
     heard = connection.notifies()
     assert [tuple(next(heard)) for _ in range(3)] == [("jobs", n, sender) for n in "123"]
     heard.close()
+
+    with connection.transaction(), psycopg.connect(autocommit=True) as other:
+        for _ in range(6):
+            other.execute("select pg_notify('jobs', n || repeat('x', 7000)) from generate_series(1, 500) n")
+    try:
+        for _ in range(20):
+            connection.execute("select 1")
+        raise AssertionError("a busy listener has lost notifications, and goes on")
+    except psycopg.OperationalError:
+        pass
