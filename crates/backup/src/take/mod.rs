@@ -54,7 +54,7 @@ pub async fn take(
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
     let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
     job.mend_shared_runs().await?;
-    let (mut inherits, mut cold_starts) = (true, 0);
+    let (mut inherits, mut cold_starts, mut restarts) = (true, 0, 0);
     loop {
         let draft = match earlier.take() {
             Some(draft) if draft.next_page > 0 => draft,
@@ -62,7 +62,8 @@ pub async fn take(
         };
         let attempt = Arc::new(Attempt { job: job.clone(), draft: Mutex::new(draft) });
         match attempt.clone().run().await {
-            Err(Error::Overtaken) if job.progress.get().restarts < job.settings.restarts => {
+            Err(Error::Overtaken) if restarts < job.settings.restarts => {
+                restarts += 1;
                 runtime.probe("backup: redo was overwritten, and it started over");
                 job.progress.update(|progress| progress.restarts += 1);
             }

@@ -88,8 +88,18 @@ impl Archive {
         };
         let archiver =
             Archiver::new(&runtime, source.clone(), (store.clone(), self.name.into()), &settings);
-        let back_up =
-            || conclave_backup::take(&runtime, source.clone(), store.clone(), &settings, &progress);
+        // The drawn limits may lie below the rate of the redo. An operator who is told so lifts them.
+        let mut ample = settings.clone();
+        (ample.bytes_per_second, ample.chunk_bytes, ample.requests) = (256 << 20, 1 << 20, 4);
+        let take = |settings| {
+            conclave_backup::take(&runtime, source.clone(), store.clone(), settings, &progress)
+        };
+        let back_up = || async {
+            match take(&settings).await {
+                Err(conclave_backup::Error::Overtaken) => take(&ample).await,
+                outcome => outcome,
+            }
+        };
         tokio::select! {
             biased;
             () = end(archiver.clone()) => {}
