@@ -12,3 +12,26 @@
 | What is `ctid`, where rows lie in the order of their key? | The key, as text. | |
 
 **Found on the way.** The decoder of keys did not undo its complement after a negative numeric. Nothing had read two numbers with one decoder before arrays became keys.
+
+## Where it stands
+
+| program | tried | result |
+|---|---|---|
+| pgledger, pgmq | their SQL, and their main calls | They run. |
+| Graphile Worker | the program, with 50 jobs | Each ran once, woken by `NOTIFY`. |
+| HammerDB's TPC-C | its tables and functions, on our own rows | All five run. Of its procedures, `payment` was not called rightly. |
+| Cala, Midaz, Procrastinate | their schemas | They install. |
+| Formance | its migrations, as one file | One statement fails, for want of a table of its migrator. The program was not run. |
+| River, pg-boss | their schemas | They need `bit`, a function in an index, and partitions. |
+
+Transactions a second beside PostgreSQL 15, in turn, for 6 s each. There were three instances, built without link-time optimisation, and 96 clients of pgbench. Other work shared the machine.
+
+| | PostgreSQL | Conclave |
+|---|---|---|
+| pgledger, 10,000 accounts, skewed payers | 3,948; 4,829; 5,235 | 13,102; 15,727; 15,647 |
+| HammerDB's functions without `ostat`, 4 warehouses | 6,289; 5,437; 5,990 | **3,901; 4,173; 3,676** |
+
+The sums of both agreed afterwards. The second should be twice PostgreSQL's, and was not profiled.
+
+`scripts/short_statements.py`, in a debug build, found 80 of 250 statements over three times slower. Subqueries did not pass through views, and a partial index was never read whole. Then 33 were left.
+Most need a GIN index. The worst, at 2.6 s against 1.3 ms, is `WHERE EXISTS (…) FOR UPDATE`, since a statement that locks takes no keys from a subquery.
