@@ -290,6 +290,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [A review of masters, locks and sequences](checks/review-of-locks-and-sequences.md)
 - [What 0.2.0 costs](checks/what-0.2.0-costs.md)
 - [The figures of 0.3.0](checks/figures-of-0.3.0.md)
+- [The figures of 0.4.0](checks/figures-of-0.4.0.md)
 - [Review of chains, workers and homes](checks/review-of-chains-and-homes.md)
 - [Review of disks, votes, logs and recovery for 0.3.0](checks/review-of-disks-and-recovery.md)
 - [Review of the change stream, the archive and retention](checks/review-of-the-stream-and-retention.md)

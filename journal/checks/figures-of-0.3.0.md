@@ -1,6 +1,6 @@
 # The figures of 0.3.0
 
-What [docs/performance.md](../../docs/performance.md) rests on. The machine is virtual: 32 cores of an AMD EPYC, 128 GiB, and one device under all 24 disks.
+What [docs/performance.md](../../docs/performance.md) rested on in that release. The machine is virtual: 32 cores of an AMD EPYC, 128 GiB, and one device under all 24 disks.
 It ran nothing else, but its host has other tenants. Both programs are built by `cargo build --release --locked --package conclave`.
 
 A line of `scripts/figures.py` gives the transfers settled a second, then p50/p99/longest wait in ms. "Verified" ends a cluster, and gives its time.

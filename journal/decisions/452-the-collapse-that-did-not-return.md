@@ -15,6 +15,8 @@ The first run's last figures tell something. A median of 20 ms is that of full s
 Its processors waited 1,003 s for their host, against 60 at most here. In one of the new runs the device alone held the rate at 125,000 for 36 s, with operations of up to 58 ms.
 So the machine is the best guess. `scripts/timeline.py` would now tell.
 
+**That guess was probably wrong:** [a longer run of 0.4.0](../checks/figures-of-0.4.0.md) collapsed on a quiet host.
+
 ## The loader
 
 A load of 20 million kept two cores busy. The first `COPY`s all found their table small, and queued to hold it. Each then kept that hold for its whole slice.
