@@ -636,6 +636,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Checking the promises after an independent review](checks/check-of-the-promises.md)
 - [Checking the promises of 0.2.0](checks/check-of-the-promises-of-0.2.0.md)
 - [The audit of 0.3.0](checks/audit-of-0.3.0.md)
+- [The audit of 0.4.0](checks/audit-of-0.4.0.md)
 - [The randomized checks, for the last time](checks/check-with-random-sql.md)
 - [The last sweeps](checks/last-sweeps.md)
 - [Every way to a tree, against every rule of a commit](decisions/ways-to-a-tree.md)
