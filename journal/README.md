@@ -690,3 +690,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Deletes on full disks gave their space back late](bugs/slow-purges-of-full-disks.md)
 - [A wait for the log passed for time on the processor](bugs/the-log-passed-for-the-processor.md)
 - [What 0.3.0 could not read during a roll](bugs/what-0.3.0-could-not-read.md)
+- [An archive's overtaken backup never started over](bugs/an-overtaken-backup-never-started-over.md)
