@@ -24,8 +24,8 @@
 //! 4. **Only a whole, sound backup is used.** Files are durable before they are listed, the manifest
 //!    comes last, and each frame's checksum covers its file's identity and its place there. A page
 //!    whose versions have a gap is an error too, and so is the absence of one that the trees have used.
-//!    A backup is read back in this way before it counts as finished, but of the runs that it shares only a part.
-//!    (`part`, `rebuild`)
+//!    A backup is read back in this way before it counts as finished, with the runs that it shares unless it is
+//!    told to read only a part of those. (`part`, `rebuild`, `take::runs`)
 //! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
 //!    can join until it is finished. (`restore`)
 //! 6. **Memory does not grow with the pages.** Redo is stored in files sorted by page, and a restore
@@ -213,7 +213,9 @@ pub struct Settings {
     pub read_ahead_bytes: usize,
     /// Batches of pages that a restore writes at once. Of runs it writes a quarter as many for each disk.
     pub writes: usize,
-    /// A backup reads again at least about this much of the runs that it shares.
+    /// A backup reads again at least about this much of the runs that it shares, and at least a thirty-second. The default
+    /// is all of them. Less saves up to 94% of the reading, but then 31 backups can count that cannot be restored, so it
+    /// is only for a store that finds and mends its own rot (journal 522).
     pub reread_bytes: u64,
     /// How often the logs are looked at.
     pub poll_period: Duration,
@@ -245,7 +247,7 @@ impl Default for Settings {
             part_bytes: 128 << 20,
             read_ahead_bytes: 16 << 20,
             writes: 32,
-            reread_bytes: 4 << 20,
+            reread_bytes: u64::MAX,
             poll_period: Duration::from_millis(200),
             save_period: Duration::from_secs(10),
             hold_limit: Duration::from_millis(20),

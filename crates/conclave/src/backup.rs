@@ -104,15 +104,23 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
     /// Read back all that it shares with earlier backups, and copy again what is damaged.
-    #[arg(long)]
+    /// With `--read-all=false` it reads a thirty-second, so damage can go unnoticed for 31 backups.
+    #[arg(
+        long,
+        action = clap::ArgAction::Set,
+        default_value_t = true,
+        default_missing_value = "true",
+        num_args = 0..=1,
+        require_equals = true
+    )]
     read_all: bool,
 }
 
 pub fn back_up(directory: &Directory, arguments: Arguments) -> Result<()> {
     let Arguments { place, reading, keep, read_all } = arguments;
     let mut settings = reading.settings()?;
-    if read_all {
-        settings.reread_bytes = u64::MAX;
+    if !read_all {
+        settings.reread_bytes = 4 << 20;
     }
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = reading.reach(runtime, directory).await?;

@@ -139,6 +139,26 @@ fn a_backup_under_load_outlives_deaths_and_is_restored_in_another_shape() {
 }
 
 #[test]
+fn a_backup_that_counts_is_sound_in_all_the_runs_that_it_shares() {
+    let small = Options { instances: 1, disks: 3, ..Options::default() };
+    let (cluster, place) = (Testbed::start(PROGRAM, small), tempfile::tempdir().unwrap());
+    let path = &place.path().join("backup");
+    finish(bench(&cluster, "--steps=load --history=500000").spawn().unwrap());
+    cluster.back_up(path);
+    for flag in [None, None, None, Some("--read-all")] {
+        let runs = files_in(path).into_iter().filter(|it| it.to_str().unwrap().contains("/run-"));
+        let largest = runs.max_by_key(|it| fs::metadata(it).unwrap().len()).unwrap();
+        let mut bytes = fs::read(&largest).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] = bytes[middle].wrapping_add(1);
+        fs::write(&largest, bytes).unwrap();
+        assert_refused(cluster.verify_backup(path), "damaged");
+        cluster.succeed(["backup", path.to_str().unwrap(), "--keep=1"].into_iter().chain(flag));
+        cluster.verify_backup(path).unwrap();
+    }
+}
+
+#[test]
 fn mistakes_and_damage_are_refused_and_nothing_partial_is_served() {
     let small = Options { instances: 1, disks: 3, ..Options::default() };
     let (cluster, place) = (Testbed::start(PROGRAM, small.clone()), tempfile::tempdir().unwrap());

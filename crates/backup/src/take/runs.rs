@@ -59,8 +59,8 @@ impl Job {
         }
     }
 
-    /// Reads a part of the runs that this backup would share with earlier ones, and the next backup another part. If any
-    /// of it has rotted, more may have: it then reads them all, and copies again what has.
+    /// Reads the runs that this backup would share with earlier ones, or the part whose turn it is. If any of that
+    /// has rotted, it reads each of them, and copies again what has.
     pub(super) async fn mend_shared_runs(&self) -> Result<()> {
         let files = self.store.list().await?;
         if files.keys().all(|name| of_file(name).is_none()) {
