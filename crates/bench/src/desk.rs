@@ -108,7 +108,7 @@ impl Schedule {
 
 pub(crate) struct Desk {
     workload: Workload,
-    history: u64,
+    history: (u64, u64),
     full_mix: bool,
     batch: usize,
     window: Window,
@@ -128,8 +128,8 @@ pub(crate) struct Desk {
 #[derive(Clone, Copy)]
 pub(crate) struct Brief {
     pub workload: Workload,
-    /// How many past transfers were loaded.
-    pub history: u64,
+    /// Where the sequence numbers of the past transfers that stay begin and end.
+    pub history: (u64, u64),
     pub full_mix: bool,
     /// Transfers in each request.
     pub batch: usize,
@@ -323,8 +323,9 @@ impl Desk {
 
     /// Half of the time, any transfer of the history.
     fn past(&mut self) -> Option<Transfer> {
-        let sequence = self.random.random_range(0..(2 * self.history).max(1));
-        (sequence < self.history).then(|| self.workload.transfer(Serial::of_history(sequence)))
+        let (first, end) = self.history;
+        let sequence = first + self.random.random_range(0..(2 * (end - first)).max(1));
+        (sequence < end).then(|| self.workload.transfer(Serial::of_history(sequence)))
     }
 
     /// Any transfer of this run, if it happens to have been acknowledged.
@@ -348,7 +349,7 @@ mod tests {
         let workload = Workload::new(Case::Banks, 1000);
         let brief = Brief {
             workload,
-            history: 0,
+            history: (0, 0),
             full_mix: false,
             batch,
             rate,

@@ -17,6 +17,7 @@ use anyhow::{Result, ensure};
 use futures::future::{try_join, try_join_all};
 
 use crate::Bench;
+use crate::calendar::put_time;
 use crate::load::{copy, put};
 use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, Workload};
 
@@ -54,13 +55,17 @@ impl Item {
         self.0 >> SEQUENCE_BITS
     }
 
+    fn sequence(self) -> u64 {
+        self.0 & ((1 << SEQUENCE_BITS) - 1)
+    }
+
     fn transfer(self, workload: Workload) -> Transfer {
-        workload.transfer(Serial::of_history(self.0 & ((1 << SEQUENCE_BITS) - 1)))
+        workload.transfer(Serial::of_history(self.sequence()))
     }
 
     fn transfer_row(self, workload: Workload) -> Row {
         let [bank, reference, payer, payee, amount] = self.transfer(workload).columns();
-        [bank, reference, payer, payee, amount, 0]
+        [bank, reference, payer, payee, amount, 0, self.sequence() as i64]
     }
 
     /// For an entry, whose rank is its account.
@@ -69,8 +74,8 @@ impl Item {
     }
 }
 
-/// A transfer leaves the last column unused.
-type Row = [i64; 6];
+/// Five or six columns, and at the end the transfer's sequence.
+type Row = [i64; 7];
 
 /// What some entries of one account add up to.
 #[derive(Clone, Copy, Default)]
@@ -241,9 +246,10 @@ impl Bench {
         books: &Books,
     ) -> Result<()> {
         let (table, names, columns) = match pass.table {
-            Table::Transfers => ("transfers", " (bank, reference, payer, payee, amount)", 5),
-            Table::Entries => ("entries", "", 6),
+            Table::Transfers => ("transfers", "bank, reference, payer, payee, amount", 5),
+            Table::Entries => ("entries", "account, number, bank, reference, amount, balance", 6),
         };
+        let names = format!(" ({names}{})", if self.options.dated { ", booked_at" } else { "" });
         let mut connection = self.connect(instance).await?;
         for slice in slices {
             let mut account = (pass.cuts[slice].rank(), openings[slice]);
@@ -253,7 +259,12 @@ impl Bench {
                     Table::Entries => books.enter(it, self.workload, &mut account),
                 }));
             rows.sort_unstable();
-            let write = |row: Row, text: &mut Vec<u8>| put(text, &row[..columns]);
+            let write = |row @ [.., sequence]: Row, text: &mut Vec<u8>| {
+                put(text, &row[..columns]);
+                if self.options.dated {
+                    put_time(text, sequence as u64, self.history);
+                }
+            };
             let ledger = |row: &Row| match pass.table {
                 Table::Transfers => self.workload.ledger_of_bank(row[0]),
                 Table::Entries => self.workload.ledger_of_account(row[0]),
@@ -333,6 +344,7 @@ impl Books {
         total_count.fetch_add(1, Relaxed);
         let earlier = self.earlier[*account as usize - 1];
         let balance = OPENING_BALANCE + earlier.gain + sum.gain;
-        [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
+        let number = earlier.count + sum.count;
+        [*account as i64, number, bank, reference, gain, balance, item.sequence() as i64]
     }
 }

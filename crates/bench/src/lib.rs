@@ -11,6 +11,7 @@
 //! 4. Any wrong answer or unexpected error, and any fault in the books, makes the command fail.
 //! 5. Tables are dropped only if an earlier bench made them.
 
+mod calendar;
 mod chart;
 mod client;
 mod desk;
@@ -31,6 +32,7 @@ mod verify;
 mod worker;
 mod workload;
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -190,6 +192,11 @@ impl Bench {
         ensure!(mark.is_of(case), "the ledger was loaded for another case: pass the same --case");
         (self.workload, self.history) = (Workload::new(case, mark.accounts), mark.history);
         Ok(())
+    }
+
+    /// The sequence numbers of the past transfers that are not to be retired.
+    fn kept_history(&self) -> Range<u64> {
+        calendar::booked_within(self.options.retired, self.history)..self.history
     }
 
     /// A connection to instance number `preferred`, or else to any that serves.

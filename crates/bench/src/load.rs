@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail};
 
+use crate::calendar::RETENTION;
 use crate::client::Connection;
 use crate::share::Share;
 use crate::workload::Workload;
@@ -86,6 +87,7 @@ impl Bench {
         let schema = match &self.options.ledger {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read {}", path.display()))?,
+            None if self.options.dated => for_all(SCHEMA) + &for_all(RETENTION),
             None => for_all(SCHEMA),
         };
         let mut first = self.connect(0).await?;

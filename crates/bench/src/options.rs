@@ -9,6 +9,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Target;
+use crate::calendar::DAYS;
 use crate::journal::Traffic;
 use crate::share::Share;
 
@@ -73,6 +74,12 @@ pub struct Options {
     /// Past transfers to load with the accounts
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
     pub history: u64,
+    /// Load a ledger that can be retired by booked_at, whose history spans the first 40 days of 2020
+    #[arg(long, conflicts_with = "ledger", help_heading = "Workload")]
+    pub dated: bool,
+    /// Of a dated history, a run leaves the first so many days alone, and the books must lack them
+    #[arg(long, value_name = "DAYS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=DAYS), help_heading = "Workload")]
+    pub retired: u64,
     /// How each transfer is sent
     #[arg(long, value_enum, default_value = "procedure", help_heading = "Workload")]
     pub form: Form,

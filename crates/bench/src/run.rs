@@ -119,6 +119,7 @@ impl Bench {
             workload: self.workload,
             form: self.options.form,
             with_reads: self.options.full_mix,
+            with_retention: self.options.retired > 0,
         }
     }
 
@@ -206,7 +207,7 @@ impl Bench {
         let has_report = self.options.full_mix && !self.options.no_report && journal.worker == 0;
         let brief = Brief {
             workload: journal.traffic.on(self.workload),
-            history: self.history,
+            history: (self.kept_history().start, self.history),
             full_mix: self.options.full_mix,
             batch: self.options.batch as usize,
             rate: rate.map(|rate| f64::from(rate) * share),

@@ -75,11 +75,13 @@ pub(crate) struct Dialect {
     pub workload: Workload,
     pub form: Form,
     pub with_reads: bool,
+    /// Whether an account's oldest entries may be gone.
+    pub with_retention: bool,
 }
 
 impl Connection {
     pub(crate) async fn prepare_for(&mut self, dialect: &Dialect) -> Result<(), Failure> {
-        let Dialect { workload, form, with_reads } = *dialect;
+        let Dialect { workload, form, with_reads, .. } = *dialect;
         let writes: &[Statement] = match form {
             Form::Procedure => &[SETTLE],
             Form::Pipeline => &[RECORD, POST, ENTER_SELECTED],
@@ -188,8 +190,9 @@ impl ReadCheck {
         };
     }
 
-    pub fn could_be_right(self, read: Read) -> bool {
+    pub fn could_be_right(self, read: Read, dialect: &Dialect) -> bool {
         let is_complete = match read {
+            Read::LastEntries(_) if dialect.with_retention => self.rows <= 10,
             Read::LastEntries(_) => self.rows == 10 || self.older.is_none_or(|it| it.0 == 0),
             Read::Balance(_) | Read::Transfer(_) => self.rows == 1,
         };

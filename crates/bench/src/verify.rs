@@ -72,12 +72,12 @@ impl Bench {
         };
         let reading = try_join_all(self.options.share.divided(count).map(read));
         let parts = self.with_progress("verifying", &rows, None, reading).await?;
-        Ok(conclude(parts, self.workload, self.history, &self.journals))
+        Ok(conclude(parts, self.workload, self.kept_history(), &self.journals))
     }
 
     async fn read_part(&self, part: Share, rows: &AtomicU64) -> Result<Books> {
         for attempt in 1.. {
-            let mut audit = Audit::new(self.workload, self.history, &self.journals, part);
+            let mut audit = Audit::new(self.workload, self.kept_history(), &self.journals, part);
             let connection = self.connect(attempt + part.number as usize).await?;
             let mut reader = Reader { connection, rows, sorts: self.options.ledger.is_some() };
             let Err(failure) = reader.read_books(&mut audit).await else {
@@ -228,7 +228,8 @@ impl Books {
 /// Takes a part's accounts, then its entries, then its transfers, each in key order.
 struct Audit<'a> {
     workload: Workload,
-    history: u64,
+    /// The past transfers that are kept.
+    history: Range<u64>,
     journals: BTreeMap<(u64, u8), &'a Journal>,
     part: Share,
     first_account: i64,
@@ -239,7 +240,7 @@ struct Audit<'a> {
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: Workload, history: u64, journals: &'a [Journal], part: Share) -> Self {
+    fn new(workload: Workload, history: Range<u64>, journals: &'a [Journal], part: Share) -> Self {
         Self {
             workload,
             history,
@@ -276,6 +277,10 @@ impl<'a> Audit<'a> {
             return self.require(false, || format!("account {account} has entries but no row"));
         };
         let (before, count) = std::mem::replace(derived, (balance, number));
+        // Its oldest entries may have been retired. Whether too many are gone, the transfers tell.
+        if self.history.start > 0 && count == 0 && number > 1 {
+            return;
+        }
         self.require(count.checked_add(1) == Some(number), || {
             format!("entry {number} of account {account} follows entry {count}")
         });
@@ -301,14 +306,16 @@ impl<'a> Audit<'a> {
         let sent = workload.transfer(serial);
         if (sent.bank, sent.reference) == (bank, reference) {
             self.found.sums.acknowledged_found += u64::from(fate == Fate::Settled);
-            self.require(fate != Fate::Refused, || format!("refused {sent:?} is there"));
+            self.require(fate != Fate::Refused, || format!("refused or retired {sent:?} is there"));
             self.require(columns == sent.columns(), || format!("{sent:?} became {columns:?}"));
         }
     }
 
     fn fate_of(&self, serial: Serial) -> Option<(Fate, Workload)> {
         if serial == Serial::of_history(serial.sequence) {
-            return (serial.sequence < self.history).then_some((Fate::Settled, self.workload));
+            let Range { start, end } = self.history;
+            let fate = if serial.sequence < start { Fate::Refused } else { Fate::Settled };
+            return (serial.sequence < end).then_some((fate, self.workload));
         }
         let journal = self.journals.get(&(serial.series, serial.worker))?;
         Some((*journal.fates.get(serial.sequence as usize)?, journal.traffic.on(self.workload)))
@@ -317,7 +324,8 @@ impl<'a> Audit<'a> {
     fn finish(mut self) -> Books {
         self.found.accounts = self.accounts.len() as u64;
         for (id, [stated, derived]) in (self.first_account..).zip(self.accounts) {
-            self.found.require(stated == derived, || {
+            let is_retired = self.history.start > 0 && stated.1 > 0 && derived.1 == 0;
+            self.found.require(stated == derived || is_retired, || {
                 format!(
                     "account {id} states (balance, entries) {stated:?}, but they are {derived:?}"
                 )
@@ -327,8 +335,14 @@ impl<'a> Audit<'a> {
     }
 }
 
-fn conclude(parts: Vec<Books>, workload: Workload, history: u64, journals: &[Journal]) -> Books {
-    let acknowledged = history + journals.iter().map(Journal::settled).sum::<u64>();
+fn conclude(
+    parts: Vec<Books>,
+    workload: Workload,
+    history: Range<u64>,
+    journals: &[Journal],
+) -> Books {
+    let acknowledged =
+        history.end - history.start + journals.iter().map(Journal::settled).sum::<u64>();
     let mut books = Books { acknowledged, ..Books::default() };
     parts.into_iter().for_each(|part| books.add_part(part, workload.accounts));
     books
@@ -378,7 +392,7 @@ mod tests {
         spoil(&mut ledger);
         let journals = std::slice::from_ref(&ledger.journal);
         let read = |part: Share| {
-            let mut audit = Audit::new(workload(), 0, journals, part);
+            let mut audit = Audit::new(workload(), 0..0, journals, part);
             let (ids, banks) = (part.of(account_ids(workload())), part.of(0..BANKS));
             let accounts = ledger.accounts.iter().filter(|row| ids.contains(&row[0]));
             accounts.for_each(|&row| audit.account(row));
@@ -390,7 +404,7 @@ mod tests {
         };
         let in_parts = |count| {
             let parts = (0..count).map(|number| read(Share { number, count })).collect();
-            conclude(parts, workload(), 0, journals).problems.join("; ")
+            conclude(parts, workload(), 0..0, journals).problems.join("; ")
         };
         assert_eq!(in_parts(3).is_empty(), in_parts(1).is_empty(), "{}", in_parts(3));
         in_parts(1)

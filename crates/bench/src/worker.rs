@@ -213,7 +213,8 @@ impl Worker {
             };
             let on_row = |row: Row| read.into_iter().for_each(|read| check.see(read, row));
             let Some(outcome) = connection.take_reply(on_row) else { return Some(taken) };
-            let could_be_right = read.is_none_or(|it| std::mem::take(check).could_be_right(it));
+            let could_be_right =
+                read.is_none_or(|it| std::mem::take(check).could_be_right(it, &self.dialect));
             let answer = match outcome {
                 Ok(()) if could_be_right => Answer::Done,
                 Ok(()) => Answer::Impossible,

@@ -199,3 +199,23 @@ fn a_ledger_is_loaded_and_verified_in_shares() {
     assert!(verify([1, 2]).contains("verified: 3,000 transfers"));
     assert!(verify([2, 2]).contains("not the whole ledger"));
 }
+
+#[test]
+fn a_dated_history_verifies_only_if_exactly_the_stated_days_are_retired() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let run = |text: &str| String::from_utf8(testbed.run(text.split(' '), &[]).stdout).unwrap();
+    let loaded = run("bench --accounts 3000 --history 4000 --dated --steps load,verify");
+    assert!(loaded.contains("verified: 4,000 transfers"), "{loaded}");
+    let retire = |table: &str| {
+        let sql = format!("ALTER TABLE {table} SET (retain_from = '2020-01-11 00:00+00')");
+        assert!(testbed.client("psql", 1).args(["-Xqc", &sql]).status().unwrap().success());
+    };
+    let verify = |days: u8| run(&format!("bench --steps verify --retired {days}"));
+    retire("transfers");
+    assert!(verify(10).contains("3000 transfers have 8000 entries"));
+    retire("entries");
+    assert!(verify(10).contains("verified: 3,000 transfers"));
+    assert!(verify(9).contains("100 acknowledged transfers are not there"));
+    assert!(verify(11).contains("retired Transfer"));
+    bench(&testbed, "--steps run,verify --retired 10 --full-mix --duration 1s", || ());
+}
