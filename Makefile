@@ -34,7 +34,8 @@ instructions: build
 SECONDS_KEPT ?= 3500
 thousandth: build
 	@scripts/require.sh postgresql-client psql --version
-	ACCOUNTS=1000000 TUNING='delta = "1MiB"' UP_FLAGS='--instances 8 --disks 24 --cache 512MiB' scripts/retire.sh $(SECONDS_KEPT) 40000
+	scripts/retire.py target/release/conclave --span $(SECONDS_KEPT) --accounts 1000000 --kills 6 \
+		--cluster '--instances 8 --disks 24 --cache 512MiB' --tuning 'delta = "1MiB"' $(FLAGS)
 
 # .config/nextest.toml says which tests each profile has, and how long one may take.
 check: lint test-runner
