@@ -28,11 +28,8 @@ pub(crate) async fn create(
     is_temporary: bool,
 ) -> Result<NewSlot> {
     let tenure = Arc::new(Tenure::reserve(feed, name, pid).await?);
-    feed.order::<Link>(
-        name,
-        Order::Subscribe { reader: Kind::Slot.reader(name), start: Start::default() },
-    )
-    .await?;
+    let start = Start::at_position(feed.least_position().await?);
+    feed.order::<Link>(name, Order::Subscribe { reader: Kind::Slot.reader(name), start }).await?;
     feed.runtime().probe("feed: a slot is half made");
     for _ in 0..ATTEMPTS_MAX {
         let (snapshot, progress, relations) = match find_start(&tenure).await {

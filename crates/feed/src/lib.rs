@@ -10,6 +10,7 @@
 //! | `create` | finding a position that is also a snapshot |
 //! | `decode`, `pgoutput` | from change logs to messages |
 //! | `send` | reading a slot, and moving it on |
+//! | `positions`, `identifiers` | numbers that must go on rising in another history, or after all members have died |
 //!
 //! # Invariants
 //!
@@ -22,12 +23,16 @@
 //! 5. **Nothing is passed over in silence.** A slot that the stream has broken or does not know is *lost* for good. Damage,
 //!    or a commit that wrote a published table and logged nothing, is an error that names its place. (`source`, `decode`)
 //! 6. **Memory is bounded** by a few segments and the largest row, however large a transaction is.
+//! 7. **A copy's slots begin above the positions of the database that it was copied from,** whatever the clocks say. (`positions`)
+//! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`)
 
 #![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
 
 mod create;
 mod decode;
+mod identifiers;
 mod pgoutput;
+mod positions;
 mod send;
 mod slot;
 mod source;
@@ -43,12 +48,13 @@ use conclave_plan::stop::{error, not_serving};
 use conclave_runtime::Runtime;
 use conclave_stream::{Error, Kind, Order, Reach, Request, Stream, Survey};
 use conclave_transaction::Database;
-use conclave_types::codec;
+use conclave_types::{Epoch, codec};
 use conclave_value::{Lsn, Result, SqlError};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use crate::identifiers::Ceiling;
 use crate::tenure::Tenure;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -62,6 +68,9 @@ pub struct Feed {
     stream: Stream,
     /// Those of this member's sessions, by name.
     temporary_slots: Arc<Mutex<BTreeMap<String, Weak<Tenure>>>>,
+    started_in: Epoch,
+    /// One that has been stored. Absent until this member has given out an identifier.
+    ceiling: Arc<Mutex<Option<Ceiling>>>,
 }
 
 impl Feed {
@@ -70,6 +79,8 @@ impl Feed {
             database: database.clone(),
             stream: stream.clone(),
             temporary_slots: Arc::default(),
+            started_in: database.membership().view().epoch,
+            ceiling: Arc::default(),
         };
         database.runtime().spawn(feed.clone().keep_sweeping());
         feed
@@ -150,11 +161,7 @@ impl Slots for Feed {
     }
 
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>> {
-        Box::pin(async {
-            let time = self.insist("", || self.stream.next_time()).await?;
-            // Two members that ask at once may be given the same.
-            Ok(time.0.cast_signed() << 8 | i64::from(self.database.me().node.0))
-        })
+        Box::pin(self.new_identifier())
     }
 
     fn create<'a>(

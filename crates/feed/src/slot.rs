@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `12`, its name | the format, one byte, and a [`Slot`] |
 //! | `13`, its name | the format, and its [`Relations`] |
+//! | `13`, `0`, `p` | the format, and the mark of the feed's positions |
+//! | `13`, `0`, `t` | the format, and the ceiling of transactions' identifiers |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,11 +21,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Feed;
+use crate::positions::Mark;
 use crate::source::Boundary;
 
 const FORMAT: u8 = 1;
 const SLOT_PREFIX: u8 = 12;
 const RELATIONS_PREFIX: u8 = 13;
+pub(crate) const MARK_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'p'];
+pub(crate) const CEILING_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b't'];
 
 /// All published tables, at some position.
 pub(crate) type Relations = Arc<BTreeMap<Oid, Arc<Relation>>>;
@@ -62,7 +67,7 @@ fn key(prefix: u8, name: &str) -> Vec<u8> {
     [&[prefix], name.as_bytes()].concat()
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     codec::encode(&(FORMAT, value))
 }
 
@@ -78,7 +83,7 @@ fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
 
 impl Feed {
     /// Commits what `attempt` does, which is run again after a conflict.
-    async fn transact<T>(
+    pub(crate) async fn transact<T>(
         &self,
         attempt: impl for<'t> Fn(&'t mut Transaction) -> BoxFuture<'t, Flow<T>>,
     ) -> Result<T> {
@@ -138,6 +143,11 @@ impl Feed {
                     .map(|it| decode(&name, it))
                     .transpose()?;
                 let new = change(&feed, &name, old)?;
+                if let Some(slot) = new.filter(|it| it.progress.is_some()).or(old)
+                    && new != old
+                {
+                    Mark::keep_up_with(transaction, &slot).await?;
+                }
                 if new != old {
                     write(transaction, &own, new.as_ref().map(encode)).await?;
                 }
@@ -151,7 +161,20 @@ impl Feed {
     }
 }
 
-async fn write(transaction: &mut Transaction, key: &[u8], value: Option<Vec<u8>>) -> Flow<()> {
+/// A row that is no slot's.
+pub(crate) async fn read<T: DeserializeOwned>(
+    transaction: &mut Transaction,
+    key: &[u8],
+) -> Flow<Option<T>> {
+    let stored = transaction.get(TreeId::ROOT, key, Intent::Read).await?;
+    Ok(stored.map(|it| decode("", it)).transpose()?)
+}
+
+pub(crate) async fn write(
+    transaction: &mut Transaction,
+    key: &[u8],
+    value: Option<Vec<u8>>,
+) -> Flow<()> {
     // The pieces of a long value are found by reading it.
     transaction.get(TreeId::ROOT, key, Intent::Write).await?;
     Ok(match value {
@@ -160,7 +183,7 @@ async fn write(transaction: &mut Transaction, key: &[u8], value: Option<Vec<u8>>
     }?)
 }
 
-async fn scan(transaction: &mut Transaction) -> Flow<Vec<(String, Slot)>> {
+pub(crate) async fn scan(transaction: &mut Transaction) -> Flow<Vec<(String, Slot)>> {
     let (mut cursor, mut slots) = (
         Cursor::prefix(TreeId::ROOT, &[SLOT_PREFIX], Direction::Forward, Intent::Read),
         Vec::new(),

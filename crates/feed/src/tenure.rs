@@ -39,6 +39,12 @@ impl Feed {
         self.database.membership().view().timeline.id
     }
 
+    /// Whether the database has had another timeline.
+    pub(crate) fn is_copy(&self) -> bool {
+        let membership = self.database.membership();
+        membership.is_restore() || membership.view().timeline.parent.is_some()
+    }
+
     pub(crate) fn is_abandoned(&self, slot: &Slot) -> bool {
         !slot.is_lasting && self.user_of(slot).is_none()
     }
@@ -66,11 +72,8 @@ impl Feed {
     /// A copy of the database has the slots' rows, but not their readers. Once it is the primary, it lists them as lost,
     /// so that operators are told. That is done once for each timeline.
     async fn inherit(&self, done_in: &mut Option<u64>) -> Result<()> {
-        let membership = self.database.membership();
-        let timeline = membership.view().timeline;
-        let is_due = (membership.is_restore() || timeline.parent.is_some())
-            && self.database.is_primary()
-            && *done_in != Some(timeline.id);
+        let timeline = self.timeline();
+        let is_due = self.is_copy() && self.database.is_primary() && *done_in != Some(timeline);
         let Some(status) = is_due.then(|| self.stream.status()).flatten() else { return Ok(()) };
         for (name, slot) in self.all_slots().await? {
             let reader = Kind::Slot.reader(&name);
@@ -78,7 +81,7 @@ impl Feed {
                 self.order::<()>(&name, Order::Inherit(reader)).await?;
             }
         }
-        *done_in = Some(timeline.id);
+        *done_in = Some(timeline);
         Ok(())
     }
 

@@ -81,8 +81,13 @@ impl Clock {
         self.unix_micros.fetch_add(1, Ordering::SeqCst) + 1
     }
 
+    /// The latest time that it has given or heard of.
+    pub fn unix_micros(&self) -> u64 {
+        self.unix_micros.load(Ordering::SeqCst)
+    }
+
     pub fn reading(&self) -> Reading {
-        let unix_micros = self.unix_micros.load(Ordering::SeqCst);
+        let unix_micros = self.unix_micros();
         Reading { generation: self.generation(), timestamp: self.now(), unix_micros }
     }
 

@@ -337,6 +337,8 @@ bugs! {
     DrawsWithoutClock,
     /// The collector takes one log after the other, whatever their positions.
     StreamIgnoresPositions,
+    /// The collector merges the logs by their logical clocks alone.
+    StreamIgnoresTimes,
     /// A tick takes each log to wherever it ended when its writer was asked.
     TickEndsRaggedly,
     /// The collector passes over redo that has been overwritten.
@@ -347,6 +349,10 @@ bugs! {
     StreamForgetsSpills,
     /// A new collector counts the feed's positions from the start of the spool's last file.
     FeedPositionsRestart,
+    /// A new timeline's feed takes no heed of the positions of the last.
+    CopyRepeatsPositions,
+    /// Transactions' identifiers begin anew from the clocks once all members have died.
+    IdentifiersIgnoreCeiling,
     /// A rollback to a savepoint leaves the change log as it is.
     ChangesSurviveRollback,
     /// A batch that is sent to a hub leaves its change log behind.

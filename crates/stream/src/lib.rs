@@ -7,7 +7,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `cursors` | how far each node's logs have been followed |
-//! | `tick`, `merge`, `dating` | which commits come next, in which order, and with which times |
+//! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
 //! | `spool`, `register` | the segments and the readers, on the disks |
 //! | `collector`, `service` | the control node's part, and every member's |
@@ -16,7 +16,8 @@
 //! # Invariants
 //!
 //! 1. **Every prefix of the stream holds all that its commits rest on.** Each log keeps its order, and of the
-//!    logs' next records the one with the least position comes first. (`tick`, `merge`)
+//!    logs' next records the one with the least rank comes first. As far as the machines' clocks agree, a prefix also holds
+//!    all that was acknowledged before any of its commits began. (`tick`, `rank`, `merge`)
 //! 2. **So does the part of it up to any time,** whatever the machines' clocks say. If they agree, it has all
 //!    commits that were acknowledged by then, and none that began later. (`dating`)
 //! 3. **Each durable commit since the stream began is in it once.** A segment says how far it has taken each
@@ -35,6 +36,7 @@ mod cursors;
 mod dating;
 mod frame;
 mod merge;
+mod rank;
 mod register;
 mod segment;
 mod service;
@@ -50,7 +52,7 @@ pub use attachment::Slice;
 pub use collector::{Order, Reach, Start, Survey};
 pub use cursors::{Cursors, Rings, rings_of};
 pub use dating::Time;
-pub use register::{Kind, Reader, Status};
+pub use register::{Kind, Reader, Status, position_at};
 pub use segment::{Commit, Link, NO_TREE, Segment};
 pub use service::{Delivery, Request, Stream, is_whole};
 pub use spool::Place;

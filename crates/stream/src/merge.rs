@@ -1,20 +1,21 @@
 //! Merging the logs of one tick, in bounded memory.
 //!
-//! Positions need not rise along a log, since a commit takes its position before it appends. But one that rests
-//! on a commit of another log has a greater position than *every* record of that log up to there (see
-//! [`conclave_pages::Clock`]). So it cannot be the least of the logs' next records while the other is still to come.
+//! Ranks need not rise along a log, since a commit takes its own before it appends. But one that rests on a commit
+//! of another log cannot be the least of the logs' next records while that is still to come (see [`crate::rank`]).
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
-use conclave_pages::{CommitHeader, Lsn, Pages, Position};
+use conclave_pages::{CommitHeader, Lsn, Pages};
 use conclave_redo::{Chunk, Records};
 use conclave_runtime::Bug;
-use conclave_transaction::{Attachment, LoggedCommit, commits_of};
-use conclave_types::NodeId;
+use conclave_transaction::{Attachment, Database, LoggedCommit, commits_of, era_of};
+use conclave_types::{Epoch, NodeId};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::rank::{Rank, Ranking};
 use crate::segment::{Progress, SegmentBuilder, append_part};
 use crate::tick::Tick;
 use crate::{Break, Commit, Result, Time, for_now};
@@ -30,8 +31,10 @@ struct Extract {
 }
 
 struct Extracted {
-    /// The greatest position in its record, whose commits stay together.
-    rank: Position,
+    /// The greatest in its record, whose commits stay together.
+    rank: Rank,
+    /// See [`Ranking::barrier`].
+    barrier: Option<Epoch>,
     end: Lsn,
     header: CommitHeader,
     attachments: Vec<Attachment>,
@@ -39,31 +42,34 @@ struct Extracted {
 }
 
 impl Extract {
-    async fn read(pages: Pages, chunk: Chunk) -> Result<Self> {
+    async fn read(pages: Pages, ranking: Arc<Ranking>, chunk: Chunk) -> Result<Self> {
         use conclave_redo::Error::{Corrupt, Cut};
         match pages.logs().read(chunk).await {
-            Ok(records) => pages.runtime().aside(async { Self::of(chunk, &records) }).await,
+            Ok(records) => {
+                pages.runtime().aside(async { Self::of(&ranking, chunk, &records) }).await
+            }
             Err(Cut) if pages.runtime().planted(Bug::StreamSkipsLostRedo) => {
-                Self::of(chunk, &Records::default())
+                Self::of(&ranking, chunk, &Records::default())
             }
             Err(Cut | Corrupt { .. }) => Err(Break::RedoLost.into()),
             Err(error) => Err(for_now(error)),
         }
     }
 
-    fn of(chunk: Chunk, records: &Records) -> Result<Self> {
+    fn of(ranking: &Ranking, chunk: Chunk, records: &Records) -> Result<Self> {
         let mut commits = VecDeque::with_capacity(records.iter().len());
         let mut bytes = Vec::with_capacity(records.buffer().len());
         for (end, record) in records.iter() {
             let logged = commits_of(record).map_err(|_| Break::RedoLost)?;
-            let rank = logged.iter().map(|it| it.header.position).max().unwrap_or_default();
+            let rank = logged.iter().map(|it| ranking.rank(&it.header)).max().unwrap_or_default();
+            let barrier = ranking.barrier(chunk.member(), rank);
             for LoggedCommit { header, attachments, rows, changes } in logged {
                 if !rows.is_empty() || !attachments.is_empty() || !changes.is_empty() {
                     let start = bytes.len();
                     changes.iter().for_each(|part| append_part(part, &mut bytes));
                     rows.iter().for_each(|row| row.append_to(&mut bytes));
                     let rows = start..bytes.len();
-                    commits.push_back(Extracted { rank, end, header, attachments, rows });
+                    commits.push_back(Extracted { rank, barrier, end, header, attachments, rows });
                 }
             }
         }
@@ -79,8 +85,24 @@ struct Source {
 }
 
 impl Source {
-    fn next_rank(&self) -> Option<Position> {
-        Some(self.current.as_ref()?.commits.front()?.rank)
+    fn next(&self) -> Option<&Extracted> {
+        self.current.as_ref()?.commits.front()
+    }
+}
+
+/// Consecutive commits of one generation and era. Sorting them by their times keeps each after those that it rests on.
+#[derive(Default)]
+struct Stretch {
+    number: u32,
+    generation_and_era: (Epoch, u64),
+}
+
+impl Stretch {
+    /// What stands for the generation of the stream's next commit. See [`Commit::header`].
+    fn take(&mut self, Rank { cuts, position, .. }: Rank) -> Epoch {
+        let own = (position.generation, era_of(position));
+        self.number += u32::from(std::mem::replace(&mut self.generation_and_era, own) != own);
+        Epoch(u64::from(cuts) << 32 | u64::from(self.number))
     }
 }
 
@@ -88,7 +110,9 @@ pub(crate) struct Merge<'a> {
     tick: &'a Tick,
     /// Those that may have more.
     sources: Vec<Source>,
+    boundary: Rank,
     ceiling: Time,
+    stretch: Stretch,
     ignores_positions: bool,
     /// Up to the end of what has been taken.
     pub progress: Progress,
@@ -96,17 +120,23 @@ pub(crate) struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     pub fn new(
-        pages: &Pages,
+        database: &Database,
         tick: &'a Tick,
         progress: Progress,
         chunk_bytes: usize,
     ) -> Result<Self> {
+        let pages = database.forest().pages();
+        let ranking = Arc::new(Ranking::new(database, tick.view.clone()));
         let chunks = progress.cursors.ahead(&tick.rings, chunk_bytes).ok_or(Break::RedoLost)?;
         let source = |&node: &NodeId| {
             let own = Vec::from_iter(chunks.iter().copied().filter(|it| it.member().node == node));
-            let pages = pages.clone();
+            let (pages, ranking) = (pages.clone(), ranking.clone());
             let read = move |chunk| {
-                let task = pages.runtime().spawn_owned(Extract::read(pages.clone(), chunk));
+                let task = pages.runtime().spawn_owned(Extract::read(
+                    pages.clone(),
+                    ranking.clone(),
+                    chunk,
+                ));
                 async { task.await.map_err(for_now)? }
             };
             let ahead = stream::iter(own).map(read).buffered(CHUNKS_AT_ONCE).boxed();
@@ -115,6 +145,8 @@ impl<'a> Merge<'a> {
         Ok(Self {
             tick,
             sources: tick.rings.keys().map(source).collect(),
+            boundary: ranking.rank(&tick.boundary),
+            stretch: Stretch::default(),
             ceiling: progress.dating.ceiling_from(tick.ended),
             ignores_positions: pages.runtime().planted(Bug::StreamIgnoresPositions),
             progress,
@@ -127,10 +159,7 @@ impl<'a> Merge<'a> {
             while let Some(index) = self.dry_source() {
                 self.read_on(index).await?;
             }
-            let ranks = self.sources.iter().filter_map(Source::next_rank).zip(0..);
-            let mut due = ranks.filter(|&(rank, _)| rank <= self.tick.boundary);
-            let Some((_, index)) = (if self.ignores_positions { due.next() } else { due.min() })
-            else {
+            let Some(index) = self.next_source() else {
                 self.progress.dating.close(self.tick.began);
                 return Ok(false);
             };
@@ -139,8 +168,22 @@ impl<'a> Merge<'a> {
         Ok(true)
     }
 
+    /// The source of the stream's next record, if the tick has another.
+    fn next_source(&self) -> Option<usize> {
+        let records = || self.sources.iter().filter_map(Source::next);
+        let after_tick = self.boundary.position.generation.next();
+        let barrier = records().filter_map(|it| it.barrier).fold(after_tick, Epoch::min);
+        // The boundary knows nothing of the clocks of the dead, whose logs had ended before it.
+        let due = records().zip(0..).filter(|(it, _)| {
+            it.rank.position.generation < barrier
+                && (it.rank <= self.boundary || it.barrier.is_some())
+        });
+        let mut due = due.map(|(it, index)| (it.rank, index));
+        Some(if self.ignores_positions { due.next() } else { due.min() }?.1)
+    }
+
     fn dry_source(&self) -> Option<usize> {
-        self.sources.iter().position(|it| it.next_rank().is_none())
+        self.sources.iter().position(|it| it.next().is_none())
     }
 
     async fn read_on(&mut self, index: usize) -> Result<()> {
@@ -159,9 +202,10 @@ impl<'a> Merge<'a> {
         let (member, end) = (extract.chunk.member(), extract.commits[0].end);
         let Progress { cursors, dating } = &mut self.progress;
         while let Some(commit) = extract.commits.pop_front_if(|commit| commit.end == end) {
-            let Extracted { mut header, attachments, rows, .. } = commit;
+            let Extracted { rank, mut header, attachments, rows, .. } = commit;
             let is_evicted = |member| self.tick.view.has_evicted(member);
             header.unix_micros = dating.date(member, &header, self.ceiling, is_evicted).0;
+            header.position.generation = self.stretch.take(rank);
             segment.push(Commit { member, end, header, attachments, rows: &extract.rows[rows] });
         }
         cursors.raise(member, end, false);

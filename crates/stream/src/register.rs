@@ -17,9 +17,16 @@ const FILE: &str = "db/stream/readers";
 pub(crate) const NAME_BYTES_MAX: usize = 400;
 /// The most that a reader takes beside its name, and the register beside its readers.
 const ENTRY_BYTES_MAX: usize = 60;
+/// Any role with the right may make slots, so those leave room for an archive and a standby cluster, whatever their names.
+const SLOTS_BYTES_MAX: usize = BLOCK_SIZE - 2 * (NAME_BYTES_MAX + ENTRY_BYTES_MAX);
 
 /// The year 2020. Clients that take positions for signed numbers are right for 68 years from then.
 const POSITIONS_BEGIN: Time = Time(1_577_836_800_000_000);
+
+/// The feed's position at which a stream begins at that time. It rises by 4 GiB a second, and so faster than any stream's.
+pub fn position_at(time: Time) -> u64 {
+    ((time.since(POSITIONS_BEGIN).as_micros() << 32) / 1_000_000).min(1 << 63) as u64
+}
 
 /// What a reader is, which the start of its name says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,8 +119,12 @@ impl Register {
     }
 
     pub fn has_room_for(&self, name: &str) -> bool {
-        let names = self.status.readers.keys().map(String::len).chain([name.len(), 0]);
-        names.map(|bytes| bytes + ENTRY_BYTES_MAX).sum::<usize>() <= BLOCK_SIZE
+        let names = || self.status.readers.keys().map(String::as_str).chain([name]);
+        let add = |sum, name: &str| sum + name.len() + ENTRY_BYTES_MAX;
+        let is_slot = |name: &&str| Kind::split(name).0 == Kind::Slot;
+        names().fold(ENTRY_BYTES_MAX, add) <= BLOCK_SIZE
+            && (!is_slot(&name)
+                || names().filter(is_slot).fold(ENTRY_BYTES_MAX, add) <= SLOTS_BYTES_MAX)
     }
 
     /// The feed's position at which a new stream begins. It is above those of earlier ones, which had the
@@ -122,12 +133,10 @@ impl Register {
         (self.version + 1) << 32
     }
 
-    /// Puts the next stream's positions above those of any that began earlier, on another cluster too. A client
-    /// that has kept such a position would otherwise pass over this cluster's commits up to there.
-    pub fn skip_to(&mut self, now: Time) {
-        let seconds = now.since(POSITIONS_BEGIN).as_secs().min(1 << 31);
+    /// Has the next stream begin at about this position, or above.
+    pub fn skip_to(&mut self, position: u64) {
         // The blocks keep their turns.
-        self.version += seconds.saturating_sub(self.version) & !1;
+        self.version += (position >> 32).saturating_sub(self.version) & !1;
     }
 
     /// The number of the last segment that no reader needs, if any reader is left.
@@ -196,6 +205,17 @@ mod tests {
                 register(most - 1).has_room_for(&name(0)) && !register(most).has_room_for(&name(0))
             );
             assert_eq!(Frame::seal(&register(most), &[]).padded().len(), BLOCK_SIZE);
+        }
+    }
+
+    #[test]
+    fn slots_leave_room_for_an_archive_and_a_standby() {
+        for (length, most) in [(63, 24), (38, 30), (2, 46)] {
+            let slot = |number: usize| Kind::Slot.reader(&format!("{number:0length$}"));
+            let fits = |count| example((0..count).map(slot), 0).has_room_for(&slot(0));
+            assert!(fits(most - 1) && !fits(most), "{length}");
+            let long = "a".repeat(NAME_BYTES_MAX);
+            assert!(example((0..most).map(slot).chain([long.clone()]), 0).has_room_for(&long));
         }
     }
 

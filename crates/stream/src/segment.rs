@@ -88,7 +88,8 @@ pub struct Commit<'a> {
     pub member: Member,
     /// Where its record ends there.
     pub end: Lsn,
-    /// Its time is the one that invariant 2 speaks of.
+    /// Its time is the one that invariant 2 speaks of. Its generation is only for comparing with others of its segment.
+    /// Sorted by generation, era and time, those still keep invariant 1, and no open snapshot parts them in two places.
     pub header: CommitHeader,
     /// They take effect before the rows.
     pub attachments: Vec<Attachment>,

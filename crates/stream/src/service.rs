@@ -63,7 +63,7 @@ impl Stream {
     pub fn start(database: &Database, settings: Settings) -> Self {
         let (pages, membership) = (database.forest().pages(), database.membership().clone());
         let slice_bytes = settings.segment_bytes;
-        let collector = Collector::start(pages, settings);
+        let collector = Collector::start(database, settings);
         let served = (pages.clone(), collector.clone());
         membership.mesh().serve_calls(Channel::Stream, move |_, call| {
             let ((pages, collector), call) = (served.clone(), codec::decode(&call));
@@ -113,9 +113,9 @@ impl Stream {
         outcome
     }
 
-    /// A time after all that any member was given before the call, whatever their clocks say. It needs no reader.
-    pub async fn next_time(&self) -> Result<Time> {
-        tick::next_time(self.database.forest().pages()).await
+    /// A time after `floor` and all that any member was given before the call, whatever their clocks say. It needs no reader.
+    pub async fn next_time(&self, floor: Time) -> Result<Time> {
+        tick::next_time(self.database.forest().pages(), floor).await
     }
 
     /// Gives an order to the collector, even if the cluster is not the primary.

@@ -3,10 +3,10 @@
 //! A tick takes three rounds of calls to all members of one view:
 //!
 //! 1. Each tells its clock. The greatest is the *boundary*, so all that was acknowledged before lies within it.
-//! 2. Each raises its clock to the boundary. From here on no commit gets a position within it, and no joiner does.
+//! 2. Each raises its clock to the boundary. From here on no commit gets a rank within it, and no joiner does.
 //! 3. Each tells the end of its log, once that is durable.
 //!
-//! A commit within the boundary took its position before the third round. Whatever it rests on had been appended
+//! A commit within the boundary held its latches before the third round. Whatever it rests on had been appended
 //! by then, and so lies before those ends. It may itself be appended later, and then belongs to the next tick.
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use conclave_cluster::View;
 use conclave_mesh::Channel;
-use conclave_pages::{Pages, Position, Reading};
+use conclave_pages::{CommitHeader, Pages, Position, Reading};
 use conclave_redo::LogSpan;
 use conclave_runtime::Bug;
 use conclave_types::{Member, codec};
@@ -29,7 +29,8 @@ const CLOCK_STEP_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) struct Tick {
     pub view: Arc<View>,
-    pub boundary: Position,
+    /// As of a commit that follows all within the tick.
+    pub boundary: CommitHeader,
     pub rings: Rings,
     /// By the clocks of most members.
     pub began: Time,
@@ -74,30 +75,37 @@ impl Tick {
         let began = Time(median_time(&told, closed)?.0.saturating_sub(spent));
         clock.enter(view.duties_since);
         told.iter().for_each(|answer| clock.observe(answer.reading));
-        let (generation, mut timestamp) = (clock.generation(), clock.now());
+        let (mut timestamp, mut unix_micros) = (clock.now(), clock.unix_micros());
+        if runtime.planted(Bug::TickEndsRaggedly) {
+            (timestamp, unix_micros) = (u64::MAX, u64::MAX);
+        }
+        let raised = ask_all(pages, &view, Round::Raise(clock.reading())).await?;
+        raised.iter().for_each(|answer| clock.observe(answer.reading));
+        let generation = clock.generation();
         if generation > view.duties_since {
             return Err(for_now("the members are changing"));
         }
-        if runtime.planted(Bug::TickEndsRaggedly) {
-            timestamp = u64::MAX;
-        }
-        ask_all(pages, &view, Round::Raise(clock.reading())).await?;
         let ends = ask_all(pages, &view, Round::End).await?;
         let lives = pages.logs().lives().await.map_err(for_now)?;
+        assert!(
+            lives.iter().all(|it| it.end.is_some() || !view.has_evicted(it.member)),
+            "listing seals the logs of the dead"
+        );
         // Members that have all been evicted would find that nothing happens any more.
         pages.confirm().await.map_err(for_now)?;
         let (rings, _) = rings_of(&view, lives, &Vec::from_iter(ends.iter().map(|it| it.log)));
-        let boundary = Position { generation, timestamp, index: u32::MAX };
+        let position = Position { generation, timestamp, index: u32::MAX };
+        let boundary = CommitHeader { position, unix_micros, ..CommitHeader::default() };
         Ok(Self { view, boundary, rings, began, ended: median_time(&ends, closed)? })
     }
 }
 
 /// The first two rounds of a tick. Afterwards every member knows of the time, so it outlasts any of them.
-pub(crate) async fn next_time(pages: &Pages) -> Result<Time> {
+pub(crate) async fn next_time(pages: &Pages, floor: Time) -> Result<Time> {
     let (clock, view) = (pages.clock(), pages.membership().view());
     let told = ask_all(pages, &view, Round::Tell).await?;
     told.iter().for_each(|answer| clock.observe(answer.reading));
-    let time = Time(clock.date_uniquely(Time::from(pages.runtime().wall_clock()).0));
+    let time = Time(clock.date_uniquely(floor.max(pages.runtime().wall_clock().into()).0));
     ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
 }
 

@@ -39,13 +39,13 @@ async fn restart(cluster: &SimulatedCluster, instance: u16) {
 }
 
 /// Reads the stream as a feed would.
-struct Reader<'a> {
+pub struct Reader<'a> {
     cluster: &'a SimulatedCluster,
     link: Link,
 }
 
 impl<'a> Reader<'a> {
-    async fn subscribe(cluster: &'a SimulatedCluster) -> Self {
+    pub async fn subscribe(cluster: &'a SimulatedCluster) -> Self {
         let order = Order::Subscribe { reader: "r".into(), start: Start::default() };
         let link = Self { cluster, link: Link::default() }.ask(Request::Order(order)).await;
         Self { cluster, link }
@@ -56,7 +56,7 @@ impl<'a> Reader<'a> {
             .unwrap()
     }
 
-    async fn read_on(&mut self) -> Vec<Segment> {
+    pub async fn read_on(&mut self) -> Vec<Segment> {
         let (end, mut segments): (Option<Link>, _) =
             (self.ask(Request::Order(Order::Mark)).await, Vec::new());
         while self.link.number < end.unwrap().number {
@@ -133,7 +133,8 @@ fn the_stream_has_each_commit_once_after_and_no_earlier_than_those_that_it_rests
     simulate(0..8, counters_rise_in_order);
     catch_bug_by(Bug::StreamIgnoresPositions, &["out of order"], 0..20, counters_rise_in_order);
     catch_bug_by(Bug::TickEndsRaggedly, &["out of order"], 0..100, counters_rise_in_order);
-    catch_bug_by(Bug::CommitTimeIsLocal, &["have fallen"], 0..20, counters_rise_in_order);
+    let symptoms = ["have fallen", "out of order"];
+    catch_bug_by(Bug::CommitTimeIsLocal, &symptoms, 0..20, counters_rise_in_order);
 }
 
 async fn numbers_are_drawn_before_they_are_used(world: World) {
@@ -153,9 +154,14 @@ async fn numbers_are_drawn_before_they_are_used(world: World) {
             run(cluster, instance, &format!("INSERT INTO t{instance} DEFAULT VALUES")).await;
             let bodies =
                 Vec::from_iter(reader.read_on().await.iter().map(|it| it.unpack().unwrap()));
-            let times =
-                bodies.iter().flat_map(|body| Commit::all_of(body)).map(|it| it.unwrap().time());
-            assert!(times.is_sorted(), "the times have fallen");
+            let commits =
+                || bodies.iter().flat_map(|body| Commit::all_of(body)).map(Result::unwrap);
+            assert!(commits().map(|it| it.time()).is_sorted(), "the times have fallen");
+            assert_eq!(
+                commits().last().unwrap().member.node.0,
+                instance,
+                "the row comes before its number"
+            );
         }
     }
 }
@@ -165,7 +171,7 @@ fn no_moment_has_a_row_whose_number_its_sequence_has_yet_to_give() {
     simulate(0..2, numbers_are_drawn_before_they_are_used);
     catch_bug_by(
         Bug::DrawsWithoutClock,
-        &["have fallen"],
+        &["before its number"],
         0..20,
         numbers_are_drawn_before_they_are_used,
     );

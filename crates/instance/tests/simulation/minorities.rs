@@ -7,7 +7,7 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Lane, Probe, Process, World, catch_bug, simulate};
 use conclave_types::DiskId;
 
-use crate::archive_rules::run;
+use crate::archive_rules::{Reader, run};
 use crate::drains::{Clients, ask, connect, increment, start_as};
 use crate::run::{PATIENCE, SECOND};
 use crate::sites::{site, stretched};
@@ -212,6 +212,42 @@ fn a_slot_is_lost_when_a_site_is_opened() {
         run(&cluster, 2, &increment(1)).await;
         world.within(PATIENCE, follower.compare(2)).await.unwrap();
     });
+}
+
+/// Another reader keeps the stream going, and the slot's client has had commits that the opened site lacks.
+async fn a_client_keeps_its_position(world: World) {
+    world.heal();
+    let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+    run(&cluster, 1, "CREATE PUBLICATION f FOR TABLE counts").await;
+    let (_, mut follower) = (Reader::subscribe(&cluster).await, crate::feed::follower(&cluster));
+    // Otherwise the opened site has never heard of any slot.
+    if world.seed() % 2 == 1 {
+        follower.begin(1, 1).await.unwrap();
+    }
+    commit_without_site_2(&cluster).await;
+    follower.begin(1, 1).await.unwrap();
+    let kept = follower.replica.as_ref().unwrap().position;
+    // The pages' checker would take the commits that are given up for a loss.
+    world.drop_observers();
+    stop_the_instances_and_open_site_2(&cluster).await;
+    follower.begin(2, 2).await.unwrap();
+    let start = follower.replica.as_ref().unwrap().position;
+    assert!(start > kept, "the positions from {start:X} to {kept:X} are given again");
+    for _ in 0..2 {
+        run(&cluster, 2, &increment(1)).await;
+        world.within(PATIENCE, follower.compare(2)).await.unwrap();
+        cluster.node(2).restart();
+        world.sleep(SECOND).await;
+        sum(&cluster).await;
+    }
+}
+
+#[test]
+fn an_opened_site_does_not_give_the_positions_of_the_lost_ones() {
+    simulate(0..4, a_client_keeps_its_position)
+        .assert_reached(&["stream: the feed's positions leapt"]);
+    let failure = catch_bug(Bug::CopyRepeatsPositions, 0..2, a_client_keeps_its_position);
+    assert!(failure.contains("are given again"), "{failure}");
 }
 
 /// The majority goes on for a while. Only its instance is then stopped, so its disk servers are those that the record names.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use conclave_pages::Pages;
 use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use conclave_storage::DiskGroup;
+use conclave_transaction::Database;
 
 pub(crate) use self::orders::Location;
 pub use self::orders::{Order, Start};
@@ -31,6 +32,7 @@ const PATIENCE_WITH_ABSENT_DISKS: u32 = 30;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Collector {
+    database: Database,
     pages: Pages,
     settings: Settings,
     state: Watched<State>,
@@ -46,6 +48,8 @@ struct State {
     /// Present once the end of the register's spool has been found.
     live: Option<Live>,
     ticks: Ticks,
+    /// The feed's positions leap to here at the next tick, if they are below.
+    least_offset: u64,
 }
 
 struct Live {
@@ -74,9 +78,11 @@ impl State {
 }
 
 impl Collector {
-    pub fn start(pages: &Pages, settings: Settings) -> Arc<Self> {
+    pub fn start(database: &Database, settings: Settings) -> Arc<Self> {
+        let (pages, database) = (database.forest().pages(), database.clone());
         let (state, changing) = Default::default();
-        let collector = Arc::new(Self { pages: pages.clone(), settings, state, changing });
+        let collector =
+            Arc::new(Self { database, pages: pages.clone(), settings, state, changing });
         let running = collector.clone();
         pages.runtime().spawn(async move {
             tokio::select! {
@@ -226,9 +232,10 @@ impl Collector {
 
     async fn tick(&self, output: &mut Output, is_marked: bool) -> Result<()> {
         let Settings { chunk_bytes, segment_bytes, .. } = self.settings;
+        self.leap_if_due(output).await?;
         let (mut link, mut before) = self.with_live(|it| (it.tip.link, it.tip.progress.clone()));
         let tick = Tick::close(&self.pages, before.dating.closed()).await?;
-        let mut merge = Merge::new(&self.pages, &tick, before.clone(), chunk_bytes)?;
+        let mut merge = Merge::new(&self.database, &tick, before.clone(), chunk_bytes)?;
         loop {
             let mut builder = SegmentBuilder::default();
             let has_more = merge.fill(&mut builder, segment_bytes).await?;
@@ -255,21 +262,33 @@ impl Collector {
         }
     }
 
+    /// Only a file's opening says where the feed's positions stand.
+    async fn leap_if_due(&self, output: &mut Output) -> Result<()> {
+        let offset = self.state.read(|state| state.least_offset);
+        if let Some(tip) = self.with_live(|it| (it.tip.offset < offset).then(|| it.tip.clone())) {
+            output.appender = Some(self.begin_file(output, Opening { offset, ..tip }, 0).await?);
+            self.with_live(|live| live.tip.offset = offset);
+            self.runtime().probe("stream: the feed's positions leapt");
+        }
+        Ok(())
+    }
+
+    async fn begin_file(&self, output: &mut Output, tip: Opening, bytes: u64) -> Result<Appender> {
+        output.last_index += 1;
+        let room = self.measure_room().await?;
+        let (group, name) =
+            (self.group().for_purpose(room.purpose()), (output.spool, output.last_index));
+        let appender = Appender::create(&group, name, &tip, room.file_bytes.max(bytes)).await?;
+        self.with_live(|live| live.files.push_back(appender.place.file));
+        Ok(appender)
+    }
+
     async fn append(&self, output: &mut Output, Segment { frame, .. }: &Segment) -> Result<()> {
         let appender = match output.appender.take().filter(|it| it.has_room_for(frame)) {
             Some(appender) => appender,
             None => {
-                output.last_index += 1;
-                let room = self.measure_room().await?;
-                let (group, bytes) = (
-                    self.group().for_purpose(room.purpose()),
-                    room.file_bytes.max(frame.padded_length()),
-                );
-                let (name, tip) =
-                    ((output.spool, output.last_index), self.with_live(|it| it.tip.clone()));
-                let appender = Appender::create(&group, name, &tip, bytes).await?;
-                self.with_live(|live| live.files.push_back(appender.place.file));
-                appender
+                let tip = self.with_live(|it| it.tip.clone());
+                self.begin_file(output, tip, frame.padded_length()).await?
             }
         };
         self.runtime().probe("stream: a segment is about to be written");

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Collector, State};
-use crate::register::NAME_BYTES_MAX;
+use crate::register::{NAME_BYTES_MAX, position_at};
 use crate::segment::Progress;
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
@@ -49,6 +49,22 @@ pub struct Start {
     pub cut: Option<(u64, Cursors, u64)>,
 }
 
+impl Start {
+    /// No stream has this id. A collector that cannot leap begins at the present, as for any link that it lacks.
+    const POSITIONS: u64 = 0;
+
+    /// At the present, once the feed's positions have leapt to at least there. No slot may be counting on from below it.
+    pub fn at_position(least: u64) -> Self {
+        let mut link = Link::start_of(Self::POSITIONS);
+        link.number = least;
+        Self { after: Some(link), cut: None }
+    }
+
+    fn least_position(&self) -> u64 {
+        self.after.filter(|it| it.stream == Self::POSITIONS).map_or(0, |it| it.number)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Location {
     pub file: SpoolFile,
@@ -65,7 +81,10 @@ impl Collector {
         let done = |()| Vec::new();
         match order {
             Order::Subscribe { reader, start } => {
-                Ok(codec::encode(&self.subscribe(reader, start).await?))
+                let least_position = start.least_position();
+                let link = self.subscribe(reader, start).await?;
+                self.leap_to(least_position).await?;
+                Ok(codec::encode(&link))
             }
             Order::Confirm { reader, link, through, has_base } => {
                 let _changing = self.changing.lock().await;
@@ -122,7 +141,7 @@ impl Collector {
         }
         let (spool, link) = match register.spool.zip(register.released()) {
             None => {
-                register.skip_to(self.now());
+                register.skip_to(position_at(self.now()));
                 self.begin(start, register.first_offset()).await?
             }
             Some((spool, released)) => {
@@ -141,6 +160,15 @@ impl Collector {
             saved.status.readers.insert(name, reader);
         };
         self.change_with(&changing, add).await.map(|()| link)
+    }
+
+    async fn leap_to(&self, position: u64) -> Result<()> {
+        if position > 0 && self.survey(crate::Reach::AsItIs).await?.offset < position {
+            self.change(|register| register.skip_to(position)).await?;
+            self.state.update(|state| state.least_offset = state.least_offset.max(position));
+            self.await_tick(false).await?;
+        }
+        Ok(())
     }
 
     /// Makes the first file of a new spool.

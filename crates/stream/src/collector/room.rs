@@ -84,13 +84,7 @@ impl Collector {
     /// Whether a run that is no longer listed must stay. A tick first brings in the commit that may have attached it.
     pub(super) async fn needs_run(&self, run: RunId) -> Result<bool> {
         let spool = self.await_state(|state| Some(state.register.spool)).await?;
-        let collecting = async {
-            if spool.is_some() && self.pages.membership().view().has_evicted(run.maker) {
-                self.await_seals().await?;
-            }
-            self.await_tick(false).await
-        };
-        let attached_in = match collecting.await {
+        let attached_in = match self.await_tick(false).await {
             Ok(_) => self.state.read(|state| state.live()?.tip.attached.get(&run).copied()),
             Err(_) => Some(u64::MAX),
         };

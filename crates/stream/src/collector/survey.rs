@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Collector, RETRY_PAUSE};
+use super::Collector;
 use crate::tick::{Round, ask_all};
-use crate::{Link, Result, Status, for_now};
+use crate::{Link, Result, Status};
 
 /// What the stream must have before it is surveyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,6 @@ impl Collector {
     pub(super) async fn survey(&self, reach: Reach) -> Result<Survey> {
         if reach == Reach::Positioned {
             ask_all(&self.pages, &self.pages.membership().view(), Round::OutwaitWriters).await?;
-            self.await_seals().await?;
         }
         if reach != Reach::AsItIs {
             self.await_tick(false).await?;
@@ -42,20 +41,5 @@ impl Collector {
             Some(Survey { tip, offset, status: state.register.status.clone() })
         })
         .await
-    }
-
-    /// A tick takes nothing from a dead member's log until that has been sealed.
-    pub(super) async fn await_seals(&self) -> Result<()> {
-        let view = self.pages.membership().view();
-        let sealing = async {
-            loop {
-                let lives = self.pages.logs().lives().await.map_err(for_now)?;
-                if lives.iter().all(|life| life.end.is_some() || !view.has_evicted(life.member)) {
-                    return Ok(());
-                }
-                self.runtime().sleep(RETRY_PAUSE).await;
-            }
-        };
-        self.runtime().timeout(self.settings.tick_patience, sealing).await.map_err(for_now)?
     }
 }

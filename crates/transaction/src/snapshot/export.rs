@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use conclave_cluster::View;
 use conclave_pages::Position;
-use conclave_types::{Incarnation, Level, Member, NodeId};
+use conclave_types::{Epoch, Incarnation, Level, Member, NodeId};
 
 use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
 use crate::{Database, Error, Result};
@@ -47,6 +47,21 @@ pub fn era_of(position: Position) -> u64 {
     Timestamp(position.timestamp).era().0
 }
 
+/// Where a snapshot parts the commits.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    /// Earlier generations may have had members whose clocks were further on.
+    pub(super) members_since: Epoch,
+    pub(super) era: Era,
+}
+
+impl Cut {
+    /// If it precedes a commit, it also precedes all that rest on that one.
+    pub fn precedes(self, position: Position) -> bool {
+        position.generation >= self.members_since && era_of(position) >= self.era.0
+    }
+}
+
 impl ExportedSnapshot {
     /// For [`crate::Transaction::import_snapshot`].
     pub fn name(&self) -> String {
@@ -69,6 +84,11 @@ fn id_named(name: &str) -> Option<SnapshotId> {
 }
 
 impl Database {
+    /// Those of the open snapshots that any member may have exported.
+    pub fn open_cuts(&self) -> Vec<Cut> {
+        self.0.snapshots.keeping.cuts_of_all_trees()
+    }
+
     /// A snapshot of all trees at some instant during the call.
     pub async fn export_snapshot(&self) -> Result<ExportedSnapshot> {
         let snapshot = self.unless_blocked(self.0.snapshots.open(Coverage::All)).await?;

@@ -24,7 +24,7 @@ use self::room::Room;
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
 use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
-use super::{Coverage, Era, Reply, Request, SnapshotId, Timestamp};
+use super::{Coverage, Cut, Era, Reply, Request, SnapshotId, Timestamp};
 use crate::Settings;
 use crate::patch::Mark;
 
@@ -71,6 +71,7 @@ struct Open {
     coverage: Coverage,
     /// The cut is this era or a later one.
     first_era: Era,
+    cut: Option<Cut>,
     released: bool,
     /// Members that have left, and whose before-images are here.
     predecessors: Vec<Member>,
@@ -199,6 +200,12 @@ impl Keeping {
         self.make_room(state);
     }
 
+    /// Those of the snapshots that all members are beyond.
+    pub fn cuts_of_all_trees(&self) -> Vec<Cut> {
+        let counts = |open: &&Open| open.released && matches!(open.coverage, Coverage::All);
+        self.state.lock().open.values().filter(counts).filter_map(|open| open.cut).collect()
+    }
+
     pub fn holds_back(&self, timestamp: Timestamp) -> bool {
         timestamp.0 >= self.hold_from.load(Ordering::SeqCst)
             && !self.runtime.planted(Bug::AnswersLeaveDuringOpening)
@@ -242,9 +249,7 @@ impl Keeping {
             }
             Request::Cut(_) | Request::Release if !valid => Reply::GivenUp,
             Request::Cut(cut) => {
-                let kept_from = state.open[&id].first_era;
-                assert!(kept_from <= cut, "invariant 3: before-images are kept from the cut on");
-                self.pages.clock().advance(cut.start().0);
+                self.cut(state.open.get_mut(&id).expect("it is valid"), cut);
                 Reply::Done
             }
             Request::Release => {
@@ -305,10 +310,18 @@ impl Keeping {
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Timestamp(self.pages.clock().now()).era();
         let (first_era, predecessors) = (era.next(), Vec::new());
-        let open = Open { members_since, coverage, first_era, released: false, predecessors };
+        let open =
+            Open { members_since, coverage, first_era, cut: None, released: false, predecessors };
         state.open.insert(id, open);
         self.publish(state);
         era
+    }
+
+    fn cut(&self, open: &mut Open, era: Era) {
+        assert!(open.first_era <= era, "invariant 3: before-images are kept from the cut on");
+        open.cut = Some(Cut { members_since: open.members_since, era });
+        self.pages.clock().enter(open.members_since);
+        self.pages.clock().advance(era.start().0);
     }
 
     async fn lose_patience(self: Arc<Self>, id: SnapshotId, patience: Duration) {

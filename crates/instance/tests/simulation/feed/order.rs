@@ -1,15 +1,19 @@
 //! What clients take to rise: the order of commits, transactions' identifiers, and positions.
 
-use conclave_instance::Settings;
+use std::time::Duration;
+
+use conclave_follower::Follower;
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{World, simulate};
-use conclave_stream::Kind;
+use conclave_instance::{Settings, Stop};
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_stream::{Commit, Kind};
 
 use super::changes::compare;
 use super::follower;
 use super::paths::tags;
-use crate::archive_rules::{run, start};
+use crate::archive_rules::{Reader, run, start};
 use crate::drains::{ask, code, connect, increment};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 use crate::standbys::{create, switch_over};
@@ -37,6 +41,167 @@ fn unrelated_commits_of_one_tick_come_in_the_order_of_their_times() {
         }
         assert_eq!(tags(&cluster, &mut follower).await, "IIIIU".repeat(6));
     });
+}
+
+/// Each of three instances commits for itself, and has a table of its own.
+async fn start_apart(world: &World, tick_period: Duration) -> (SimulatedCluster, Follower) {
+    let cluster = start(world, 3, |it| {
+        (it.routing.forwarding, it.stream.tick_period) = (false, tick_period);
+        it.stream.segment_bytes = [200, 1 << 20][world.seed() as usize % 2];
+    })
+    .await;
+    let schema = "CREATE TABLE t1 (n text UNIQUE); CREATE TABLE t2 AS SELECT '' AS n;
+        CREATE TABLE t3 (n text); CREATE TABLE child (n text REFERENCES t1 (n)); INSERT INTO child VALUES (NULL);
+        CREATE PUBLICATION f FOR ALL TABLES";
+    run(&cluster, 1, schema).await;
+    let mut follower = follower(&cluster);
+    follower.begin(1, 2).await.unwrap();
+    (cluster, follower)
+}
+
+/// Commits that share no row, each of which is answered before the next begins.
+#[derive(Default)]
+struct Series {
+    count: usize,
+    tags: String,
+}
+
+impl Series {
+    async fn extend(&mut self, cluster: &SimulatedCluster, instances: &[u16], time: Duration) {
+        let (world, mut connections) = (&cluster.world, Vec::new());
+        for &instance in instances {
+            connections.push(connect(cluster, instance).await.unwrap());
+        }
+        let end = world.elapsed() + time;
+        while world.elapsed() < end {
+            let (index, n) = (world.random_in(0..instances.len() as u64) as usize, self.count);
+            let (sql, tags) = match instances[index] {
+                1 => (format!("INSERT INTO t1 VALUES ('mark{n:06}')"), "I"),
+                2 => (format!("UPDATE t2 SET n = 'mark{n:06}'"), "U"),
+                _ => (format!("INSERT INTO t3 VALUES ('mark{n:06}'), ('')"), "II"),
+            };
+            assert_eq!(ask(&mut connections[index], &sql).await.error, None);
+            self.count += 1;
+            self.tags += tags;
+        }
+    }
+}
+
+async fn commits_follow_each_other(world: World) {
+    let (cluster, mut follower) = start_apart(&world, *world.choose(&[5, 200]) * MILLISECOND).await;
+    let (mut reader, mut series) = (Reader::subscribe(&cluster).await, Series::default());
+    world.force_buggify("stream: a member is asked late", 0.3);
+    for instance in 1..=3 {
+        // As after millions of commits.
+        let stack = cluster.stack(instance).unwrap();
+        stack.pages.clock().advance(stack.pages.clock().now() + (1 << 24));
+        series.extend(&cluster, &[1, 2, 3], 100 * MILLISECOND).await;
+    }
+    world.force_buggify("stream: a member is asked late", 0.0);
+    world.force_buggify("pages: hear of a generation late", 0.5);
+    let victim = 1 + world.seed() as u16 % 3;
+    let others = Vec::from_iter((1..=3).filter(|&it| it != victim));
+    for is_planned in [false, true] {
+        let strike = async {
+            match is_planned {
+                true => cluster.stop(victim, Stop::Drain).await,
+                false => cluster.node(victim).kill(),
+            }
+            world.sleep(SECOND / 2).await;
+            cluster.node(victim).restart();
+        };
+        tokio::join!(biased; series.extend(&cluster, &others, SECOND), strike);
+        world.within(PATIENCE, cluster.whole()).await;
+        series.extend(&cluster, &[1, 2, 3], 100 * MILLISECOND).await;
+    }
+    let mut marks = Vec::<usize>::new();
+    for segment in reader.read_on().await {
+        for commit in Commit::all_of(&segment.unpack().unwrap()) {
+            for row in commit.unwrap().rows().unwrap() {
+                let mark = row.value.windows(10).find_map(|it| it.strip_prefix(b"mark"));
+                marks.extend(mark.map(|it| str::from_utf8(it).unwrap().parse::<usize>().unwrap()));
+            }
+        }
+    }
+    let swapped = marks.windows(2).find(|it| it[0] >= it[1]);
+    assert_eq!((swapped, marks.len()), (None, series.count), "the stream has swapped commits");
+    assert_eq!(tags(&cluster, &mut follower).await, series.tags, "the feed has swapped commits");
+}
+
+#[test]
+fn a_commit_comes_after_all_that_were_answered_before_it_began() {
+    simulate(0..12, commits_follow_each_other)
+        .assert_reached(&["stream: a tick had several segments"]);
+    catch_bug_by(
+        Bug::StreamIgnoresTimes,
+        &["has swapped commits"],
+        0..2,
+        commits_follow_each_other,
+    );
+}
+
+#[test]
+fn a_child_follows_its_parent_and_a_reader_what_it_read_whatever_the_clocks_say() {
+    simulate(0..4, async |world: World| {
+        let (cluster, mut follower) = start_apart(&world, 200 * MILLISECOND).await;
+        cluster.node(1).jump_wall_clock(30);
+        for n in 0..20 {
+            run(&cluster, 1, &format!("INSERT INTO t1 VALUES ('{n}')")).await;
+            let sql = match n % 2 {
+                0 => format!("UPDATE child SET n = '{n}'"),
+                _ => format!("BEGIN; TABLE t1; COMMIT; UPDATE t2 SET n = '{n}'"),
+            };
+            run(&cluster, 2, &sql).await;
+        }
+        assert_eq!(tags(&cluster, &mut follower).await, "IU".repeat(20));
+    });
+}
+
+/// P197. Nothing but the clocks tells the second instance of the first one's commit.
+#[test]
+#[should_panic(expected = "the feed has swapped commits")]
+fn known_issue_unrelated_commits_keep_their_order_whatever_the_clocks_say() {
+    simulate(0..1, async |world: World| {
+        let (cluster, mut follower) = start_apart(&world, 200 * MILLISECOND).await;
+        cluster.node(1).jump_wall_clock(1);
+        let mut series = Series::default();
+        series.extend(&cluster, &[1, 2], SECOND).await;
+        assert_eq!(
+            tags(&cluster, &mut follower).await,
+            series.tags,
+            "the feed has swapped commits"
+        );
+    });
+}
+
+async fn all_stop_and_their_clocks_go_back(world: World) {
+    let (cluster, mut ids) = (start(&world, 2, |_| {}).await, Vec::new());
+    for step in [-3600, 0, -5, -86_400, 0] {
+        for _ in 0..4 {
+            let mut connection = connect(&cluster, *world.choose(&[1, 2])).await.unwrap();
+            ids.push(ask(&mut connection, "SELECT txid_current()").await.results[0][0][0]);
+            world.sleep(world.random_duration(Duration::ZERO..SECOND)).await;
+        }
+        for node in cluster.nodes() {
+            node.cut_power();
+            node.jump_wall_clock(step);
+            node.revive();
+        }
+        world.sleep(3 * SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+    }
+    assert!(ids.is_sorted_by(|a, b| a < b), "they do not rise: {ids:?}");
+}
+
+#[test]
+fn identifiers_of_transactions_rise_through_a_stop_of_everything() {
+    simulate(0..4, all_stop_and_their_clocks_go_back);
+    catch_bug_by(
+        Bug::IdentifiersIgnoreCeiling,
+        &["do not rise"],
+        0..1,
+        all_stop_and_their_clocks_go_back,
+    );
 }
 
 #[test]
@@ -80,12 +245,17 @@ fn identifiers_of_transactions_rise_whatever_the_clocks_say() {
 }
 
 /// Returns the first and the last position of a slot on each primary in turn. `check` follows each switchover.
-async fn switch_back_and_forth(world: &World, check: impl AsyncFn(&SimulatedCluster)) -> Vec<u64> {
+async fn switch_back_and_forth(
+    world: &World,
+    second_is_behind_by: i64,
+    check: impl AsyncFn(&SimulatedCluster),
+) -> Vec<u64> {
     let (first, settings) = (&start(world, 2, |_| {}).await, Settings::varied(world, 2048));
     run(first, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
     let layout = Layout { instances: 2, disks: 3, ..Layout::default() };
     let second = &SimulatedCluster::second(world, layout, settings.clone());
     create(first, second, settings).await;
+    second.nodes().iter().for_each(|node| node.jump_wall_clock(-second_is_behind_by));
     let mut positions = Vec::new();
     for (old, new) in [(first, second), (second, first), (first, second)] {
         let mut follower = follower(old);
@@ -105,7 +275,7 @@ async fn switch_back_and_forth(world: &World, check: impl AsyncFn(&SimulatedClus
 #[test]
 fn a_new_primary_counts_the_slots_of_the_old_one_as_lost() {
     simulate(0..2, async |world: World| {
-        switch_back_and_forth(&world, async |primary| {
+        switch_back_and_forth(&world, 0, async |primary| {
             world.sleep(5 * SECOND).await;
             let status = (1..=2).find_map(|id| primary.stack(id)?.stream.status()).unwrap();
             let slots = status.of_kind(Kind::Slot).map(|(name, it)| (name, it.is_broken));
@@ -119,7 +289,23 @@ fn a_new_primary_counts_the_slots_of_the_old_one_as_lost() {
 #[test]
 fn a_new_primarys_positions_lie_above_those_of_the_old_one() {
     simulate(0..2, async |world: World| {
-        let positions = switch_back_and_forth(&world, async |_| world.sleep(SECOND).await).await;
+        let positions = switch_back_and_forth(&world, 0, async |_| world.sleep(SECOND).await).await;
         assert!(positions.is_sorted_by(|a, b| a < b), "{positions:X?}");
     });
+}
+
+#[test]
+fn a_new_primarys_positions_and_identifiers_rise_even_if_its_clock_is_years_behind() {
+    let test = async |world: World| {
+        let ids = std::cell::RefCell::new(Vec::new());
+        let draw = async |primary: &SimulatedCluster| {
+            let reply = ask(&mut connect(primary, 1).await.unwrap(), "SELECT txid_current()").await;
+            ids.borrow_mut().push(reply.results[0][0][0]);
+        };
+        let positions = switch_back_and_forth(&world, 100_000_000, draw).await;
+        assert!(positions.is_sorted_by(|a, b| a < b), "they have fallen: {positions:X?}");
+        assert!(ids.borrow().is_sorted_by(|a, b| a < b), "{ids:?}");
+    };
+    simulate(0..2, test);
+    catch_bug_by(Bug::CopyRepeatsPositions, &["they have fallen"], 0..1, test);
 }

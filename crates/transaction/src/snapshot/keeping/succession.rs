@@ -52,7 +52,14 @@ impl Open {
     /// One whose rounds of opening this member has had no part in.
     fn adopted(coverage: Coverage, first_era: Era) -> Self {
         let predecessors = Vec::new();
-        Self { members_since: Epoch(0), coverage, first_era, released: true, predecessors }
+        Self {
+            members_since: Epoch(0),
+            coverage,
+            first_era,
+            cut: None,
+            released: true,
+            predecessors,
+        }
     }
 }
 
