@@ -53,7 +53,7 @@ impl Canceller {
     }
 
     /// The same for any reason. Returns false if it has been terminated before.
-    pub(crate) fn terminate_with(&self, reason: impl FnOnce() -> SqlError) -> bool {
+    pub fn terminate_with(&self, reason: impl FnOnce() -> SqlError) -> bool {
         let is_first =
             self.0.termination.get().is_none() && self.0.termination.set(reason()).is_ok();
         self.cancel();

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::answers::Digest;
 use crate::executor::{Deferred, HeldCursors, Portal};
-use crate::large::draft::Space;
+use crate::large::draft::{LogOfDeletes, Space};
 use crate::replay::effects::Effects;
 use crate::sequence::Drawn;
 
@@ -47,6 +47,7 @@ pub struct Strategy {
     pub(crate) is_interpreted: bool,
     /// What its patches have found.
     pub space: Space,
+    pub(crate) log_of_deletes: LogOfDeletes,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
     /// Tables that a draft would read, and that its plans do not name.
@@ -99,6 +100,7 @@ impl Default for Strategy {
             prefers_loads: false,
             is_interpreted: false,
             space: Space::Ample,
+            log_of_deletes: LogOfDeletes::Inline,
             is_replayable: true,
             subjects: Vec::new(),
             given_before_anchor: None,

@@ -8,7 +8,7 @@ use conclave_plan::catalog::Oid;
 use conclave_plan::replication::{Action, Chunk, FeedOptions, Record, Relation};
 use conclave_plan::stop::not_serving;
 use conclave_runtime::Runtime;
-use conclave_stream::{Commit, Flaw};
+use conclave_stream::{Break, Commit, Flaw};
 use conclave_transaction::{Attachment, ChangePart, TreeId};
 use conclave_types::{HashMap, codec};
 use conclave_value::{Lsn, Result, timestamp_of};
@@ -137,6 +137,10 @@ impl Decoder {
         for part in commit.change_log() {
             let left = match part.map_err(|flaw| source.damaged(flaw))? {
                 ChangePart::Inline(log) => self.take_records(source, log).await?,
+                ChangePart::Spilled { runs, .. } if runs.is_empty() => {
+                    self.runtime.probe("feed: a slot met a change log that was forgone");
+                    return Box::pin(source.lose(Break::NoRoom)).await;
+                }
                 ChangePart::Spilled { length, runs } => {
                     Box::pin(self.take_spill(source, length, &runs)).await?
                 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use conclave_plan::stop::error;
 use conclave_stream::{
-    Commit, Delivery, Flaw, Kind, Link, NO_TREE, Place, Request, Segment, Slice, Time,
+    Break, Commit, Delivery, Flaw, Kind, Link, NO_TREE, Order, Place, Request, Segment, Slice, Time,
 };
 use conclave_transaction::{ChangePart, RunMeta, era_of};
 use conclave_types::codec;
@@ -71,6 +71,13 @@ impl<'t> Source<'t> {
         feed.ask(name, request(Kind::Slot.reader(name))).await.map_err(|error| self.locate(error))
     }
 
+    /// Has the slot count as lost, and fails.
+    pub async fn lose(&self, why: Break) -> Result<()> {
+        let Tenure { feed, name, .. } = self.tenure;
+        feed.order::<()>(name, Order::Break { reader: Some(Kind::Slot.reader(name)), why }).await?;
+        Err(crate::lost(name, why))
+    }
+
     /// The segment after the boundary, if there is one yet. [`Self::pass`] must follow it.
     pub async fn next(&mut self) -> Result<Option<Contents>> {
         if self.delivered.is_empty() {
@@ -98,9 +105,8 @@ impl<'t> Source<'t> {
 
     /// The commits of that segment in the order of the feed.
     ///
-    /// A commit may be logged just after an unrelated one from beyond a snapshot's cut. Sorting them keeps the order of
-    /// all that conflict, and makes nearly every snapshot a position. Their times keep that order too, and unlike the
-    /// logical clock also have unrelated commits as their clients saw them.
+    /// A commit may be logged just after an unrelated one from beyond a snapshot's cut. Sorting them makes nearly
+    /// every snapshot a position (see [`Commit::header`]).
     pub fn commits<'c>(&self, contents: &'c Contents) -> Result<Vec<Placed<'c>>> {
         let unplaced = Commit::all_of(&contents.body).map(|commit| Ok((Range::default(), commit?)));
         let mut commits =

@@ -167,7 +167,7 @@ impl Block {
                 executor.begin_statement()?;
                 Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await
             }
-            Step::Continue(run, rest) => Box::pin(self.go_on(run, rest, executor)).await,
+            Step::Continue(run, rest, _) => Box::pin(self.go_on(run, rest, executor)).await,
             Step::Fail(error) => {
                 executor.work.attempt.statement += 1;
                 Err(error.clone().into())

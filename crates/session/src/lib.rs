@@ -64,7 +64,7 @@ use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
 use conclave_transaction::{AccessSet, Error, SessionId};
-use conclave_value::{SqlError, fuel, timestamp_of};
+use conclave_value::{SqlError, SqlState, fuel, timestamp_of};
 
 use self::chain::Chaining;
 pub use self::chain::{CallForm, CallPart, Chain, PortalCall};
@@ -322,8 +322,8 @@ impl Session {
             self.chaining.count_answered(1);
             if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
                 // Its own come before the end of its request, as in PostgreSQL. An error here would pass for the request's.
-                if Box::pin(self.hear(engine, client)).await.is_err() {
-                    self.identity.canceller.terminate();
+                if let Err(error) = Box::pin(self.hear(engine, client)).await {
+                    self.identity.canceller.terminate_with(|| error);
                 }
             }
             self.report_changes(client);
@@ -513,11 +513,10 @@ impl Session {
             Err(Stop::Abort(Abort::Disconnected)) => return Err(Disconnected),
             Err(stop) => {
                 let mut error = script.work.explained(script.work.redacted(stop.into_error()));
-                if blames_a_failure(&error) && matches!(script.steps[..], [Step::Continue(..)]) {
-                    // Its client must not take it that nothing has happened.
-                    error = Stop::from(Error::Unknown).into_error();
-                }
                 is_refusal = blames_a_failure(&error);
+                if is_refusal && let [Step::Continue(.., commits)] = script.steps[..] {
+                    error = self.refusal_of_a_part(error, commits);
+                }
                 self.was_blocked = is_refusal
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
                 if self.was_blocked {
@@ -547,6 +546,20 @@ impl Session {
             continuation = script.take_continuation().filter(|_| failed.is_none()).map(Box::new);
         }
         Ok(Progress { failed, has_copied, is_refusal, continuation })
+    }
+
+    /// A routine has made so many `commits`, so its client must not take it that nothing has happened.
+    #[cold]
+    fn refusal_of_a_part(&self, error: SqlError, commits: u64) -> SqlError {
+        if self.identity.canceller.reason().is_none_or(|it| it.state != error.state) {
+            return Stop::from(Error::Unknown).into_error();
+        }
+        let message = format!(
+            "canceling a routine after its commit number {commits}, because this instance is stopping"
+        );
+        SqlError::new(SqlState::QUERY_CANCELED, message).with_hint(
+            "Nothing after that commit has taken effect. Do the rest on another instance.",
+        )
     }
 
     /// Returns whether the locks have been released in time.

@@ -42,7 +42,8 @@ pub(super) enum Step {
         limit: u32,
     },
     /// Goes on with a statement whose routine has ended its last transaction.
-    Continue(Box<Execute>, Arc<conclave_execute::routine::Continuation>),
+    /// The number is that of the routine's commits so far.
+    Continue(Box<Execute>, Arc<conclave_execute::routine::Continuation>, u64),
     Fail(SqlError),
 }
 

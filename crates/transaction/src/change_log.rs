@@ -21,7 +21,8 @@ const CHUNK_BYTES: usize = 1900;
 #[derive(Debug, PartialEq, Eq)]
 pub enum ChangePart<'a> {
     Inline(&'a [u8]),
-    /// The first `length` bytes of the [chunks](Self::chunk_in) of the runs' rows.
+    /// The first `length` bytes of the [chunks](Self::chunk_in) of the runs' rows. Without any runs, it is *forgone*: the
+    /// disks had no room for it, and no reader of change logs can pass it.
     Spilled {
         length: u64,
         runs: Vec<RunMeta>,
@@ -57,7 +58,7 @@ impl<'a> ChangePart<'a> {
 
 /// Writes a part of a change log to runs.
 pub struct ChangeSpiller {
-    load: BulkLoad,
+    load: Option<BulkLoad>,
     chunk: Vec<u8>,
     length: u64,
 }
@@ -65,13 +66,18 @@ pub struct ChangeSpiller {
 /// What a [`ChangeSpiller`] has written.
 #[derive(Clone)]
 pub struct SpilledChanges {
-    patch: Patch,
+    patch: Option<Patch>,
     length: u64,
 }
 
 impl ChangeSpiller {
-    pub fn new(database: &Database, purpose: Purpose) -> Self {
-        Self { load: database.bulk_load_with(None, purpose), chunk: vec![0], length: 0 }
+    /// Without a `purpose` it writes nothing, and the part is forgone.
+    pub fn new(database: &Database, purpose: Option<Purpose>) -> Self {
+        Self {
+            load: purpose.map(|it| database.bulk_load_with(None, it)),
+            chunk: vec![0],
+            length: 0,
+        }
     }
 
     pub async fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -84,7 +90,9 @@ impl ChangeSpiller {
     }
 
     async fn end_chunk(&mut self) -> Result<()> {
-        self.load.push(&self.length.to_be_bytes(), &self.chunk).await?;
+        if let Some(load) = &mut self.load {
+            load.push(&self.length.to_be_bytes(), &self.chunk).await?;
+        }
         self.length += self.chunk.len() as u64 - 1;
         self.chunk.truncate(1);
         Ok(())
@@ -92,13 +100,17 @@ impl ChangeSpiller {
 
     pub async fn finish(mut self) -> Result<SpilledChanges> {
         self.end_chunk().await?;
-        Ok(SpilledChanges { patch: self.load.into_patch().await?, length: self.length })
+        let patch = match self.load {
+            Some(load) => Some(load.into_patch().await?),
+            None => None,
+        };
+        Ok(SpilledChanges { patch, length: self.length })
     }
 }
 
 impl SpilledChanges {
     fn attachment(&self) -> Vec<u8> {
-        let runs = Vec::from_iter(self.patch.runs().iter().map(|run| &run.meta));
+        let runs = Vec::from_iter(self.patch.iter().flat_map(|it| it.runs()).map(|run| &run.meta));
         codec::encode(&(SPILLED, self.length, runs))
     }
 }
@@ -200,11 +212,11 @@ impl Transaction {
             .is_some_and(|it| it[0] == INLINE && it.len() > limit)
     }
 
-    pub async fn spill_changes(&mut self) -> Result<()> {
+    pub async fn spill_changes(&mut self, purpose: Option<Purpose>) -> Result<()> {
         self.database.0.runtime.probe("transaction: a change log spilled");
         self.let_go();
         let (proposal, mut spiller) =
-            (&mut self.attempt.proposal, ChangeSpiller::new(&self.database, Purpose::Growth));
+            (&mut self.attempt.proposal, ChangeSpiller::new(&self.database, purpose));
         spiller.write(&proposal.attachments.last().expect("it has many changes")[1..]).await?;
         let spilled = spiller.finish().await?;
         proposal.cut_change_log(proposal.change_log.length - spilled.length);

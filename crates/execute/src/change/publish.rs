@@ -23,7 +23,8 @@ impl Changer<'_, '_> {
         if !table.is_published() || database.runtime().planted(Bug::BulkLogsNoChanges) {
             return Ok(());
         }
-        let begin = || ChangeSpiller::new(database, work.purpose_of_patch(new.is_none())).into();
+        let begin =
+            || ChangeSpiller::new(database, work.purpose_of_change_log(new.is_none(), true)).into();
         let spiller = self.spiller.get_or_insert_with(begin);
         work.key.clear();
         table.log_row((old, new), &mut work.value, &mut work.key);

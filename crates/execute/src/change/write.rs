@@ -252,7 +252,8 @@ impl RowWriter<'_, '_> {
         }
         self.executor.work.key = key;
         if table.is_published() && self.executor.work.publish(table, old, new)? {
-            Box::pin(self.executor.work.transaction.spill_changes()).await?;
+            let purpose = self.executor.work.purpose_of_change_log(new.is_none(), false);
+            Box::pin(self.executor.work.transaction.spill_changes(purpose)).await?;
         }
         Ok(())
     }

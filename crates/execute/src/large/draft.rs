@@ -82,6 +82,16 @@ pub enum Space {
     Full,
 }
 
+/// Where the change log has the rows that are deleted from published tables.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LogOfDeletes {
+    Inline,
+    /// Some run has tried to put them on the disks.
+    Spilled,
+    /// Nowhere, if they are many. The disks had no room.
+    Forgone,
+}
+
 /// Those that have been lost.
 #[derive(Clone, Copy, Default)]
 struct Attempts {
@@ -302,9 +312,39 @@ impl Work {
         }
     }
 
-    /// Has the next run use less space for patches. Returns false if that cannot help.
+    /// Has the next run use less space. Returns false if that cannot help.
     pub fn spare_space(&mut self) -> bool {
-        let Some(draft) = self.draft.as_ref().filter(|_| self.strategy.is_replayable) else {
+        self.strategy.is_replayable && (self.spare_patches() || self.forgo_log_of_deletes())
+    }
+
+    /// Full disks must be emptied, even if that costs the feed's slots.
+    fn forgo_log_of_deletes(&mut self) -> bool {
+        let helps = self.strategy.log_of_deletes == LogOfDeletes::Spilled;
+        if helps {
+            (self.strategy.log_of_deletes, self.strategy.space) =
+                (LogOfDeletes::Forgone, Space::Ample);
+        }
+        helps
+    }
+
+    /// For a spill of the change log, unless that is to be forgone.
+    pub(crate) fn purpose_of_change_log(
+        &mut self,
+        is_delete: bool,
+        is_bulk: bool,
+    ) -> Option<Purpose> {
+        if !is_delete {
+            return Some(if is_bulk { self.purpose_of_patch(false) } else { Purpose::Growth });
+        } else if self.strategy.log_of_deletes == LogOfDeletes::Forgone {
+            return None;
+        }
+        self.strategy.log_of_deletes = LogOfDeletes::Spilled;
+        let is_patch = is_bulk && self.draft.as_ref().is_some_and(|it| it.has_patched_a_delete);
+        Some(if is_patch { self.purpose_of_patch(true) } else { Purpose::FlushingDeletes })
+    }
+
+    fn spare_patches(&mut self) -> bool {
+        let Some(draft) = &self.draft else {
             return false;
         };
         self.strategy.space = match self.strategy.space {

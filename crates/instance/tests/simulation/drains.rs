@@ -165,6 +165,32 @@ async fn restart(cluster: &SimulatedCluster, id: u16) {
 }
 
 #[test]
+fn a_routine_that_outlasts_a_drain_is_told_how_far_it_has_come() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 2).await;
+        world.heal();
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        let (update, pause) = (increment(1), [0.005, 3.0][world.seed() as usize % 2]);
+        let routine = format!(
+            "DO $$ BEGIN LOOP {update}; COMMIT; {update}; ROLLBACK; PERFORM pg_sleep({pause}); END LOOP; END $$"
+        );
+        let drain = async {
+            world.sleep(world.random_duration(SECOND..2 * SECOND)).await;
+            world.within(PATIENCE, cluster.stop(2, Stop::Drain)).await;
+        };
+        let (reply, ()) = tokio::join!(biased; ask(&mut connection, &routine), drain);
+        let (code, message) = reply.error.unwrap();
+        let stored =
+            ask(&mut connect(&cluster, 1).await.unwrap(), "SELECT sum(n) FROM counts").await;
+        assert_eq!(code, "57014");
+        assert!(
+            message.contains(&format!("after its commit number {},", stored.results[0][0][0])),
+            "{message}"
+        );
+    });
+}
+
+#[test]
 fn restarting_all_in_turn_leaves_no_outcome_unknown_and_no_page_lost() {
     let coverage = simulate(0..12, |world| async move {
         let cluster = start(&world, 3).await;

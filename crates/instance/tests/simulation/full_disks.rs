@@ -158,6 +158,52 @@ fn a_large_delete_of_rows_in_runs_works_on_full_disks() {
     });
 }
 
+/// The feed is told of each row, by its key or else by all its columns. Those fit no reserve.
+#[test]
+fn a_large_delete_of_a_published_table_works_on_full_disks() {
+    const FORGONE: &str = "feed: a slot met a change log that was forgone";
+    simulate(0..4, |world| async move {
+        let (is_of_all, has_wide_log) = (world.seed() % 2 == 0, world.seed() / 2 % 2 == 1);
+        let mut settings = with_runs(&world);
+        settings.transaction.runs.block_bytes = conclave_runs::Settings::default().block_bytes;
+        (settings.pages.redo.capacity_bytes, settings.sql.load_threshold_bytes) =
+            (2 << 20, 64 << 10);
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        let identity = if has_wide_log { "FULL" } else { "DEFAULT" };
+        for statement in [
+            CREATE,
+            "CREATE TABLE old (id int PRIMARY KEY, filler bytea)",
+            "INSERT INTO old SELECT i, sha512(i::text::bytea) || sha512((-i)::text::bytea) FROM generate_series(1, 60000) i",
+            &format!(
+                "ALTER TABLE old REPLICA IDENTITY {identity}; CREATE PUBLICATION f FOR TABLE old"
+            ),
+        ] {
+            assert_eq!(ask(&mut connections[0], statement).await.error, None);
+        }
+        let mut follower = crate::feed::follower(&cluster);
+        follower.begin(1, 1).await.unwrap();
+        let group = cluster.stack(1).unwrap().group;
+        let mut names = (0..).map(|number| format!("ballast{number}"));
+        for bytes in [1 << 20, 64 << 10] {
+            let options = conclave_storage::Options::database;
+            while group.create(&names.next().unwrap(), bytes, options()).await.is_ok() {}
+        }
+        let (condition, left) = if is_of_all { ("", 0) } else { ("WHERE id % 10 > 0", 6000) };
+        let reply = ask(&mut connections[0], &format!("DELETE FROM old {condition}")).await;
+        assert_eq!(reply.error, None);
+        assert_eq!(ask(&mut connections[0], "SELECT count(*) FROM old").await.results, [[[left]]]);
+        let following = world.runtime().timeout(10 * SECOND, follower.follow(1, u64::MAX)).await;
+        match following {
+            Ok(Err(it)) => assert!(it.is("55000") && it.to_string().contains("no room"), "{it}"),
+            _ => assert_eq!(follower.replica.unwrap().tags.len(), 60000 - left as usize),
+        }
+        assert!(has_wide_log || world.probe_count(FORGONE) == 0);
+    }).assert_reached(&[FORGONE]);
+}
+
 /// The rows that were flushed from beneath it stay where they are.
 #[test]
 fn a_large_delete_that_is_refused_leaves_room_for_deletes_in_parts() {

@@ -182,9 +182,12 @@ impl Script {
     /// What follows the transaction, if a routine has ended it.
     pub fn take_continuation(&mut self) -> Option<Step> {
         let rest = self.work.attempt.continuation.take()?;
+        let commits = u64::from(rest.commits);
         match self.steps.pop() {
-            Some(Step::Execute(run)) => Some(Step::Continue(run.into(), rest)),
-            Some(Step::Continue(run, _)) => Some(Step::Continue(run, rest)),
+            Some(Step::Execute(run)) => Some(Step::Continue(run.into(), rest, commits)),
+            Some(Step::Continue(run, _, before)) => {
+                Some(Step::Continue(run, rest, before + commits))
+            }
             _ => unreachable!("only the last step can end it"),
         }
     }

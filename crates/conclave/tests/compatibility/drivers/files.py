@@ -64,5 +64,5 @@ with psycopg.connect(autocommit=True) as connection:
         for _ in range(20):
             connection.execute("select 1")
         raise AssertionError("a busy listener has lost notifications, and goes on")
-    except psycopg.OperationalError:
-        pass
+    except psycopg.OperationalError as error:
+        assert "bytes of notifications behind" in str(error), error

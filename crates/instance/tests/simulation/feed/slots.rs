@@ -174,6 +174,27 @@ fn a_slot_does_not_pass_a_damaged_segment() {
     });
 }
 
+#[test]
+fn no_number_of_slots_keeps_an_archive_out() {
+    simulate(0..1, async |world: World| {
+        let (cluster, _) = start(&world, 2).await;
+        let (mut connection, mut count) = (connect(&cluster, 1).await.unwrap(), 0);
+        let refusal = loop {
+            count += 1;
+            let sql = format!(
+                "SELECT count(*) FROM pg_create_logical_replication_slot('s{count}', 'pgoutput')"
+            );
+            if let Some((code, _)) = ask(&mut connection, &sql).await.error {
+                break code;
+            }
+        };
+        assert!(refusal == "53400" && count > 30, "{refusal} for slot {count}");
+        let name = "/a/long/path/to/the/directory/of/an/archive";
+        let archive = crate::archives::Archive::begin_as(&cluster, name).await;
+        archive.verify(archive.base().await).await;
+    });
+}
+
 async fn roles_try_to_read(world: World) {
     let (cluster, _) = start(&world, 2).await;
     run(&cluster, 1, "CREATE USER r PASSWORD 'password'; GRANT SELECT ON counts TO r").await;
