@@ -1,4 +1,4 @@
-//! The disks of 20d960c and 0.2.0 are upgraded in place, or refused and left as they are. Those of 0.3.0 just open.
+//! The disks of 20d960c and 0.2.0 are upgraded in place, or refused and left as they are. Later ones just open.
 
 use std::fs;
 use std::net::TcpStream;
@@ -254,6 +254,23 @@ fn the_disks_of_0_3_open_as_they_are_and_keep_their_level_until_that_is_finalize
 #[test]
 fn a_move_that_0_3_began_is_finished() {
     let (fixture, cluster) = adopt_from("0.3.0", "moving");
+    launch_all(&cluster);
+    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
+    assert_whole(&cluster, &fixture, "moved");
+}
+
+#[test]
+fn the_disks_of_0_4_open_as_they_are() {
+    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
+        let (fixture, cluster) = adopt_from("0.4.0", name);
+        assert_opens_whole(&cluster, &fixture, answers);
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
+    }
+}
+
+#[test]
+fn a_move_that_0_4_began_is_finished() {
+    let (fixture, cluster) = adopt_from("0.4.0", "moving");
     launch_all(&cluster);
     cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
     assert_whole(&cluster, &fixture, "moved");
