@@ -162,7 +162,7 @@ pub(crate) async fn survey_remembered(
 }
 
 /// The records that the disks hold.
-fn records_in(surveys: &Surveys) -> Result<Vec<(DiskId, Record)>, Error> {
+pub(crate) fn records_in(surveys: &Surveys) -> Result<Vec<(DiskId, Record)>, Error> {
     let fences =
         surveys.iter().filter_map(|(&id, it)| Some((id, it.as_ref().ok()?.record.as_ref()?)));
     let decoded = fences.map(|(id, fence)| Ok((id, Record::decode(&fence.payload)?)));

@@ -143,6 +143,7 @@ impl Agent {
         if let Some(listener) = heartbeats {
             runtime.spawn(agent.clone().answer_peers(listener));
             runtime.spawn(agent.clone().keep_peer_links());
+            runtime.spawn(agent.clone().look_beyond_the_record());
         }
         runtime.spawn(agent.clone().act_on_verdicts());
         runtime.spawn(agent.clone().enforce_records());

@@ -1,6 +1,7 @@
 //! Keeping out the disks that hold another history (invariant 11).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use conclave_disk::{ControlClient, Error, Header};
 use conclave_transport::OtherRelease;
@@ -9,6 +10,7 @@ use conclave_types::DiskId;
 use super::Agent;
 use crate::Error::UnknownFormat;
 use crate::lineage::prevailing;
+use crate::observe::{records_in, survey_all};
 use crate::record::{FORMAT_VERSION, Record};
 
 /// The disks that were last found to hold a record of another history, and those records.
@@ -82,11 +84,44 @@ impl Agent {
         let right = prevailing(&held).filter(|it| {
             it.has_voters_among(&held) || displaces(it) || it.lineage.supersedes(&known)
         });
-        let right = right.cloned();
-        if right.is_some() {
-            strangers.right_record = right;
-            drop(strangers);
-            self.end("the vote disks hold another history");
+        let Some(right) = right.cloned() else { return };
+        drop(strangers);
+        self.change_over(right);
+    }
+
+    /// If the record that a newcomer believes is the odd one out, its other vote disks may be gone, and it
+    /// may name none of the right ones. So while most are silent, this asks the disks that only the
+    /// configuration or a stranger names.
+    pub(super) async fn look_beyond_the_record(self: Arc<Self>) {
+        let is_stuck =
+            || self.settled.get().is_none() && !self.know(|it| it.hears_most_vote_disks());
+        while self.settled.get().is_none() {
+            self.runtime.sleep(self.settings().suspicion).await;
+            let Some(believed) = self.record.get().filter(|_| is_stuck()) else { continue };
+            let mut held = self.strangers.lock().held.clone();
+            let named = held.values().flat_map(|record| &record.view.disks);
+            let mut addresses =
+                BTreeMap::from_iter(named.map(|(&id, it)| (id, it.address.clone())));
+            addresses.extend(self.config.disks.iter().map(|(&id, it)| (id, it.address.clone())));
+            addresses.retain(|disk, _| !believed.view.disks.contains_key(disk));
+            let surveys = survey_all(&self.runtime, &self.config, addresses).await;
+            held.extend(records_in(&surveys).unwrap_or_default());
+            held.retain(|_, it| {
+                !believed.is_related_to(it) && !believed.lineage.supersedes(&it.lineage)
+            });
+            let held = Vec::from_iter(held.iter().map(|(&disk, record)| (disk, record)));
+            if let Some(right) = prevailing(&held)
+                && right.has_voters_among(&held)
+                && is_stuck()
+            {
+                self.runtime.probe("cluster: the right history was found beyond the record");
+                return self.change_over(right.clone());
+            }
         }
+    }
+
+    fn change_over(&self, right: Record) {
+        self.strangers.lock().right_record = Some(right);
+        self.end("the vote disks hold another history");
     }
 }

@@ -179,11 +179,16 @@ impl Knowledge {
         }
         self.haste.advance(self.now, now, &self.settings);
         self.now = now;
-        let is_heard =
-            |disk| self.disks.get(&disk).is_some_and(|it| it.link.is_heard(now, &self.settings));
-        if !self.record.as_ref().is_some_and(|record| record.holds_on_vote_majority(is_heard)) {
+        if !self.hears_most_vote_disks() {
             self.steady_since = now;
         }
+    }
+
+    pub fn hears_most_vote_disks(&self) -> bool {
+        let is_heard = |disk| {
+            self.disks.get(&disk).is_some_and(|it| it.link.is_heard(self.now, &self.settings))
+        };
+        self.record.as_ref().is_some_and(|record| record.holds_on_vote_majority(is_heard))
     }
 
     /// Takes a record that is known to be decided.

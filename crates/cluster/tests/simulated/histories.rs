@@ -4,7 +4,7 @@ use conclave_cluster::testing::{Life, Shape, disk_address, install_checkers};
 use conclave_cluster::{Change, DiskState, Evicted, Membership, observe};
 use conclave_disk::Error;
 use conclave_runtime::Runtime;
-use conclave_simulator::{Process, World, simulate};
+use conclave_simulator::{Process, Snapshot, World, simulate};
 use conclave_types::DiskId;
 
 use crate::harness::*;
@@ -152,34 +152,39 @@ fn a_disk_of_another_history_is_kept_out_and_left_as_it_is() {
     });
 }
 
+/// Has a cluster of three disks go on from copies. Returns what disk 3 held in the history that was given up.
+async fn fork_a_history(cluster: &Cluster) -> Snapshot {
+    settle_in(cluster).await;
+    stop_everything(cluster);
+    let copies = Vec::from_iter((1..=3).map(|disk| cluster.drive(disk).snapshot()));
+    start_all_but(cluster, &[]);
+    settle_in(cluster).await;
+    stop_everything(cluster);
+    let given_up = cluster.drive(3).snapshot();
+    (1..).zip(copies).for_each(|(disk, copy)| cluster.drive(disk).restore(copy));
+    cluster.world.drop_observers();
+    install_checkers(&cluster.world);
+    start_all_but(cluster, &[]);
+    settle_in(cluster).await;
+    given_up
+}
+
+async fn add_disk(cluster: &Cluster, disk: u16) {
+    cluster.start_disk(disk);
+    let (address, failure_group) = (disk_address(disk), disk.into());
+    let add = Change::AddDisk { disk: DiskId(disk), address, failure_group, holds_data: true };
+    membership(cluster, 1).propose(add).await.unwrap();
+    cluster.whole().await;
+}
+
 /// The other history knows nothing of disk 4, and nor does the configuration.
 #[test]
 fn a_newcomer_leaves_another_history_also_if_the_votes_have_moved_to_a_new_disk() {
     simulate(0..4, |world| async move {
         let cluster = start_idle_with(&world, 3).await;
-        settle_in(&cluster).await;
-        stop_everything(&cluster);
-        let copies = Vec::from_iter((1..=3).map(|disk| cluster.drive(disk).snapshot()));
-        start_all_but(&cluster, &[]);
-        settle_in(&cluster).await;
-        stop_everything(&cluster);
-        let given_up = cluster.drive(3).snapshot();
-        (1..).zip(copies).for_each(|(disk, copy)| cluster.drive(disk).restore(copy));
-        world.drop_observers();
-        install_checkers(&world);
-        start_all_but(&cluster, &[]);
-        settle_in(&cluster).await;
-
+        let given_up = fork_a_history(&cluster).await;
         let member = membership(&cluster, 1);
-        cluster.start_disk(4);
-        let add = Change::AddDisk {
-            disk: DiskId(4),
-            address: disk_address(4),
-            failure_group: 4,
-            holds_data: true,
-        };
-        member.propose(add).await.unwrap();
-        cluster.whole().await;
+        add_disk(&cluster, 4).await;
         member.propose(Change::SetVoteDisks([2, 3, 4].map(DiskId).into())).await.unwrap();
         let epoch = settle_in(&cluster).await;
 
@@ -193,6 +198,35 @@ fn a_newcomer_leaves_another_history_also_if_the_votes_have_moved_to_a_new_disk(
         let view = world.within(seconds(10), cluster.members(1..=2)).await;
         assert!(view.epoch > epoch && view.disks[&DiskId(4)].vote);
     });
+}
+
+/// The other history's record names only disks 1 to 3. Disk 1 has gone, and only the record on disk 2 leads to the votes.
+#[test]
+fn a_newcomer_leaves_another_history_whose_other_vote_disks_are_silent() {
+    simulate(0..4, |world| async move {
+        let cluster = start_idle_with(&world, 3).await;
+        let given_up = fork_a_history(&cluster).await;
+        for disk in 4..=5 {
+            add_disk(&cluster, disk).await;
+        }
+        for votes in [[2, 3, 4], [3, 4, 5]] {
+            let change = Change::SetVoteDisks(votes.map(DiskId).into());
+            membership(&cluster, 1).propose(change).await.unwrap();
+            cluster.whole().await;
+            settle_in(&cluster).await;
+        }
+        let epoch = settle_in(&cluster).await;
+
+        cluster.nodes().iter().for_each(Process::kill);
+        (1..=3).for_each(|disk| cluster.disk(disk).kill());
+        cluster.drive(3).restore(given_up);
+        start_all_but(&cluster, &[1, 2]);
+        world.sleep(seconds(2)).await;
+        cluster.disk(2).restart();
+        let view = world.within(seconds(20), cluster.members(1..=2)).await;
+        assert!(view.epoch > epoch && view.disks[&DiskId(5)].vote);
+    })
+    .assert_reached(&["cluster: the right history was found beyond the record"]);
 }
 
 /// Stops everything, and puts all disks but `kept` back to before a stamp of the same epoch.
