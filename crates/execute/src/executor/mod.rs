@@ -254,7 +254,7 @@ impl<'a> Executor<'a> {
         self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))
     }
 
-    fn is_worker(&self) -> bool {
+    pub(crate) fn is_worker(&self) -> bool {
         self.employer.is_some()
     }
 

@@ -20,6 +20,8 @@ const FEW_NOTES: usize = 64;
 
 /// For one that yields again. The cycle may rest on what its session has left at a hub, whose release is on its way.
 const REST_AFTER_YIELDING: std::time::Duration = std::time::Duration::from_millis(2);
+/// A hub that finds a cycle after so many lost runs leaves it to the origin.
+const RUNS_IN_CYCLE_ON_HUB: u32 = 64;
 
 /// Notes, takes and awaits locks for an executor's transaction.
 pub struct Locking<'e, 'a> {
@@ -171,6 +173,10 @@ impl Locking<'_, '_> {
             Box::pin(self.outlast_cycle(&locker, claims, manner)).await?;
             return Err(Stop::Retry(Retry::Again));
         }
+        if outcome == Err(Refusal::Deadlock) && self.leaves_cycle_to_origin(&locker) {
+            self.executor.engine.runtime().probe("sql: a hub left a cycle to the origin");
+            return Err(Stop::Retry(Retry::Declined));
+        }
         let work = &mut *self.executor.work;
         let has_yielded = work.locks.has_yielded;
         if outcome == Err(Refusal::Deadlock)
@@ -185,6 +191,16 @@ impl Locking<'_, '_> {
             return Err(Stop::Retry(Retry::Again));
         }
         self.judge_outcome(outcome)
+    }
+
+    /// Whether it is a whole transaction on a hub, and letting go does not help. Only its origin can wait the cycle out.
+    fn leaves_cycle_to_origin(&self, locker: &Locker) -> bool {
+        let work = &*self.executor.work;
+        self.executor.origin.is_none()
+            && !self.executor.is_worker()
+            && !work.request.is_interactive
+            && !work.locks.are_told
+            && (!locker.has_untold() || work.tape.spending.lost_runs() >= RUNS_IN_CYCLE_ON_HUB)
     }
 
     /// Whether it is at its origin, and its session need keep nothing that another could wait for.

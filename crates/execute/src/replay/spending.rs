@@ -30,6 +30,10 @@ impl Spending {
         Ok(())
     }
 
+    pub(crate) fn lost_runs(&self) -> u32 {
+        self.lost_runs
+    }
+
     /// For a run that has got further than any before it, and must end for that very reason.
     pub(crate) fn note_progress(&mut self) {
         self.lost_runs = 0;

@@ -319,3 +319,36 @@ fn a_cycle_through_what_a_session_has_left_behind_is_waited_out() {
     })
     .assert_reached(&["sql: waited for a cycle to end"]);
 }
+
+/// The same for a transaction that a hub runs, with a lock to let go of and without.
+#[test]
+fn a_hub_leaves_a_cycle_that_lasts_to_the_origin() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, ..) = crate::remote_sessions::hot_table(&world).await;
+        let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+        let node = hub % 2 + 1;
+        let (mut a, mut b) = (connect(&cluster, node).await, connect(&cluster, hub).await);
+        let pid = a.run("SELECT pg_backend_pid()").await.parse().unwrap();
+        let origin = cluster.next_life(node).await.layers.database().me();
+        let left =
+            cluster.next_life(hub).await.layers.locks().for_transaction(SessionId { pid, origin });
+        let lock = |key| format!("SELECT pg_advisory_xact_lock({key});");
+        let claim = Claim::real(Lock::advisory(&2_i64.to_be_bytes()), LockMode::Exclusive);
+        left.take(&[claim], Manner::default()).await.unwrap();
+        b.run(&format!("BEGIN; {}", lock(1))).await;
+        let add = "UPDATE t SET n = n + 1 WHERE id = 1;";
+        let work = if world.seed() % 2 == 0 { lock(3) + &lock(1) + add } else { lock(1) + add };
+        let close_cycle = async {
+            world.sleep(Duration::from_millis(100)).await;
+            a.run(&work).await;
+        };
+        let release = async {
+            world.sleep(Duration::from_secs(15)).await;
+            drop(left);
+        };
+        join(b.run(&(lock(2) + "COMMIT")), join(close_cycle, release)).await;
+        assert_eq!(a.run("SELECT n FROM t WHERE id = 1").await, "1");
+    })
+    .assert_reached(&["sql: a hub left a cycle to the origin"]);
+}
