@@ -296,7 +296,7 @@ impl Cursor {
         self.rest.before(&left, self.direction)
     }
 
-    pub(crate) fn has_ready(&self) -> bool {
+    pub fn has_ready(&self) -> bool {
         self.delivered < self.ready.len()
     }
 

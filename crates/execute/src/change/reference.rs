@@ -511,6 +511,9 @@ impl Changer<'_, '_> {
         let mut cursor =
             Cursor::new(tree, &keys.low, high.as_deref(), Direction::Forward, Intent::Read);
         loop {
+            while self.executor.work.transaction.advance_long_scan(&mut cursor).await? {
+                self.executor.note_long_read()?;
+            }
             let entries = self.executor.work.transaction.scan(&mut cursor, usize::MAX).await?;
             for (mut rest, _) in entries.iter() {
                 let decode = |&at: &usize| key::decode(child.columns[at].declared.base, &mut rest);

@@ -115,7 +115,9 @@ impl Sweep {
             if executor.work.transaction.is_on_snapshot() {
                 executor.work.transaction.adopt_reads();
             }
-            outcome?;
+            if outcome?.contains(&true) {
+                executor.note_long_read()?;
+            }
             executor.note_copied(LANE_BYTES);
             executor.tick().await?;
         }
@@ -134,26 +136,33 @@ impl Lane {
         Cursor::new(tree, low, high, Direction::Forward, Intent::Read)
     }
 
-    /// Reads one batch.
-    async fn read(&mut self, engine: &Engine, tree: TreeId, are_points: bool) -> Flow<()> {
+    /// Reads one batch. Returns whether that was amid a long scan, and had only rows that are newer than the snapshot.
+    async fn read(&mut self, engine: &Engine, tree: TreeId, are_points: bool) -> Flow<bool> {
         if self.looks_up {
-            return self.look_up(tree).await;
+            return self.look_up(tree).await.map(|()| false);
         }
         let mut cursor = self.cursor.take().unwrap_or_else(|| self.seek(tree));
+        if let Some(reader) = &mut self.reader
+            && reader.advance_long_scan(&mut cursor).await?
+            && !cursor.has_ready()
+        {
+            self.cursor = Some(cursor);
+            return Ok(true);
+        }
         let rows = match &mut self.reader {
             Some(reader) => reader.scan(&mut cursor, usize::MAX).await?,
             None => engine.database().scan_still(&mut cursor, self.horizon).await?,
         };
         let Some((last, _)) = rows.iter().next_back() else {
             self.ranges.clear();
-            return Ok(());
+            return Ok(false);
         };
         let before = self.ranges.len();
         self.sift(&rows, are_points);
         let is_dense = (before - self.ranges.len()).saturating_sub(1) * ROWS_PER_SEEK >= rows.len();
         let is_within = self.ranges.front().is_some_and(|range| range.low[..] <= *last);
         self.cursor = (is_dense || is_within).then_some(cursor);
-        Ok(())
+        Ok(false)
     }
 
     async fn look_up(&mut self, tree: TreeId) -> Flow<()> {

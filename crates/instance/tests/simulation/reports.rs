@@ -359,6 +359,36 @@ fn a_report_is_not_refused_while_it_passes_many_leaves_of_newer_rows() {
     });
 }
 
+/// A list on a key's first column is read by a sweep.
+#[test]
+fn a_report_by_a_list_of_keys_is_not_refused_while_it_passes_many_leaves_of_newer_rows() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut writer) = start(&world, 20).await;
+        let create = "CREATE TABLE legs (bank int, id int, body text, PRIMARY KEY (bank, id)); \
+                      INSERT INTO legs VALUES (1, 6000, ''), (2, 1, '')";
+        assert_eq!(ask(&mut writer, create).await.error, None);
+        let mut reader = connect(&cluster, 2).await.unwrap();
+        let begin = "BEGIN READ ONLY; SELECT FROM notes LIMIT 1";
+        assert_eq!(ask(&mut reader, begin).await.error, None);
+        for first in (0..6000).step_by(100).rev() {
+            let add = format!(
+                "INSERT INTO legs SELECT 1, i, repeat('x', 1500) \
+                 FROM generate_series({first}, {first} + 99, 2) i"
+            );
+            assert_eq!(ask(&mut writer, &add).await.error, None);
+        }
+        cluster.node(2).overload(100 * MILLISECOND);
+        let (read, began) = ("SELECT id FROM legs WHERE bank IN (1, 2)", world.runtime().now());
+        let reply = ask(&mut reader, read).await;
+        assert_eq!((reply.error, reply.results.concat().concat()), (None, vec![6000, 1]));
+        let limit = conclave_session::Settings::default().request_limit;
+        assert!(world.runtime().now() - began > limit, "it was too quick to show anything");
+        assert_eq!(ask(&mut reader, "SET statement_timeout = 1000").await.error, None);
+        let reply = world.within(limit, ask(&mut reader, read)).await;
+        assert_eq!(reply.error.unwrap().0, "57014");
+    });
+}
+
 /// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.
 #[test]
 fn a_horizon_hides_no_row_of_the_snapshot() {
