@@ -75,3 +75,22 @@ impl Batch {
         (0..self.offsets.len()).step_by(count).filter_map(part).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_batches() {
+        let sound = Batch::encode(
+            [(BLOCK, &[7; 2 * BLOCK_SIZE][..]), (9 * BLOCK, &[8; BLOCK_SIZE])].into_iter(),
+        );
+        conclave_simulator::fuzz("batches of blocks", &[&sound], |input| {
+            let batch = Batch::decode(Bytes::copy_from_slice(input))?;
+            let bytes: usize = batch.runs().iter().map(|(_, run)| run.len()).sum();
+            assert_eq!(bytes, batch.offsets().len() * BLOCK_SIZE);
+            assert_eq!(Batch::encode(batch.blocks()), input);
+            Some(input.to_vec())
+        });
+    }
+}

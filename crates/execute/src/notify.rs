@@ -219,4 +219,9 @@ mod tests {
         assert_eq!(codec::encode(&row), b"\x07\x01\x04jobs\x011");
         assert_eq!(key_at(258), [15, 0, 0, 0, 0, 0, 0, 1, 2]);
     }
+
+    #[test]
+    fn fuzz_notifications() {
+        conclave_simulator::fuzz_codec!(Notifications);
+    }
 }

@@ -131,4 +131,9 @@ mod tests {
         assert_eq!(codec::encode(&row), [0xAC, 2, 2, 7, 5]);
         assert_eq!([Kind::Locks as u8, Kind::Sequences as u8], [1, 2]);
     }
+
+    #[test]
+    fn fuzz_masterships() {
+        conclave_simulator::fuzz_codec!(Row);
+    }
 }

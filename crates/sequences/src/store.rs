@@ -145,4 +145,16 @@ mod tests {
         assert_eq!(decode(Some(&[1, 2, 3])), Err(damaged()));
         assert_eq!(setting_key(NodeId(258)), [2, 1, 2]);
     }
+
+    #[test]
+    fn fuzz_places() {
+        conclave_simulator::fuzz(
+            "places of sequences",
+            &[&[0; 8], &[0; 9], &i64::MAX.to_le_bytes()],
+            |input| {
+                _ = Place::decode(&counting(i64::MAX, i64::MIN, i64::MAX), Some(input));
+                Place::decode(&counting(1, 1, 999), Some(input)).ok().map(Place::encode)
+            },
+        );
+    }
 }

@@ -108,4 +108,20 @@ mod tests {
         assert_eq!(first.rows, [row(Operation::Delete, &b""[..])]);
         assert_eq!(second.rows, [row(Operation::Insert, b"v")]);
     }
+
+    /// The entries' own framing is fuzzed where it is defined.
+    #[test]
+    fn fuzz_commits() {
+        conclave_simulator::fuzz_codec!(Attachment);
+        let header = b"\x01\x02\x09\x00\x05\0\0";
+        conclave_simulator::fuzz(
+            "commits",
+            &[header, b"\x02\x48\x09\x01\x01k\0", b"\x03\0\x09\x01\0\0"],
+            |input| {
+                input.first()?;
+                let record = [&b"\0\x07"[..], header, b"\0", &codec::encode(input)].concat();
+                commits_of(&record).ok().map(|_| input.to_vec())
+            },
+        );
+    }
 }

@@ -24,3 +24,13 @@ mod disks;
 
 pub use backups::Backup;
 pub use disks::{Error, Outcome, upgrade};
+
+/// As `fuzz_codec`, for a format that is only read.
+#[cfg(test)]
+fn fuzz_decoder<T: serde::de::DeserializeOwned>() {
+    conclave_simulator::fuzz(std::any::type_name::<T>(), &[&[]], |input| {
+        let padded = [input, &[0; 128]].concat();
+        let (_, rest) = conclave_types::codec::decode_prefix::<T>(&padded).ok()?;
+        Some(padded[..padded.len() - rest.len()].to_vec())
+    });
+}

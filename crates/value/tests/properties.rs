@@ -275,6 +275,27 @@ fn nested() -> Vec<(Type, &'static str)> {
 }
 
 proptest! {
+    /// What a client may send, it gets back as it was.
+    #[test]
+    fn fuzz_text_in_each_encoding(
+        name in select(&["utf8", "latin1", "latin2", "latin9", "win1250", "win1252"][..]),
+        bytes in prop::collection::vec(any::<u8>(), 0..8),
+    ) {
+        let encoding = conclave_value::Encoding::named(name)?;
+        if let Ok(text) = encoding.decode(&bytes) {
+            let mut sent = text.as_bytes().to_vec();
+            encoding.convert_from(0, &mut sent)?;
+            prop_assert_eq!(&sent, &bytes);
+        }
+    }
+
+    #[test]
+    fn fuzz_log_positions(text in "[-+ 09aFgé]{0,9}/?[-+ 09aF/]{0,9}|[09aF]{1,9}/[09aF]{1,9}") {
+        if let Ok(position) = conclave_value::Lsn::parse(&text) {
+            prop_assert_eq!(conclave_value::Lsn::parse(&position.to_string())?.0, position.0);
+        }
+    }
+
     /// Whatever is accepted must come back the same from every form in which it is kept or sent.
     #[test]
     fn fuzz_values_with_parts(

@@ -44,4 +44,9 @@ mod tests {
         assert_eq!(note.with_answer(b"yes")[..], golden[..]);
         assert_eq!(codec::decode_prefix(golden), Ok((note, &b"yes"[..])));
     }
+
+    #[test]
+    fn fuzz_notes() {
+        conclave_simulator::fuzz_codec!(Note);
+    }
 }

@@ -72,3 +72,26 @@ fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_length(input)?;
     input.split_off(..length)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_changes_and_nodes() {
+        let (mut leaf, image) =
+            ([0; conclave_pages::BODY_SIZE], b"\x05\x03\x01\0\0\0\x02\x01\x02avv\x01\x01bw");
+        apply(&mut leaf, image);
+        let samples: [&[u8]; _] =
+            [image, b"\x01\x02\x01\x01cx", b"\x02\0", b"\x03\0\x01\x01\x01m", b"\x04\x01\x01b\x09"];
+        conclave_simulator::fuzz("old changes", &samples, |input| {
+            let (&tag, mut operands) = input.split_first()?;
+            step(&mut leaf.clone(), tag, &mut operands).map(|()| input.to_vec())
+        });
+        conclave_simulator::fuzz("old nodes", &[&leaf], |input| {
+            let body = input.try_into().ok()?;
+            _ = Node::decode(body, Format::WithMarks).map(|node| node.entries());
+            Node::decode(body, Format::WithoutMarks).map(|_| input.to_vec())
+        });
+    }
+}

@@ -54,3 +54,13 @@ pub async fn of_bd4fd95(store: &dyn Store, number: Option<u64>) -> Result<Option
         codec::encode(&(FORMATS, format_of_runs, database, number, head, parts, runs, None::<()>));
     codec::decode(&new).map(Some).map_err(damaged)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_manifests() {
+        crate::fuzz_decoder::<Old>();
+    }
+}

@@ -274,3 +274,13 @@ impl Routine {
         (head, parameters, returns, returns_set, code, immutable, rights, domains)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_objects() {
+        crate::fuzz_decoder::<Object>();
+    }
+}

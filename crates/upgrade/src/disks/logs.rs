@@ -259,3 +259,13 @@ impl Ring<'_> {
         Error::Damaged(format!("too few copies of the log of instance {} are sound", self.node))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_directories() {
+        crate::fuzz_decoder::<Directory>();
+    }
+}

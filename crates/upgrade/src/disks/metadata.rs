@@ -174,3 +174,14 @@ impl Half {
         Ok(catalog)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_checkpoints_and_records() {
+        crate::fuzz_decoder::<Catalog>();
+        crate::fuzz_decoder::<(u64, Vec<Record>)>();
+    }
+}
