@@ -17,3 +17,7 @@ one of those disks had answered first, so it is trusted with nothing new. The ru
 
 **Review.** An independent review found nothing to mend, by reading alone. The rule only ends a life that has not settled, and the next one must still win a majority of its own record's vote disks.
 The believed history has lost its majority by then. If each of two histories holds the other's vote disks, a newcomer goes to and fro, but neither can decide anything.
+
+**The limit has ended (0.4.1).** While a newcomer does not hear most of its record's vote disks, it also asks the disks that only its configuration or a stranger's record names.
+It changes over by the old rule, once a majority of another history's vote disks show that history. `a_newcomer_leaves_another_history_whose_other_vote_disks_are_silent` failed before, on every seed.
+If no disk that it can learn of holds the right history, nothing could tell it, and it waits for one.

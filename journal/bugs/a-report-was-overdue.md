@@ -17,3 +17,6 @@ It lifts the deadline only after batches that were really read, and a failure's 
 So such a report with a list on a key's prefix can presumably still get 57P03, and sees no cancel meanwhile. That was not run.
 
 The same scene with `WHERE bank IN (1, 2)`, meant to take the way of `query/sweep.rs`, was run in one seed, and was not refused. So that relative is only suspected, and has no test.
+
+**The sweep (0.4.1).** With a key of two columns the scene does take that way. It was not refused in two seeds, since a sweep lifts its deadline after two rounds. But in one it ignored `statement_timeout` for over 9 s.
+Sweeps and the search for orphans now come back after each batch too. The test is `a_report_by_a_list_of_keys_is_not_refused…`; the search for orphans has none.

@@ -171,7 +171,7 @@ async fn fork_a_history(cluster: &Cluster) -> Snapshot {
 
 async fn add_disk(cluster: &Cluster, disk: u16) {
     cluster.start_disk(disk);
-    let (address, failure_group) = (disk_address(disk), disk.into());
+    let (address, failure_group) = (disk_address(disk), disk);
     let add = Change::AddDisk { disk: DiskId(disk), address, failure_group, holds_data: true };
     membership(cluster, 1).propose(add).await.unwrap();
     cluster.whole().await;
