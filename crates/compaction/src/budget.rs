@@ -17,9 +17,6 @@ const ADDED_PER_REMOVED: u64 = 4;
 const PACE_PER_GROWTH: f64 = 4.0;
 const TICKS_REMEMBERED: f64 = 20.0;
 
-/// Each flush of promoted rows gives them back this part of their room.
-const PROMOTED_REGAIN: u64 = 128;
-
 /// The next hub hears of so many trees.
 const BEQUEATHED_MAX: usize = 16;
 
@@ -31,8 +28,6 @@ pub(crate) struct Budget {
     flushing: BTreeMap<TreeId, Growth>,
     /// What has been added to all of them lately, fading.
     recent_bytes: f64,
-    /// How much less than `Settings::promoted_bytes` the cache has room for.
-    promoted_cut: u64,
     /// The trees with runs whose leaves this hub has searched for tombstones that nobody had counted.
     searched: BTreeSet<TreeId>,
 }
@@ -126,27 +121,25 @@ impl Budget {
             let is_worth_it = bytes(growth) * trees().count() as u64 >= total;
             (total >= limit && is_worth_it).then_some(tree)
         };
-        let tree = match largest(|growth| growth.added, settings.delta_bytes) {
-            Some(tree) => tree,
-            None => {
-                let limit = settings.promoted_bytes - self.promoted_cut;
-                let tree = largest(|growth| growth.promoted, limit)?;
-                self.promoted_cut = self.promoted_cut.saturating_sub(limit / PROMOTED_REGAIN);
-                tree
-            }
-        };
+        let tree = largest(|growth| growth.added, settings.delta_bytes)
+            .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;
         self.flushing.extend(self.trees.remove_entry(&tree));
         Some(tree)
     }
 
-    /// The leaves of `tree` have outgrown the cache, and are being flushed. If that was from promoted
-    /// rows, those get less room.
-    pub fn note_oversized(&mut self, tree: TreeId, settings: &Settings) {
-        let promoted: u64 = self.trees.values().map(|growth| growth.promoted).sum();
-        if self.trees.remove(&tree).is_some_and(|growth| growth.promoted > growth.added) {
-            let limit = (promoted / 2).max(settings.delta_bytes / 2);
-            self.promoted_cut = settings.promoted_bytes.saturating_sub(limit);
-        }
+    /// Those that have changed since their last flush.
+    pub fn trees(&self) -> Vec<TreeId> {
+        self.trees.keys().copied().collect()
+    }
+
+    /// The bytes that have come into its leaves since its last flush began.
+    pub fn gain_of(&self, tree: TreeId) -> u64 {
+        self.trees.get(&tree).map_or(0, |growth| growth.added + growth.promoted)
+    }
+
+    /// The leaves of `tree` are too many, and are being flushed.
+    pub fn note_oversized(&mut self, tree: TreeId) {
+        self.trees.remove(&tree);
     }
 }
 

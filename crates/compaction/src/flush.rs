@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use conclave_pages::Mode;
 use conclave_runs::{Levels, NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
     Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId,
     unless_tombstone,
 };
-use conclave_tree::{Generation, Key, Leaf, Step};
+use conclave_tree::{Generation, Key, Leaf, Side, Step, Want};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -75,6 +76,7 @@ impl Compactor {
         self.serve_reports(&agenda);
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
+        self.runtime().spawn(self.clone().keep_watching_crowding(agenda.clone()));
         let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
         let mut lineup = Lineup::default();
         let mut busy = BTreeMap::<TreeId, Task<()>>::new();
@@ -166,7 +168,7 @@ impl Compactor {
         }
         let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
         let oversized = usage.take_oversized(|tree| is_wanted && may(tree));
-        oversized.inspect(|&tree| budget.note_oversized(tree, &self.settings));
+        oversized.inspect(|&tree| budget.note_oversized(tree));
         let grown = || Some((budget.take_due(&self.settings, may)?, Take::All));
         oversized.map(|tree| (tree, Take::AllAndLeaves)).or_else(grown)
     }
@@ -234,6 +236,7 @@ impl Compactor {
         pace: Pace,
     ) -> Result<()> {
         assert!(!TreeId::FIXED.contains(&tree), "a fixed tree has no runs");
+        let _precedence = self.database().forest().pages().take_precedence();
         let (written, mut to_publish) = mpsc::channel::<Writing>(1);
         let publish_all = async {
             let mut own = Vec::new();
@@ -479,9 +482,11 @@ impl Walk {
     /// A key of the next leaf.
     pub async fn next(&mut self, compactor: &Compactor) -> Result<Option<Vec<u8>>> {
         let Some(key) = self.step.next.take_if(|key| *key < self.high) else { return Ok(None) };
-        if self.leaves == self.fetched {
-            self.fetched +=
-                compactor.database().forest().fetch_for_walk(self.tree, &key, &self.high).await?;
+        let forest = compactor.database().forest();
+        // Merges make the count wrong, and a full cache may have dropped the rest of a wave.
+        let is_here = || forest.has_leaf(Want::new(self.tree, &key, Side::At, Mode::Exclusive));
+        if self.leaves == self.fetched || !is_here() {
+            self.fetched = self.leaves + forest.fetch_for_walk(self.tree, &key, &self.high).await?;
         }
         self.leaves += 1;
         if self.leaves.is_multiple_of(LEAVES_PER_TURN) {

@@ -7,6 +7,7 @@
 //! | `flush` | the same, for its ranges of them, as it has the leaves | mark and copy, write, publish, trim |
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
+//! | `crowding` | the same | which tree gives up its leaves before all of them outgrow the cache |
 //! | `scatter` | the same | which trees cost checkpoints a leaf for every few writes |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
@@ -29,7 +30,7 @@
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
-//!    While flushes are behind, large commits are slowed, and small ones never.
+//!    While flushes are behind, large commits are slowed. Small ones are only if they miss a full cache, where flushes go first.
 //! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
@@ -38,6 +39,7 @@
 mod budget;
 mod check;
 mod compact;
+mod crowding;
 mod flush;
 mod memory;
 mod pacing;

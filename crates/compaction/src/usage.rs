@@ -77,12 +77,22 @@ impl Usage {
     fn take_suspects(&mut self, cache_pages: u64) -> Option<Vec<(TreeId, f64)>> {
         (self.misses >= self.misses_due.max(cache_pages as f64 / 4.0)).then_some(())?;
         self.misses_due = self.misses * 1.25;
-        let mut trees = Vec::from_iter(self.trees.iter().map(|(&tree, &(all, _))| (tree, all)));
-        trees.sort_by(|one, other| other.1.total_cmp(&one.1));
+        let mut trees = self.most_used(MEASURED_MAX);
         let least = trees.first()?.1 * LEAST_SHARE;
         trees.retain(|it| it.1 >= least);
-        trees.truncate(MEASURED_MAX);
         Some(trees)
+    }
+
+    /// With their look-ups, the most first.
+    pub fn most_used(&self, count: usize) -> Vec<(TreeId, f64)> {
+        let mut trees = Vec::from_iter(self.trees.iter().map(|(&tree, &(all, _))| (tree, all)));
+        trees.sort_by(|one, other| other.1.total_cmp(&one.1));
+        trees.truncate(count);
+        trees
+    }
+
+    pub fn set_oversized(&mut self, tree: TreeId) {
+        self.oversized.get_or_insert(tree);
     }
 
     /// A tree is flushed once the misses have cost about as much as that will.

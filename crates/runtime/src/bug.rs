@@ -163,6 +163,10 @@ bugs! {
     TrimForgetsNeighbour,
     /// A flush trims a row that has changed since it was copied.
     TrimIgnoresValues,
+    /// A flush's misses wait behind those of all clients.
+    FlushHasNoPrecedence,
+    /// Trees keep their leaves until look-ups have missed many.
+    CrowdingIsIgnored,
 
     // Transactions.
     /// A look-up in runs is trusted although its leaf has been trimmed since.

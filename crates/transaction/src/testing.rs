@@ -36,12 +36,25 @@ where
     T: Clone + Send + 'static,
     Opening: Future<Output = T> + Send,
 {
+    start_on(world, (nodes, setup), (conclave_tree::Settings::small(), settings), open).await
+}
+
+/// The same, on trees with settings of their own.
+pub async fn start_on<T, Opening>(
+    world: &World,
+    (nodes, setup): (u16, Setup),
+    settings: (conclave_tree::Settings, Settings),
+    open: impl Fn(Runtime, Database) -> Opening + Clone + Send + Sync + 'static,
+) -> Cluster<T>
+where
+    T: Clone + Send + 'static,
+    Opening: Future<Output = T> + Send,
+{
     let open = move |pages: Pages| {
-        let (settings, open) = (settings.clone(), open.clone());
+        let ((of_trees, settings), open) = (settings.clone(), open.clone());
         async move {
             let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
-            let small = conclave_tree::Settings::small();
-            let forest = Forest::open(pages.clone(), small).await?;
+            let forest = Forest::open(pages.clone(), of_trees).await?;
             let database = Database::open(&runtime, &membership, &pages, &forest, settings);
             Result::<T>::Ok(open(runtime, database).await)
         }

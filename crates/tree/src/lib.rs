@@ -295,6 +295,6 @@ impl Forest {
     }
 
     fn claim(&self) -> Claim {
-        self.pages().claim(self.pages().age_now())
+        self.pages().claim(self.pages().age_now()).for_upkeep()
     }
 }

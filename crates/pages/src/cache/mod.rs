@@ -108,6 +108,11 @@ impl BufferCache {
         (self.frames.capacity() / 16).clamp(2, RESERVE_FRAMES_MAX)
     }
 
+    /// Whether pages come in only as others are evicted.
+    pub fn is_full(&self) -> bool {
+        self.frames.free_count() < self.lent_frames() + self.reserve_frames() * 3 / 2
+    }
+
     /// Has the evictor keep `count` more frames free, as far as it can, and frees their memory.
     pub fn lend_frames(&self, count: usize) {
         self.lent_frames.store(count, Ordering::Relaxed);

@@ -406,6 +406,11 @@ impl Pages {
         self.0.locks.claim(age)
     }
 
+    /// For work that makes room in the cache.
+    pub fn take_precedence(&self) -> crate::Precedence {
+        self.0.locks.take_precedence()
+    }
+
     /// Locks pages exclusively without reading the disk. They must never have been changed.
     pub async fn acquire_blank(&self, pages: &[PageId]) -> Result<(), Error> {
         self.0.locks.acquire_blank(pages).await

@@ -35,6 +35,7 @@ pub struct Claim {
     /// Made at the first miss.
     claimant: Option<Arc<Claimant>>,
     is_first_call: bool,
+    is_for_upkeep: bool,
     /// The pages that may have one of its interests.
     kept: Vec<PageId>,
     last_delay: Delay,
@@ -103,11 +104,19 @@ impl Locks {
     pub fn claim(self: &Arc<Self>, age: Age) -> Claim {
         let locks = self.clone();
         let (kept, last_delay) = Default::default();
-        Claim { locks, age, claimant: None, is_first_call: true, kept, last_delay }
+        Claim {
+            locks,
+            age,
+            claimant: None,
+            is_first_call: true,
+            is_for_upkeep: false,
+            kept,
+            last_delay,
+        }
     }
 
     fn claim_from(self: &Arc<Self>, source: Source) -> Claim {
-        let mut claim = self.claim(self.age_now());
+        let mut claim = self.claim(self.age_now()).for_upkeep();
         claim.claimant = Some(claim.new_claimant(source));
         claim
     }
@@ -123,13 +132,21 @@ impl Locks {
 }
 
 impl Claim {
+    /// Such a claim never waits for a [`Precedence`](crate::Precedence).
+    #[must_use]
+    pub fn for_upkeep(mut self) -> Self {
+        self.is_for_upkeep = true;
+        self
+    }
+
     /// Fetches all of `wanted` in parallel, and returns when they are here together. Repeats are
     /// allowed. Pages of earlier calls stay kept, but are not fetched again if they were lost. If
     /// the first call finds everything here it keeps nothing, and costs almost nothing.
     pub async fn acquire(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
         let cache = &self.locks.cache;
         let is_here = |&(page, mode)| cache.find(page).is_some_and(|it| it.allows(page, mode));
-        if std::mem::take(&mut self.is_first_call) && wanted.iter().all(is_here) {
+        let (are_all_here, earlier_delay) = (wanted.iter().all(is_here), self.last_delay);
+        if std::mem::take(&mut self.is_first_call) && are_all_here {
             return Ok(());
         }
         let hold = (HOLD_PER_USE * wanted.len() as u32).min(HOLD_FOR_USES_MAX);
@@ -142,6 +159,9 @@ impl Claim {
         let fetching = Fetching(self);
         fetching.0.fetch(&wanted, hold).await?;
         std::mem::forget(fetching);
+        if are_all_here {
+            self.last_delay = earlier_delay;
+        }
         Ok(())
     }
 
@@ -186,6 +206,10 @@ impl Claim {
         let started = runtime.now();
         let deadline = started + locks.context.settings.blocked_limit;
 
+        let mut place = match self.is_for_upkeep {
+            true => None,
+            false => locks.give_way(wanted).await,
+        };
         // Waves pin their pages, so together they may have only part of the cache.
         let pins = locks.claims.pins.clone().acquire_many_owned(wanted.len() as u32);
         let pins = runtime.timeout_at(deadline, pins).await.map_err(|_| Error::Unavailable)?;
@@ -201,6 +225,7 @@ impl Claim {
                 return result;
             }
             runtime.probe("pages: a wave outlasted its patience");
+            drop(place.take());
             claimant.wave.lock().is_stalled = true;
             self.remove_interests(&claimant, Removal::Satisfied);
             let stragglers = runtime.timeout_at(deadline, claimant.end_of_wave()).await;

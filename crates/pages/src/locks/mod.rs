@@ -3,7 +3,7 @@
 //! A `claim` asks for several pages at once, and an `interest` ties it to each; ages say who wins a
 //! tie. This instance's `holder` asks the `directory` on the page's lock master, which has the page's
 //! present holder give it up (`recall`). A reader may `borrow` a copy, and do without the lock.
-//! A page that leaves unwritten is remembered for a recovery (`past`).
+//! A page that leaves unwritten is remembered for a recovery (`past`). In a full cache, flushes go first (`precedence`).
 //!
 //! The locks call nothing above them. They leave what they need of the disks in `disk_work`, and
 //! are led through each change of members by way of `generation`.
@@ -16,6 +16,7 @@ mod generation;
 mod holder;
 mod interest;
 mod past;
+mod precedence;
 mod recall;
 
 use std::sync::Arc;
@@ -33,6 +34,8 @@ use self::directory::{Directory, Outbox};
 pub(crate) use self::disk_work::{DiskWork, Job, Loaded, Source};
 use self::holder::Holder;
 use self::past::PastImages;
+use self::precedence::Narrows;
+pub use self::precedence::Precedence;
 use self::recall::Recalls;
 use crate::cache::BufferCache;
 use crate::context::Context;
@@ -59,6 +62,7 @@ pub(crate) struct Locks {
     directories: Box<[Mutex<Directory>]>,
     holders: Box<[Mutex<Holder>]>,
     claims: Claims,
+    narrows: Narrows,
     throttle: Throttle,
     recalls: Recalls,
     loans: Loans,
@@ -93,6 +97,7 @@ impl Locks {
             directories: Partition::all().map(directory).collect(),
             holders: Partition::all().map(|_| Mutex::new(Holder::new(nobody.clone()))).collect(),
             claims: Claims::new(cache.frames().pin_limit()),
+            narrows: Narrows::default(),
             throttle: Throttle { turns, waiting: Queue::default() },
             recalls: Recalls::default(),
             loans: Loans::default(),
