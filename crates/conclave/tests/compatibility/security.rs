@@ -449,6 +449,46 @@ fn a_role_cannot_take_the_threads_with_calls_that_never_pause() {
     assert!(withstand("long calls", |peer, _, _| peer.attempt(&[query(sql)])) < 512);
 }
 
+fn open_large_portal(peer: &mut Peer, round: usize) {
+    let portal = bind(&format!("p{round}"), "", &[Some(&[b'x'; 100_000])], false);
+    peer.attempt(&[query("begin")]);
+    peer.attempt(&[parse("", "select $1::text", &[]), portal, sync()]);
+}
+
+/// A role is held to half of the threads. That is no limit if they all share one processor.
+#[test]
+#[should_panic(expected = "the crowd has slowed another client")]
+fn known_issue_a_crowd_leaves_others_their_half_of_a_starved_machine() {
+    const CROWD: usize = 200;
+    let cluster = Testbed::start(PROGRAM, Options { threads: Some(2), ..small() });
+    let mut other = Peer::log_in(&cluster, 1);
+    succeed(&mut other, "create user bank password 'secret'");
+    let peers = Vec::from_iter((0..CROWD).map(|_| Mutex::new(log_in_as_bank(&cluster, 1))));
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let allowed = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let processor = allowed.trim().split([',', '-']).next().unwrap();
+    let pid = cluster.pid(Process::Instance(1)).unwrap().to_string();
+    let pinned = std::process::Command::new("taskset").args(["-apc", processor, &pid]).output();
+    assert!(pinned.unwrap().status.success());
+    let mut answers = || {
+        let began = Instant::now();
+        let ask = || succeed(&mut other, "select 1");
+        std::iter::repeat_with(ask).take_while(|_| began.elapsed().as_secs() < 3).count()
+    };
+    let alone = answers();
+    let crowd = |thread: usize, is_over: &AtomicBool| {
+        let mut peer = peers[thread].lock().unwrap();
+        for round in (0..).take_while(|_| !is_over.load(Relaxed)) {
+            open_large_portal(&mut peer, round);
+        }
+    };
+    during(CROWD, crowd, || {
+        sleep(Duration::from_secs(1));
+        let beside = answers();
+        assert!(2 * beside >= alone, "the crowd has slowed another client: {beside} of {alone}");
+    });
+}
+
 #[test]
 fn a_role_with_many_connections_cannot_take_the_memory() {
     let list = "1,".repeat(7000);
@@ -458,13 +498,7 @@ fn a_role_with_many_connections_cannot_take_the_memory() {
     };
     assert!(withstand("prepared statements", prepare) < 512);
 
-    let value = vec![b'x'; 100_000];
-    let open = |peer: &mut Peer, _, round| {
-        let portal = bind(&format!("p{round}"), "", &[Some(&value)], false);
-        peer.attempt(&[query("begin")]);
-        peer.attempt(&[parse("", "select $1::text", &[]), portal, sync()]);
-    };
-    assert!(withstand("portals", open) < 512);
+    assert!(withstand("portals", |peer, _, round| open_large_portal(peer, round)) < 512);
 
     let variables = "do $$ declare a text = repeat('x', 9000000); b text = a || 'x'; begin perform pg_sleep(60); end $$";
     assert!(withstand("variables", |peer, _, _| peer.attempt(&[query(variables)])) < 512);
