@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_backup::{
-    Archiver, Contents, Goal, Manifest, MemoryStore, Progress, Route, Series, Store, Time,
+    Archiver, Contents, Goal, Manifest, MemoryStore, Progress, Refusal, Request, Route, Series,
+    Source, Store, Time,
 };
 use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Task, Watched};
-use conclave_simulator::{Probe, World, simulate};
+use conclave_simulator::{LinkQuality, Probe, World, simulate};
 use conclave_stream::Break;
 use conclave_transaction::{Cursor, Intent, TreeId};
 use conclave_types::{Direction, codec};
@@ -26,6 +27,7 @@ use futures::future::BoxFuture;
 
 use crate::backups::{draw_settings, elsewhere, look_at_books, with_runs};
 use crate::client::Outcome;
+use crate::drains::{ask, connect};
 use crate::ledger::Ledger;
 use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble, scenario_of};
 use crate::shape::Shape;
@@ -88,15 +90,17 @@ impl Archive {
         };
         let archiver =
             Archiver::new(&runtime, source.clone(), (store.clone(), self.name.into()), &settings);
-        // The drawn limits may lie below the rate of the redo. An operator who is told so lifts them.
         let mut ample = settings.clone();
-        (ample.bytes_per_second, ample.chunk_bytes, ample.requests) = (256 << 20, 1 << 20, 4);
-        let take = |settings| {
-            conclave_backup::take(&runtime, source.clone(), store.clone(), settings, &progress)
-        };
+        (ample.chunk_bytes, ample.requests) = (1 << 20, 4);
         let back_up = || async {
+            let gauge = Arc::new(Gauge::new(&self.cluster, source.clone()));
+            let take =
+                |it| conclave_backup::take(&runtime, gauge.clone(), store.clone(), it, &progress);
             match take(&settings).await {
-                Err(conclave_backup::Error::Overtaken) => take(&ample).await,
+                Err(conclave_backup::Error::Overtaken) if gauge.is_redo_faster_than(&settings) => {
+                    runtime.probe("archive: the limits of a backup were too low");
+                    take(&ample).await
+                }
                 outcome => outcome,
             }
         };
@@ -176,6 +180,49 @@ impl Archive {
     /// The number of the latest backup.
     pub async fn base(&self) -> u64 {
         Manifest::open(&*self.files).await.unwrap().number
+    }
+}
+
+/// Measures how fast the logs grow, and how long a backup waits for each chunk of them.
+struct Gauge {
+    cluster: SimulatedCluster,
+    source: Arc<Cluster>,
+    began: (Duration, BTreeMap<u16, u64>),
+    waits: Watched<Vec<Duration>>,
+}
+
+impl Gauge {
+    fn new(cluster: &SimulatedCluster, source: Arc<Cluster>) -> Self {
+        let began = (cluster.world.elapsed(), Self::log_ends(cluster));
+        Self { cluster: cluster.clone(), source, began, waits: Watched::default() }
+    }
+
+    fn log_ends(cluster: &SimulatedCluster) -> BTreeMap<u16, u64> {
+        let ids = cluster.deployment.config.instances.iter().map(|it| it.id.0);
+        ids.filter_map(|id| Some((id, cluster.stack(id)?.pages.log_end().0))).collect()
+    }
+
+    /// Whether these limits would not have let the backup keep up, even if it had never paused.
+    fn is_redo_faster_than(&self, limits: &conclave_backup::Settings) -> bool {
+        let (since, before) = &self.began;
+        let growth = |(id, end): (u16, u64)| end.checked_sub(*before.get(&id)?);
+        let written: u64 = Self::log_ends(&self.cluster).into_iter().filter_map(growth).sum();
+        let wait = self.waits.read(|it| it.iter().sum::<Duration>().checked_div(it.len() as u32));
+        wait.is_some_and(|wait| {
+            let rounds = (self.cluster.world.elapsed() - *since).div_duration_f64(wait);
+            written as f64 > rounds * (limits.chunk_bytes * limits.requests) as f64
+        })
+    }
+}
+
+impl Source for Gauge {
+    fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>> {
+        let (world, is_redo) = (&self.cluster.world, matches!(request, Request::Redo(_)));
+        Box::pin(async move {
+            let (asked, answer) = (world.elapsed(), self.source.ask(request, patience).await?);
+            self.waits.update(|waits| waits.extend(is_redo.then(|| world.elapsed() - asked)));
+            Ok(answer)
+        })
     }
 }
 
@@ -419,4 +466,45 @@ fn an_archive_gives_every_tree_and_any_moment_whatever_fails() {
         "stream: a tick had several segments",
         "stream: it began at the instant of a backup",
     ]);
+}
+
+#[test]
+fn a_backup_is_overtaken_if_the_redo_is_faster_than_its_limits() {
+    simulate(0..2, async |world: World| {
+        let small_logs =
+            |it: &mut conclave_instance::Settings| it.pages.redo.capacity_bytes = 1 << 20;
+        let (cluster, runtime) =
+            (crate::archive_rules::start(&world, 1, small_logs).await, world.runtime());
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let pause = runtime.clone();
+        let _writing = runtime.spawn_owned(async move {
+            loop {
+                ask(&mut connection, "UPDATE counts SET n = n + 1 WHERE id <= 20").await;
+                pause.sleep(3 * MILLISECOND).await;
+            }
+        });
+        let operator = world.process("operator");
+        let far = LinkQuality { delay: 20 * MILLISECOND..30 * MILLISECOND, loss: 0.0 };
+        world.set_link_quality(&operator, &cluster.node(1), far);
+        let runtime = operator.boot();
+        for (chunk_bytes, requests, is_too_low) in [(4 << 10, 1, true), (1 << 20, 4, false)] {
+            let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+            let (gauge, store) =
+                (Arc::new(Gauge::new(&cluster, source)), Arc::new(MemoryStore::default()));
+            let limits = conclave_backup::Settings {
+                chunk_bytes,
+                requests,
+                poll_period: 20 * MILLISECOND,
+                batch_pages: 7,
+                bytes_per_second: 64 << 10,
+                ..Default::default()
+            };
+            let outcome =
+                conclave_backup::take(&runtime, gauge.clone(), store, &limits, &Watched::default())
+                    .await;
+            let is_overtaken = matches!(outcome, Err(conclave_backup::Error::Overtaken));
+            let signs = [outcome.is_err(), is_overtaken, gauge.is_redo_faster_than(&limits)];
+            assert_eq!(signs, [is_too_low; 3]);
+        }
+    });
 }

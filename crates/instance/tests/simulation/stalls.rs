@@ -69,7 +69,7 @@ async fn warm_up(cluster: &SimulatedCluster) {
     longest_wait(cluster, ALL, cluster.world.sleep(2 * SECOND)).await;
 }
 
-fn hub_of(cluster: &SimulatedCluster) -> u16 {
+pub fn hub_of(cluster: &SimulatedCluster) -> u16 {
     cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0
 }
 

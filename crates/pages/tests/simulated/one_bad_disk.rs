@@ -220,15 +220,26 @@ fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
 ///
 /// The two disks may be two of only three that vote. Damage that shows is then beyond the budget, and may also
 /// give the two errors that ask for an operator: for a log's end, and for a page's mark.
-async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
-    let workload = Workload::new(300, 1, 5, 0);
-    let rig = Rig::start(&world, shape, Setup::small(16), workload).await;
+///
+/// A lost write shows only in a ring's first lap, where it leaves zeros. Once all `have_lapped`, it excuses no stop.
+async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage, have_lapped: bool) {
+    let (workload, mut setup) = (Workload::new(300, 1, 5, 0), Setup::small(16));
+    if have_lapped {
+        setup.pages.redo.capacity_bytes = 512 << 10;
+    }
+    let ring_blocks = setup.pages.redo.capacity_bytes / BLOCK_SIZE as u64;
+    let rig = Rig::start(&world, shape, setup, workload).await;
     let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));
     let view = cluster.whole().await;
     let pair = view.mirror_sets.iter().find(|pair| pair.contains(&bad)).unwrap();
     let away = *pair.iter().find(|disk| **disk != bad).unwrap();
     rig.expect_lost_pages();
     rig.run_clients();
+    if have_lapped {
+        // Each write begins a block.
+        let has_lapped = |node| rig.life(node).layers.statistics().redo_writes > ring_blocks;
+        world.until(PATIENCE, || (1..=3).all(has_lapped)).await;
+    }
     world.sleep(SECOND).await;
     let earlier = cluster.drive(bad.0).snapshot();
     world.sleep(SECOND).await;
@@ -260,7 +271,7 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage) {
     restart_at_random(&world, &machines).await;
     world.heal();
     let has_stopped = stays_stopped(&rig).await;
-    if has_stopped && damage == Damage::LostWrites && are_two_of_three {
+    if has_stopped && damage == Damage::LostWrites && are_two_of_three && !have_lapped {
         expect_to_lack_only_fillers(&rig, &cluster.drive(bad.0), undamaged).await;
     } else if has_stopped {
         let doubts = ["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
@@ -362,9 +373,19 @@ fn with_three_votes_and_five() -> [Shape; 2] {
 #[test]
 fn lost_writes_of_the_only_online_copy_give_no_old_page() {
     for shape in with_three_votes_and_five() {
-        simulate(0..8, |world| scenario_without_mirror(world, shape.clone(), Damage::LostWrites))
-            .assert_reached(&["pages: the witness refused an old page"]);
+        simulate(0..8, |world| {
+            scenario_without_mirror(world, shape.clone(), Damage::LostWrites, false)
+        })
+        .assert_reached(&["pages: the witness refused an old page"]);
     }
+}
+
+#[test]
+fn lost_writes_of_the_only_online_copy_stop_nothing_after_the_rings_first_lap() {
+    simulate(0..8, |world| {
+        scenario_without_mirror(world, Shape::new(3, 4), Damage::LostWrites, true)
+    })
+    .assert_reached(&["pages: the witness refused an old page"]);
 }
 
 #[test]
@@ -372,7 +393,7 @@ fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
     for shape in with_three_votes_and_five() {
         simulate(0..8, |world| {
             let damage = [Damage::Zeros, Damage::Garbage][world.seed() as usize % 2];
-            scenario_without_mirror(world, shape.clone(), damage)
+            scenario_without_mirror(world, shape.clone(), damage, false)
         });
     }
 }

@@ -72,7 +72,11 @@ async fn send_some(client: &mut Client, tab: &mut Tab) {
     let calls = Vec::from_iter((0..random_range(1..=CALLS_MAX)).map(call));
     let (crowd, session) = (&client.crowd, client.session.as_mut().expect("it has logged in"));
     let patience = || crowd.patience_with(client.instance, 4 * crowd.load.patience);
-    for (outcome, results) in session.ask_each(&client.runtime, &calls, patience).await {
+    let role_changes = || crowd.role_changes.load(Ordering::SeqCst);
+    let before = role_changes();
+    let answers = session.ask_each(&client.runtime, &calls, patience).await;
+    let may_have_met_standby = before % 2 == 1 || role_changes() > before;
+    for (outcome, results) in answers {
         tab.answers.push(match (&outcome, results.first().and_then(only_row)) {
             (Outcome::Committed, Some([balance])) => Answer::Balance(balance),
             (Outcome::Unknown, _) => Answer::Unknown,
@@ -86,9 +90,7 @@ async fn send_some(client: &mut Client, tab: &mut Tab) {
             (Outcome::Refused { code, .. }, _) if ["40", "53", "XX"].contains(&&code[..2]) => {
                 Answer::NoEffect
             }
-            (Outcome::Refused { code, .. }, _)
-                if code == "25006" && crowd.may_meet_standby.load(Ordering::Relaxed) =>
-            {
+            (Outcome::Refused { code, .. }, _) if code == "25006" && may_have_met_standby => {
                 Answer::NoEffect
             }
             _ => {

@@ -99,8 +99,8 @@ pub struct Crowd {
     deployment: Option<Deployment>,
     pub load: Load,
     pub pauses: Pauses,
-    /// Whether the cluster may have refused a write as a standby does.
-    pub may_meet_standby: AtomicBool,
+    /// It is odd from just before the cluster is demoted until it is the primary again.
+    pub role_changes: AtomicU32,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -136,7 +136,7 @@ impl Crowd {
             deployment,
             load,
             pauses: Pauses::default(),
-            may_meet_standby: AtomicBool::new(false),
+            role_changes: AtomicU32::new(0),
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),

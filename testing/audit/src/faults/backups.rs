@@ -254,7 +254,7 @@ pub fn switch_over_and_back(stage: &mut Stage, hub: u16) {
     catch_up(stage);
     stage.strike(&Vec::from_iter(stage.instances()), None);
     stage.excuse_error("25006");
-    stage.crowd.may_meet_standby.store(true, Ordering::Relaxed);
+    stage.crowd.role_changes.fetch_add(1, Ordering::SeqCst);
     let interrupted = standby.start_standby_command("switchover", cluster);
     sleep_up_to(1000);
     cluster.restart(Process::Instance(hub));
@@ -266,6 +266,9 @@ pub fn switch_over_and_back(stage: &mut Stage, hub: u16) {
         old.await_status("the old primary follows", |it| {
             it.all_serve() && it.standby_through.is_some()
         });
+        if std::ptr::eq(new, cluster) {
+            stage.crowd.role_changes.fetch_add(1, Ordering::SeqCst);
+        }
         std::thread::sleep(LINGER);
     }
     stage.repair();

@@ -14,7 +14,7 @@ use super::changes::compare;
 use super::follower;
 use super::paths::tags;
 use crate::archive_rules::{Reader, run, start};
-use crate::drains::{ask, code, connect, increment};
+use crate::drains::{Clients, ask, code, connect, increment};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 use crate::standbys::{create, switch_over};
 
@@ -155,6 +155,37 @@ fn a_child_follows_its_parent_and_a_reader_what_it_read_whatever_the_clocks_say(
         }
         assert_eq!(tags(&cluster, &mut follower).await, "IU".repeat(20));
     });
+}
+
+/// Half of its commits are made by the hub, whose clock is ahead, and half by its own instance.
+async fn a_session_commits_here_and_there(world: World) {
+    let cluster = start(&world, 3, |it| it.routing.hot_writes_per_second = 3).await;
+    let schema = "CREATE TABLE there (n int); CREATE TABLE here AS SELECT 0 AS n;
+        CREATE PUBLICATION f FOR TABLE here, there";
+    run(&cluster, 1, schema).await;
+    let (mut follower, clients) = (follower(&cluster), Clients::start(&cluster));
+    follower.begin(1, 2).await.unwrap();
+    world.sleep(2 * SECOND).await;
+    clients.stop();
+    let hub = crate::stalls::hub_of(&cluster);
+    cluster.node(hub).jump_wall_clock(30);
+    let mut connection = connect(&cluster, hub % 3 + 1).await.unwrap();
+    for _ in 0..20 {
+        ask(&mut connection, &format!("{}; INSERT INTO there VALUES (1)", increment(1))).await;
+        ask(&mut connection, "UPDATE here SET n = n + 1").await;
+    }
+    assert_eq!(tags(&cluster, &mut follower).await, "IU".repeat(20), "it has swapped commits");
+}
+
+#[test]
+fn a_sessions_commits_keep_their_order_whatever_the_clocks_say() {
+    simulate(0..4, a_session_commits_here_and_there);
+    catch_bug_by(
+        Bug::ForwardWithoutClock,
+        &["has swapped"],
+        0..4,
+        a_session_commits_here_and_there,
+    );
 }
 
 /// P197. Nothing but the clocks tells the second instance of the first one's commit.

@@ -71,25 +71,48 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
     });
 }
 
-/// Freeing takes many more steps than the `TRUNCATE` does.
+/// Each step of each task waits for up to so many milliseconds, from the `TRUNCATE` on and from its answer on.
+/// Returns whether the runs are gone 10 s after that.
+async fn truncate_with_lags(world: World, [during, after]: [u64; 2]) -> bool {
+    // A hub or a master that moved on a whim would make the `TRUNCATE` itself overdue.
+    world.configure(|settings| settings.buggify &= during == 0);
+    let cluster = start(&world).await;
+    let mut client = connect(&cluster, 1).await;
+    client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+    client.run(&fill("t", "g", 1, 100)).await;
+    client.run(&fill("t", "g", 1001, 3000)).await;
+    world.sleep(Duration::from_secs(5)).await;
+    let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
+    let before = deleted();
+    let overload =
+        |lag| (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(lag)));
+    overload(during);
+    assert_eq!(client.query("TRUNCATE t").await, Ok(Vec::new()));
+    overload(after);
+    world.sleep(Duration::from_secs(10)).await;
+    let in_time = deleted() > before;
+    world.until(Duration::from_secs(120), || deleted() > before).await;
+    in_time
+}
+
+#[test]
+fn saturated_machines_answer_a_truncate_and_give_its_space_back() {
+    simulate(0..12, async |world| _ = truncate_with_lags(world, [400, 800]).await);
+}
+
+/// Its commit has too many steps for the 10 s in which it must be answered.
+#[test]
+#[should_panic(expected = "08007")]
+fn known_issue_saturated_machines_answer_every_truncate() {
+    simulate(0..12, async |world| _ = truncate_with_lags(world, [800, 800]).await);
+}
+
+/// Freeing takes many steps.
 #[test]
 #[should_panic(expected = "the runs are still there")]
 fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
-    simulate(0..2, |world| async move {
-        let cluster = start(&world).await;
-        let mut client = connect(&cluster, 1).await;
-        client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
-        client.run(&fill("t", "g", 1, 100)).await;
-        client.run(&fill("t", "g", 1001, 3000)).await;
-        world.sleep(Duration::from_secs(5)).await;
-        let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
-        let before = deleted();
-        client.run("TRUNCATE t").await;
-        (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(800)));
-        world.sleep(Duration::from_secs(10)).await;
-        let in_time = deleted() > before;
-        world.until(Duration::from_secs(120), || deleted() > before).await;
-        assert!(in_time, "the runs are still there after 10 s");
+    simulate(0..2, async |world| {
+        assert!(truncate_with_lags(world, [0, 800]).await, "the runs are still there after 10 s");
     });
 }
 
