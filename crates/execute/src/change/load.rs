@@ -359,6 +359,7 @@ impl Changer<'_, '_> {
     }
 
     async fn install_rows(&mut self, modify: &Modify, built: Built) -> Flow<()> {
+        self.executor.engine.runtime().probe("sql: a statement was run in bulk");
         self.executor.work.note_bulk();
         let trees = match built {
             Built::Patches(patches) => return self.apply_patches(modify, &patches).await,

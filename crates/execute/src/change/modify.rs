@@ -300,12 +300,19 @@ impl Changer<'_, '_> {
     /// Adds those that follow from them.
     #[inline]
     fn finish_working_out(&self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
-        match &modify.action {
-            Action::Delete { .. } => Ok(()),
-            _ => {
-                self.complete_row(&modify.table, &mut frame.slots[modify.new..], modify.is_insert())
-            }
+        if matches!(modify.action, Action::Delete { .. }) {
+            return Ok(());
         }
+        let (table, row) = (&modify.table, &mut frame.slots[modify.new..]);
+        self.complete_row(table, row, modify.is_insert())?;
+        // The table's triggers are for other events, so the row may be loaded without passing `apply`.
+        if !table.generated.is_empty()
+            && table.has_enabled_triggers()
+            && modify.triggers().next().is_none()
+        {
+            self.generate(table, row)?;
+        }
+        Ok(())
     }
 
     #[inline]

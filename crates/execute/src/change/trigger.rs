@@ -57,7 +57,7 @@ impl Changer<'_, '_> {
     /// Whether something must see each row as it is changed, which a bulk load does not allow.
     pub(super) fn needs_each_row(&self, modify: &Modify) -> bool {
         let (table, deferred) = (&modify.table, &self.executor.work.attempt.deferred);
-        table.triggers.iter().any(|trigger| trigger.is_enabled)
+        modify.triggers().next().is_some()
             || table
                 .foreign_keys
                 .iter()

@@ -35,13 +35,12 @@ impl Modify {
     /// Whether code runs as each row is changed that could affect how the next is worked out, or
     /// could see that it has been, or could leave the row to another match of a join.
     pub fn is_interleaved(&self, uses: &Uses) -> bool {
-        let runs_at_once = |it: &Trigger| {
-            it.is_enabled && it.is_for_each_row && (it.is_before || it.condition.is_some())
-        };
+        let runs_at_once =
+            |it: &Trigger| it.is_for_each_row && (it.is_before || it.condition.is_some());
         let is_volatile_routine = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. }));
         let may_call_off = |it: &Trigger| it.is_before && it.is_for_each_row;
         (self.is_joined() && self.triggers().any(may_call_off))
-            || (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
+            || (uses.has_calls && self.triggers().any(runs_at_once))
             || (uses.routines.len() > 1 && self.late_parts().any(|it| it.any(&is_volatile_routine)))
     }
 

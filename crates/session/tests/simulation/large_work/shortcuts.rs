@@ -120,6 +120,39 @@ fn a_large_update_obeys_the_constraints_on_generated_columns() {
     });
 }
 
+#[test]
+fn only_a_trigger_for_its_own_event_keeps_a_statement_from_bulk() {
+    let changes = [
+        ("INSERT", fill("t", "g, g", 1001, 2000), "2000|4002000"),
+        ("UPDATE", "UPDATE t SET n = 1".into(), "1000|2000"),
+        ("UPDATE", "UPDATE t SET n = 1 WHERE id > 0".into(), "1000|2000"),
+        ("DELETE", "DELETE FROM t WHERE id > 0".into(), "0|0"),
+    ];
+    for ((event, change, after), watched) in
+        changes.iter().flat_map(|it| ["INSERT", "UPDATE", "DELETE"].map(|watched| (it, watched)))
+    {
+        simulate(0..1, |world| async move {
+            let cluster = start(&world).await;
+            let mut a = connect(&cluster, 1).await;
+            a.run("CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED)").await;
+            a.run(&fill("t", "g, g", 1, 1000)).await;
+            a.run(&format!(
+                "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE check_violation; END';
+                CREATE TRIGGER refuse BEFORE {watched} ON t FOR EACH ROW EXECUTE FUNCTION refuse()"
+            ))
+            .await;
+            if *event == watched {
+                return assert_eq!(a.refusal(change).await, "23514");
+            }
+            let before = world.probe_count("sql: a statement was run in bulk");
+            a.run(change).await;
+            assert!(world.probe_count("sql: a statement was run in bulk") > before, "{change}");
+            assert_eq!(a.run("SELECT count(*), coalesce(sum(twice), 0) FROM t").await, *after);
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
 /// The child saw its parent as it was, so it came first. Then the delete would have failed.
 #[test]
 fn a_late_child_is_not_saved_by_a_parent_that_comes_again() {
