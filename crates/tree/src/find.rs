@@ -354,7 +354,11 @@ impl Forest {
                 Trail::Far(page) if std::mem::replace(&mut search.was_far, true) => {
                     want.near = Some(page);
                 }
-                Trail::Uncached(_) | Trail::Far(_) => lost.push((index, Descent::Fresh)),
+                Trail::Uncached(_) | Trail::Far(_) => {
+                    // The cached nodes are about to forget the splits that are not posted.
+                    self.0.chores.hurry();
+                    lost.push((index, Descent::Fresh));
+                }
                 Trail::Stray => {
                     search.went_astray(want.tree)?;
                     lost.push((index, Descent::Fresh));

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_pages::{BODY_SIZE, Claim, Mode, PageId};
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -91,55 +92,106 @@ impl Forest {
     /// Does now what would soon be done in the background: posts splits, and merges underfull nodes.
     pub async fn tidy(&self) {
         loop {
-            let inner_nodes_split = self.post_splits().await;
+            let mut has_more_to_post = self.post_splits().await;
             let merges = Vec::from_iter(std::mem::take(&mut *self.0.chores.merges.lock()));
             for same_tree in merges.chunk_by(|a, b| a.0.tree == b.0.tree) {
                 for wave in same_tree.chunks(self.0.settings.batch_pages.div_ceil(4)) {
                     give_up_on(self.merge_all(wave).await);
                     self.0.runtime.yield_now().await;
+                    // A flush leaves seconds of merging.
+                    if self.0.chores.urgent.notified().now_or_never().is_some() {
+                        has_more_to_post = self.post_splits().await;
+                    }
                 }
             }
             // New splits of leaves are left for the next round, so that they collect into batches.
-            if merges.is_empty() && !inner_nodes_split {
+            if merges.is_empty() && !has_more_to_post {
                 return;
             }
         }
     }
 
-    /// Posts the splits known so far. Returns whether that has left splits of inner nodes to post.
+    /// Posts the splits known so far. Returns whether that has left some that should not wait.
     pub(crate) async fn post_splits(&self) -> bool {
         let mut posts = Vec::from_iter(std::mem::take(&mut *self.0.chores.posts.lock()));
         if self.0.chores.is_bystander.load(Ordering::Relaxed) {
             posts.retain(|&(_, right)| self.pages().read(right).is_some());
         }
         posts.retain(|_| !self.0.runtime.buggify("tree: a split is not posted"));
+        let distant = self.post_all(&posts).await;
+        let mut is_interrupted = false;
+        for wave in distant.chunks(self.0.settings.batch_pages) {
+            let mut left = wave.to_vec();
+            if !is_interrupted {
+                tokio::select! {
+                    biased;
+                    lost_again = self.fetch_and_post(wave) => left = lost_again,
+                    () = self.0.chores.urgent.notified() => is_interrupted = true,
+                }
+            }
+            left.into_iter().for_each(|(boundary, right)| self.0.chores.post(boundary, right));
+        }
+        is_interrupted || self.0.chores.posts.lock().keys().any(|boundary| boundary.level > 0)
+    }
+
+    /// Like [`Self::post_all`], for nodes that are elsewhere.
+    async fn fetch_and_post(&self, posts: &[Post]) -> Vec<Post> {
+        self.0.runtime.probe("tree: a node was fetched to be posted");
+        let (mut claim, nodes) =
+            (self.claim(), Vec::from_iter(posts.iter().map(|it| (it.1, Mode::Shared))));
+        match claim.acquire(&nodes).await {
+            Ok(()) => self.post_all(posts).await,
+            Err(error) => give_up_on(Err(error.into())),
+        }
+    }
+
+    /// Posts those whose nodes are here, and returns the others.
+    async fn post_all(&self, posts: &[Post]) -> Vec<Post> {
         let parent = |(boundary, _): &Post| (boundary.tree, self.guess(boundary.parent()));
+        let mut distant = Vec::new();
         for wave in posts.chunks(self.0.settings.batch_pages) {
             let families: Vec<_> = wave.chunk_by(|a, b| parent(a) == parent(b)).collect();
             let outcomes = join_all(families.into_iter().map(|family| self.post(family))).await;
-            outcomes.into_iter().for_each(give_up_on);
+            distant.extend(outcomes.into_iter().flat_map(give_up_on));
         }
-        self.0.chores.posts.lock().keys().any(|boundary| boundary.level > 0)
+        distant
     }
 
-    /// Gives each boundary its entry in its parent, if it still exists and has none.
-    async fn post(&self, posts: &[Post]) -> Result<()> {
+    /// Gives each boundary its entry in its parent, if it still exists and has none. Returns those whose nodes are not here.
+    ///
+    /// It waits for none of those. Several instances fight over the leaves of a young tree, and hundreds are seldom all
+    /// here at once. Meanwhile the rows of links would grow, and every search would follow them page by page.
+    async fn post(&self, posts: &[Post]) -> Result<Vec<Post>> {
         // Parents come first: if another instance has posted, its hot leaves are left with it.
         let mut parents: Vec<Want> = posts.iter().map(|(boundary, _)| boundary.parent()).collect();
-        let mut claim = self.claim();
-        self.acquire(&mut claim, &mut parents).await?;
-        let mut wants = Vec::new();
-        for (parent, (boundary, right)) in parents.into_iter().zip(posts) {
-            if self.read(parent, |parent| has_entry(parent.node, &boundary.fence)) != Some(true) {
-                wants.extend([
-                    parent,
-                    boundary.neighbour(Side::At, Mode::Shared).near(Some(*right)),
-                ]);
+        let (mut claim, mut supplies) = (self.claim(), Supplies::default());
+        loop {
+            self.acquire(&mut claim, &mut parents).await?;
+            let (mut wants, mut distant) = (Vec::new(), Vec::new());
+            for (&parent, post @ (boundary, right)) in parents.iter().zip(posts) {
+                if self.read(parent, |parent| has_entry(parent.node, &boundary.fence)) == Some(true)
+                {
+                    continue;
+                }
+                let child = boundary.neighbour(Side::At, Mode::Shared).near(Some(*right));
+                match self.pages().read(*right).map(|it| child.found_in(it.body()).is_some()) {
+                    Some(true) => wants.extend([parent, child]),
+                    // It has been merged away.
+                    Some(false) => {}
+                    None => distant.push(post.clone()),
+                }
+            }
+            let fences: Vec<&[u8]> = wants.iter().step_by(2).map(|parent| parent.key).collect();
+            let outcome = self.latch(&wants).map(|it| add_entries(it, &fences, &mut supplies));
+            match outcome {
+                Some(Ok(())) => return Ok(distant),
+                Some(Err(needs)) => {
+                    claim.release();
+                    self.provide(needs, &mut supplies).await?;
+                }
+                None => self.0.runtime.yield_now().await,
             }
         }
-        drop(claim);
-        let fences: Vec<&[u8]> = wants.iter().step_by(2).map(|parent| parent.key).collect();
-        self.commit(&mut wants, |latched, supplies| add_entries(latched, &fences, supplies)).await
     }
 
     async fn merge_all(&self, boundaries: &[(Boundary, Cause)]) -> Result<()> {
@@ -180,12 +232,13 @@ impl Forest {
     }
 }
 
-fn give_up_on(outcome: Result<()>) {
-    match outcome {
+fn give_up_on<T: Default>(outcome: Result<T>) -> T {
+    match &outcome {
         Err(Error::Damaged(problem)) => tracing::warn!(problem, "a tree could not be tidied"),
         Err(error) => tracing::debug!(%error, "a tree was left untidy"),
-        Ok(()) => {}
+        Ok(_) => {}
     }
+    outcome.unwrap_or_default()
 }
 
 fn has_entry(parent: Node, fence: &[u8]) -> bool {

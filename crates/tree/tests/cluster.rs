@@ -239,6 +239,40 @@ fn insertions_go_on_while_another_lock_master_is_silent() {
     });
 }
 
+#[test]
+fn a_leaf_that_is_out_of_reach_keeps_no_other_split_from_being_posted() {
+    simulate(0..3, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let upkeep_delay = Duration::from_secs(1);
+        let settings = Settings { upkeep_delay, spare_pages: 2048, ..Settings::default() };
+        let mut setup = Setup::small(1 << 14);
+        setup.pages.redo.capacity_bytes = 64 << 20;
+        let cluster = start(&world, 3, setup, settings).await;
+        let [writer, other] = [1, 3].map(|node| cluster.life(node).unwrap().layers);
+        let tree = writer.create_tree().await.unwrap();
+        let put = async |forest: &Forest, number: u32| {
+            let row = (number.to_be_bytes().to_vec(), Some(vec![1; 1800]));
+            write(forest, tree, &[row].into()).await.unwrap();
+        };
+        world.sleep(Duration::from_secs(5)).await;
+        for number in 0..12 {
+            put(&writer, number).await;
+        }
+        world.sleep(Duration::from_millis(100)).await;
+        put(&other, 6).await;
+        cluster.node(3).pause();
+        // So many leaves outgrow a cached node twice.
+        for number in 12..2000 {
+            put(&writer, number).await;
+            world.sleep(Duration::from_micros(300)).await;
+        }
+        assert_eq!(world.probe_count("tree: a long row of splits was not posted yet"), 0);
+        cluster.node(3).resume();
+        assert_sound(&writer).await;
+    })
+    .assert_reached(&["tree: a node was fetched to be posted"]);
+}
+
 /// Instance 1 reads four leaves in a round trip, and instance 2 fills more. They grow at the end of
 /// the tree in even seeds, and before other keys in odd ones.
 #[test]
