@@ -136,6 +136,16 @@ impl Work {
         self.transaction.rewind();
     }
 
+    /// Whether it may be routed again, and has left no trace here.
+    pub fn can_be_rerouted(&self) -> bool {
+        self.request.may_be_rerouted
+            && self.strategy.is_replayable
+            && self.answers.given().is_none()
+            && !self.locks.are_told
+            && self.tape.has_only_draws()
+            && !self.transaction.is_on_snapshot()
+    }
+
     /// Whether it has grown too large to be kept for another transaction.
     pub fn has_grown(&self) -> bool {
         self.answers.memory_bytes() + self.value.capacity() + self.key.capacity() > GRAIN

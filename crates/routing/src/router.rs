@@ -86,6 +86,11 @@ impl Router {
         self.placement.route(access_set)
     }
 
+    /// Whether [`Self::route`] would name another instance by now. It counts nothing.
+    pub fn belongs_elsewhere(&self, access_set: &AccessSet) -> bool {
+        self.placement.belongs_elsewhere(access_set)
+    }
+
     /// Whether work on the tree is being sent to the hub.
     pub fn is_hot(&self, tree: TreeId) -> bool {
         self.placement.is_hot(tree)

@@ -289,14 +289,7 @@ impl Locking<'_, '_> {
                 && router.is_hot(lock.tree)
                 && router.other_owner(lock.tree, &lock.key).is_some()
         };
-        let has_left_no_trace = work.strategy.is_replayable
-            && work.answers.given().is_none()
-            && !work.locks.are_told
-            && work.tape.has_only_draws();
-        work.request.may_be_rerouted
-            && has_left_no_trace
-            && !work.transaction.is_on_snapshot()
-            && claims.iter().filter(|it| it.is_real()).any(is_hot_elsewhere)
+        work.can_be_rerouted() && claims.iter().filter(|it| it.is_real()).any(is_hot_elsewhere)
     }
 
     async fn await_locks(

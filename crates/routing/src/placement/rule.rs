@@ -31,6 +31,14 @@ impl Placement {
         self.destination(&routes, access_set, &missed)
     }
 
+    pub fn belongs_elsewhere(&self, access_set: &AccessSet) -> bool {
+        let routes = self.routes();
+        self.settings.forwarding
+            && self
+                .destination(&routes, access_set, &self.missed_trees(&routes, access_set))
+                .is_some()
+    }
+
     pub fn count_pipelined(&self, connection: u32, calls: &[AccessSet]) {
         self.traffic.count_pipelined(connection, calls);
     }

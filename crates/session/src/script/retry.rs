@@ -80,6 +80,9 @@ impl Script {
                     start = self.begin_again_after(&stop, engine);
                     continue;
                 }
+                Err(Stop::Retry(Retry::Conflict)) if self.should_leave(engine, access_set) => {
+                    return Err(Stop::Retry(Retry::Queued));
+                }
                 Err(Stop::Retry(Retry::Conflict)) if self.work.strategy.is_replayable => {
                     Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
                 }
@@ -119,6 +122,15 @@ impl Script {
             }
             (start, self.block) = (0, Block::default());
         }
+    }
+
+    /// Whether its rows have got another home since it began. Each further run here would take their leaves from there.
+    fn should_leave(&self, engine: &Engine, access_set: &AccessSet) -> bool {
+        let leaves = self.work.can_be_rerouted() && engine.router().belongs_elsewhere(access_set);
+        if leaves {
+            engine.runtime().probe("sql: a loser followed its rows to their home");
+        }
+        leaves
     }
 
     /// Replaces an attempt that was lost. An earlier one may have had a snapshot that `was_too_old`.

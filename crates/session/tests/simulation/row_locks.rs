@@ -489,3 +489,33 @@ fn one_that_waits_to_draw_under_a_row_goes_to_the_hub_once_that_is_hot() {
     })
     .assert_reached(&["sql: left the queue of a row that had become hot"]);
 }
+
+/// Their origin has the row as they begin, and they wait for the leaf of a key that cannot be predicted.
+#[test]
+fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
+    const POST: &str = "UPDATE t SET n = n + 1 WHERE id = 1;
+        INSERT INTO entries SELECT n FROM t WHERE id = 1";
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 3).await;
+        world.sleep(Duration::from_secs(2)).await;
+        let hub = cluster.life(1).unwrap().layers.router().statistics().hub.unwrap().node.0;
+        let (origin, keeper) = (hub % 3 + 1, (hub + 1) % 3 + 1);
+        let mut clients =
+            join_all((0..60).map(|at| connect(&cluster, [origin, hub][at % 2]))).await;
+        clients[0].run(&format!("{TABLES}; CREATE TABLE entries (n int PRIMARY KEY)")).await;
+        clients[1].run(POST).await;
+        clients[0].run(POST).await;
+        connect(&cluster, keeper).await.run("INSERT INTO entries VALUES (1)").await;
+        cluster.node(keeper).pause();
+        let resume = async {
+            world.sleep(Duration::from_millis(500)).await;
+            cluster.node(keeper).resume();
+        };
+        let post = |(at, client)| later(&world, at as u64 % 2 * 20, client, POST);
+        let (outcomes, ()) = join(join_all(clients.iter_mut().enumerate().map(post)), resume).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+        assert_eq!(clients[0].run("SELECT count(*), max(n) FROM entries").await, "63|63");
+    })
+    .assert_reached(&["sql: a loser followed its rows to their home"]);
+}
