@@ -7,6 +7,8 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
@@ -17,6 +19,10 @@ use parking_lot::Mutex;
 
 use crate::{PerWait, Profiler, Source, Wait};
 
+/// After a request's first transaction, the rows of only one in so many are counted. Chains are few, so most are
+/// timed, and all their calls would queue for one lock.
+const THINNING: u32 = 31;
+
 /// Times one request, until its last clone is dropped. The default does nothing.
 #[derive(Clone, Default)]
 pub struct Stopwatch(Option<Arc<Sample>>);
@@ -25,6 +31,8 @@ struct Sample {
     profiler: Arc<Profiler>,
     number: u64,
     dial: Arc<Dial>,
+    /// How many transactions of the request have ended.
+    transactions: AtomicU32,
 }
 
 impl Drop for Sample {
@@ -35,7 +43,7 @@ impl Drop for Sample {
 
 impl Stopwatch {
     pub(super) fn new(profiler: Arc<Profiler>, number: u64, dial: Arc<Dial>) -> Self {
-        Self(Some(Arc::new(Sample { profiler, number, dial })))
+        Self(Some(Arc::new(Sample { profiler, number, dial, transactions: 0.into() })))
     }
 
     /// How many requests this one stands for, or zero if it is not timed.
@@ -86,9 +94,17 @@ impl Stopwatch {
         &self,
         rows: impl FnOnce() -> Rows,
     ) {
-        if let Some(Sample { profiler, dial, .. }) = self.0.as_deref() {
-            profiler.touches.lock().note(profiler.runtime.now(), dial.weight, rows());
-        }
+        let Some(Sample { profiler, dial, number, transactions }) = self.0.as_deref() else {
+            return;
+        };
+        let weight = match transactions.fetch_add(1, Relaxed) {
+            0 => dial.weight,
+            earlier if (number + u64::from(earlier)).is_multiple_of(THINNING.into()) => {
+                dial.weight.saturating_mul(THINNING)
+            }
+            _ => return,
+        };
+        profiler.touches.lock().note(profiler.runtime.now(), weight, rows());
     }
 }
 
