@@ -80,6 +80,8 @@ impl Forest {
         let mut unsent = self.0.outbox.news.lock();
         if unsent.len() < self.0.settings.upkeep_backlog {
             unsent.push(news);
+        }
+        if unsent.len() == 1 {
             self.0.outbox.added.notify_one();
         }
     }

@@ -1,16 +1,18 @@
 //! Unlocked copies of inner nodes, which say where a leaf probably is.
 //!
-//! They sit in a set-associative table of fixed size. A lookup takes no lock, and seldom
-//! writes anything; a change replaces a whole copy. Those that transactions keep passing also get a `dense` form.
+//! They sit in a set-associative table of fixed size. A lookup seldom takes a lock or writes anything.
+//! Those that transactions keep passing also get a `dense` form.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
 
-use arc_swap::{ArcSwapOption, Guard};
+use arc_swap::ArcSwapOption;
 use conclave_pages::{BODY_SIZE, PageId};
 use conclave_types::HashMap;
-use parking_lot::Mutex;
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, RwLock};
 
 use crate::announce::{Boundary, News};
 use crate::dense::{Child, DenseNode, DenseNodes, Descent};
@@ -61,14 +63,51 @@ impl CachedNode {
         Self::new(Shape::whole(tree, level + 1), [(key, &value[..])].into_iter())
     }
 
-    fn changed(self: &Arc<Self>, change: impl FnOnce(&mut [u8])) -> Arc<Self> {
-        let mut copy = self.clone();
-        change(&mut Arc::make_mut(&mut copy).body);
-        copy
-    }
-
     pub fn node(&self) -> Node<'_> {
         Node::new(&self.body)
+    }
+}
+
+/// Room for one cached node, which is in at most one of the two fields for longer than a moment.
+#[derive(Default)]
+#[repr(align(64))]
+struct Way {
+    /// Its readers write nothing shared, but replacing it takes a cache line from every thread.
+    settled: ArcSwapOption<CachedNode>,
+    /// So a parent of leaves moves here when one of those splits, and is then changed in place.
+    growing: RwLock<Option<Arc<CachedNode>>>,
+}
+
+impl Way {
+    #[inline]
+    fn look<R>(&self, look: impl FnOnce(&Arc<CachedNode>) -> R) -> Option<R> {
+        if let Some(cached_node) = &*self.settled.load() {
+            return Some(look(cached_node));
+        }
+        // It moves only under this lock, and may just have.
+        let growing = self.growing.read();
+        growing.as_ref().or(self.settled.load().as_ref()).map(look)
+    }
+
+    fn replace(&self, cached_node: Option<Arc<CachedNode>>) {
+        let mut growing = self.growing.write();
+        self.settled.store(cached_node);
+        *growing = None;
+    }
+
+    fn change<R>(&self, change: impl FnOnce(&mut CachedNode) -> R) -> Option<R> {
+        let mut growing = self.growing.write();
+        let mut cached_node = growing.take().or_else(|| self.settled.load_full())?;
+        let result = change(Arc::make_mut(&mut cached_node));
+        if cached_node.node().level() > 1 {
+            self.settled.store(Some(cached_node));
+            return Some(result);
+        }
+        *growing = Some(cached_node);
+        if self.settled.load().is_some() {
+            self.settled.store(None);
+        }
+        Some(result)
     }
 }
 
@@ -82,7 +121,7 @@ struct Set {
     dense: [AtomicU16; WAYS],
     /// Counts the searches of each that had none.
     slow_searches: [AtomicU8; WAYS],
-    cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
+    cached_nodes: [Way; WAYS],
 }
 
 impl Set {
@@ -107,7 +146,7 @@ impl Set {
 
     /// An empty way, or else one that has not been used since the last time all of them were.
     fn victim(&self, dense: &DenseNodes) -> usize {
-        let cached_nodes = self.cached_nodes.each_ref().map(ArcSwapOption::load_full);
+        let cached_nodes = self.cached_nodes.each_ref().map(|way| way.look(Arc::clone));
         // The way through a hint leaves no mark.
         let unused = (0..WAYS)
             .find(|&way| !self.used[way].load(Relaxed) && self.dense_at(way, dense).is_none());
@@ -128,8 +167,8 @@ pub(crate) struct InnerNodeCache {
     pub roots: Roots,
     sets: Box<[Set]>,
     dense: DenseNodes,
-    /// Held for every change to `sets` or `dense`.
-    writer: Mutex<()>,
+    /// Held for every change to `sets` or `dense`. Those who only add a child share it, and hold the lock of its way.
+    writer: CachePadded<RwLock<()>>,
     fetches: Mutex<HashMap<PageId, std::sync::Weak<tokio::sync::Mutex<()>>>>,
 }
 
@@ -236,25 +275,23 @@ impl InnerNodeCache {
             let searches = (set.slow_searches[way].load(Relaxed) + 1) % SEARCHES_PER_DENSE_NODE;
             set.slow_searches[way].store(searches, Relaxed);
             if searches == 0
-                && let Some(_writer) = self.writer.try_lock()
+                && let Some(_writer) = self.writer.try_write()
                 && let Some(number) = self.get(page).and_then(|it| self.dense.add(page, it.node()))
             {
                 set.dense[way].store(number, Relaxed);
             }
         }
-        let guard = set.cached_nodes[way].load();
-        let node = guard.as_ref()?.node();
-        match Bearing::of(node.body(), want.tree, node.level(), want.place()) {
-            Bearing::Here(_) => Some(Child {
-                page: node.child(node.child_index(want.place())),
-                level: node.level() - 1,
-                hint: None,
-            }),
-            Bearing::Right(_, right) => {
-                Some(Child { page: right, level: node.level(), hint: None })
+        let step = |cached_node: &Arc<CachedNode>| {
+            let node = cached_node.node();
+            match Bearing::of(node.body(), want.tree, node.level(), want.place()) {
+                Bearing::Here(_) => {
+                    Some((node.child(node.child_index(want.place())), node.level() - 1))
+                }
+                Bearing::Right(_, right) => Some((right, node.level())),
+                Bearing::Stray => None,
             }
-            Bearing::Stray => None,
-        }
+        };
+        set.cached_nodes[way].look(step)?.map(|(page, level)| Child { page, level, hint: None })
     }
 
     /// Shows `look` the cached node above `level` that covers `place`, or the root's if that is no higher.
@@ -265,19 +302,24 @@ impl InnerNodeCache {
         place: Place,
         look: impl FnOnce(PageId, &Arc<CachedNode>) -> R,
     ) -> Option<R> {
-        let (mut page, mut expected_level) = (self.roots.of(tree), None);
+        let (mut page, mut expected_level, mut look) = (self.roots.of(tree), None, Some(look));
         for _ in 0..STEPS_MAX {
-            let guard = self.load(page)?;
-            let cached_node = guard.as_ref()?;
-            let here = *expected_level.get_or_insert(cached_node.node().level());
-            match Bearing::of(&cached_node.body, tree, here, place) {
-                Bearing::Stray => return None,
-                Bearing::Right(_, right) => page = right,
-                Bearing::Here(_) if here <= level + 1 => return Some(look(page, cached_node)),
-                Bearing::Here(node) => {
-                    page = node.child(node.child_index(place));
-                    expected_level = Some(here - 1);
+            let step = |cached_node: &Arc<CachedNode>| {
+                let here = expected_level.unwrap_or(cached_node.node().level());
+                match Bearing::of(&cached_node.body, tree, here, place) {
+                    Bearing::Stray => Break(None),
+                    Bearing::Right(_, right) => Continue((right, here)),
+                    Bearing::Here(_) if here <= level + 1 => {
+                        Break(look.take().map(|look| look(page, cached_node)))
+                    }
+                    Bearing::Here(node) => {
+                        Continue((node.child(node.child_index(place)), here - 1))
+                    }
                 }
+            };
+            match self.way_of(page)?.look(step)? {
+                Break(result) => return result,
+                Continue((next, level)) => (page, expected_level) = (next, Some(level)),
             }
         }
         None
@@ -289,7 +331,7 @@ impl InnerNodeCache {
     }
 
     pub fn get(&self, page: PageId) -> Option<Arc<CachedNode>> {
-        self.load(page).and_then(Guard::into_inner)
+        self.way_of(page)?.look(Arc::clone)
     }
 
     /// Replaces the cached node for `page` with a copy of `node`, which was read from it. A root that is a
@@ -299,13 +341,13 @@ impl InnerNodeCache {
             0 => CachedNode::above(node.tree(), 0, page),
             _ => CachedNode::copy_of(node),
         });
-        let _writer = self.writer.lock();
+        let _writer = self.writer.write();
         self.put(page, cached_node.clone());
         cached_node
     }
 
     pub fn forget(&self, page: PageId) {
-        let _writer = self.writer.lock();
+        let _writer = self.writer.write();
         self.remove(page);
     }
 
@@ -326,19 +368,21 @@ impl InnerNodeCache {
     /// Brings the cached nodes up to date with `news`, which may be late, early or repeated. Returns
     /// whether a cached node has outgrown its page, and so can take few more splits until that is split too.
     pub fn hear(&self, news: &News) -> bool {
-        let _writer = self.writer.lock();
         match news {
             News::Grew { tree, level, child } => {
+                let _writer = self.writer.write();
                 self.put(self.roots.of(*tree), Arc::new(CachedNode::above(*tree, *level, *child)));
             }
             News::Split { boundary, left, right } => {
-                let is_outgrown = self.add_child(boundary, *right);
+                let is_outgrown = self.add_child(boundary, *right) > Some(BODY_SIZE);
                 if boundary.level > 0 {
+                    let _writer = self.writer.write();
                     self.divide(boundary, *left, *right);
                 }
                 return is_outgrown;
             }
             News::Joined { boundary, left, right } => {
+                let _writer = self.writer.write();
                 self.remove_child(boundary);
                 self.remove(*left);
                 self.remove(*right);
@@ -347,48 +391,50 @@ impl InnerNodeCache {
         false
     }
 
-    fn add_child(&self, boundary: &Boundary, child: PageId) -> bool {
-        let mut size = 0;
-        self.with_parent_of(boundary, |page, cached_node| {
-            let (node, value) = (cached_node.node(), child_value(child));
+    /// Returns the size that the parent needs with it.
+    fn add_child(&self, boundary: &Boundary, child: PageId) -> Option<usize> {
+        let _writer = self.writer.read();
+        let (page, value) = (self.parent_of(boundary)?, child_value(child));
+        self.way_of(page)?.change(|cached_node| {
+            let node = cached_node.node();
             let suffix = &boundary.fence[node.prefix().len()..];
-            size = node.size() + entry_size(suffix.len(), value.len());
+            let size = node.size() + entry_size(suffix.len(), value.len());
             if size > CACHED_NODE_SIZE {
                 // Dropping a full cached node would lose the way to the start of the links as well.
-                return;
+                return size;
             }
             let found = node.search(&boundary.fence);
-            let changed = cached_node.changed(|body| {
-                let index = found.inspect(|&index| node::remove(body, index));
-                node::insert(body, index.unwrap_or_else(|index| index), suffix, &value);
-            });
-            match (found, self.dense_of(page)) {
-                (Err(index), Some(dense)) => {
-                    dense.insert(changed.node(), index);
-                    self.put_beside_dense(page, changed);
-                }
-                _ => self.put(page, changed),
+            if found.is_ok_and(|index| node.child(index) == child) {
+                return size;
             }
-        });
-        size > BODY_SIZE
+            let (Ok(index) | Err(index)) =
+                found.inspect(|&index| node::remove(&mut cached_node.body, index));
+            node::insert(&mut cached_node.body, index, suffix, &value);
+            match self.dense_of(page) {
+                Some(dense) if found.is_err() => dense.insert(cached_node.node(), index),
+                Some(dense) => dense.void(),
+                None => {}
+            }
+            size
+        })
     }
 
-    fn remove_child(&self, boundary: &Boundary) {
-        self.with_parent_of(boundary, |page, cached_node| {
+    fn remove_child(&self, boundary: &Boundary) -> Option<()> {
+        let page = self.parent_of(boundary)?;
+        self.way_of(page)?.change(|cached_node| {
             if let Ok(index) = cached_node.node().search(&boundary.fence) {
-                self.put(page, cached_node.changed(|body| node::remove(body, index)));
+                node::remove(&mut cached_node.body, index);
+                self.dense_of(page).inspect(|dense| dense.void());
             }
-        });
+        })
     }
 
-    /// Shows `look` the cached node above `boundary`, if the boundary lies inside it.
-    fn with_parent_of(&self, boundary: &Boundary, look: impl FnOnce(PageId, &Arc<CachedNode>)) {
-        let Boundary { tree, level, fence } = boundary;
+    /// The cached node above `boundary`, if the boundary lies inside it. That stays so while `writer` is held.
+    fn parent_of(&self, Boundary { tree, level, fence }: &Boundary) -> Option<PageId> {
         self.with_parent(*tree, *level, Place::at(fence), |page, cached_node| {
-            if cached_node.node().level() == level + 1 && cached_node.node().low() < &fence[..] {
-                look(page, cached_node);
-            }
-        });
+            let node = cached_node.node();
+            (node.level() == level + 1 && node.low() < &fence[..]).then_some(page)
+        })?
     }
 
     /// Splits a cached node as its page was split, which keeps what it knows beyond the page.
@@ -422,9 +468,9 @@ impl InnerNodeCache {
     }
 
     /// During a replacement this may yield another page's node, which is then just a bad guess.
-    fn load(&self, page: PageId) -> Option<Guard<Option<Arc<CachedNode>>>> {
+    fn way_of(&self, page: PageId) -> Option<&Way> {
         let set = self.set_of(page);
-        Some(set.cached_nodes[set.visit(page)?].load()).filter(|guard| guard.is_some())
+        Some(&set.cached_nodes[set.visit(page)?])
     }
 
     fn dense_of(&self, page: PageId) -> Option<&DenseNode> {
@@ -444,7 +490,7 @@ impl InnerNodeCache {
             set.dense_at(way, &self.dense).inspect(|dense| dense.void());
             way
         });
-        set.cached_nodes[way].store(Some(cached_node));
+        set.cached_nodes[way].replace(Some(cached_node));
         set.pages[way].store(page.0, Relaxed);
         set.used[way].store(true, Relaxed);
     }
@@ -454,7 +500,7 @@ impl InnerNodeCache {
         if let Some(way) = set.way_of(page) {
             set.dense_at(way, &self.dense).inspect(|dense| dense.void());
             set.pages[way].store(0, Relaxed);
-            set.cached_nodes[way].store(None);
+            set.cached_nodes[way].replace(None);
         }
     }
 }

@@ -37,7 +37,8 @@ pub(crate) enum Cause {
 
 pub(crate) struct Chores {
     limit: usize,
-    posts: Mutex<BTreeMap<Boundary, PageId>>,
+    /// In the order of their arrival, so that no commit waits for a search.
+    posts: Mutex<Vec<Post>>,
     merges: Mutex<BTreeMap<Boundary, Cause>>,
     added: Notify,
     urgent: Notify,
@@ -58,7 +59,9 @@ impl Chores {
     pub fn post(&self, boundary: Boundary, right: PageId) {
         let mut posts = self.posts.lock();
         if posts.len() < self.limit {
-            posts.insert(boundary, right);
+            posts.push((boundary, right));
+        }
+        if posts.len() == 1 {
             self.added.notify_one();
         }
     }
@@ -113,7 +116,11 @@ impl Forest {
 
     /// Posts the splits known so far. Returns whether that has left some that should not wait.
     pub(crate) async fn post_splits(&self) -> bool {
-        let mut posts = Vec::from_iter(std::mem::take(&mut *self.0.chores.posts.lock()));
+        let mut posts = std::mem::take(&mut *self.0.chores.posts.lock());
+        // Of those for one boundary, the last counts.
+        posts.reverse();
+        posts.sort_by(|one, other| one.0.cmp(&other.0));
+        posts.dedup_by(|one, other| one.0 == other.0);
         if self.0.chores.is_bystander.load(Ordering::Relaxed) {
             posts.retain(|&(_, right)| self.pages().read(right).is_some());
         }
@@ -131,7 +138,7 @@ impl Forest {
             }
             left.into_iter().for_each(|(boundary, right)| self.0.chores.post(boundary, right));
         }
-        is_interrupted || self.0.chores.posts.lock().keys().any(|boundary| boundary.level > 0)
+        is_interrupted || self.0.chores.posts.lock().iter().any(|(boundary, _)| boundary.level > 0)
     }
 
     /// Like [`Self::post_all`], for nodes that are elsewhere.
