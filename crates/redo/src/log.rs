@@ -51,7 +51,7 @@ pub(crate) struct Log {
     pub(crate) settings: Settings,
     /// The blocks below `Space::limit` that are neither opened nor reserved.
     room: Room,
-    space: Mutex<Space>,
+    space: CachePadded<Mutex<Space>>,
     pub(crate) appended: CachePadded<Mutex<Appended>>,
     /// Wakes the writer.
     pub(crate) work: Notify,
@@ -118,7 +118,7 @@ impl Log {
         let log = Arc::new(Self {
             runtime: ring.runtime.clone(),
             me,
-            space: Mutex::new(Space::new(ring.blocks, opening, predecessors)),
+            space: Mutex::new(Space::new(ring.blocks, opening, predecessors)).into(),
             ring,
             settings,
             room: Room::new(),
@@ -181,17 +181,15 @@ impl Log {
 
     pub(crate) fn append(&self, reservation: Reservation, record: &[u8]) -> Lsn {
         assert!(record.len() <= reservation.bytes(), "redo invariant 6: a record outgrew its room");
+        // What may miss the processor's cache is read before the lock is taken.
+        let (write_blocks, now) = (self.write_blocks(), self.runtime.now());
         let mut appended = self.lock_to_append();
         let before = appended.tail.blocks();
         let position = appended.tail.append(record);
         let after = appended.tail.blocks();
         appended.opened += (after - before) as u64;
-        // In a busy log it is enough to read the clock once for each block.
-        if after > before || after <= 2 {
-            appended.stirred = self.runtime.now();
-        }
-        let now = appended.stirred;
-        let is_wanted = |from: &mut Instant| after > self.write_blocks() || *from <= now;
+        appended.stirred = now;
+        let is_wanted = |from: &mut Instant| after > write_blocks || *from <= now;
         let wake = appended.wake_from.take_if(is_wanted).is_some();
         drop(appended);
         if wake {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
+use crossbeam_utils::CachePadded;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -40,7 +41,7 @@ impl Drop for Scope {
 pub(crate) struct TaskSet {
     /// Set under the lock of `members`, so a new member either sees it or is seen by `cancel`.
     cancelled: AtomicBool,
-    members: Mutex<Slab<SetMember>>,
+    members: CachePadded<Mutex<Slab<SetMember>>>,
     parent: Option<(Arc<TaskSet>, usize)>,
 }
 
@@ -55,7 +56,7 @@ impl TaskSet {
         let mut members = self.members.lock();
         Arc::new_cyclic(|child| Self {
             cancelled: AtomicBool::new(self.is_cancelled()),
-            members: Mutex::default(),
+            members: CachePadded::default(),
             parent: Some((self.clone(), members.insert(SetMember::Child(child.clone())))),
         })
     }

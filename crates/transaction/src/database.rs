@@ -55,6 +55,7 @@ pub(crate) struct Shared {
 
 /// What this instance's transactions do to the trees, from which it is decided where rows should lie.
 #[derive(Default)]
+#[repr(align(128))] // Keeps their locks off the cache lines that every transaction reads.
 pub struct Meters {
     pub growth: GrowthMeter,
     pub clutter: ClutterMeter,

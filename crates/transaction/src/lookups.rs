@@ -3,6 +3,7 @@
 use arc_swap::ArcSwap;
 use conclave_tree::TreeId;
 use conclave_types::HashMap;
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ pub struct Lookups {
 
 #[derive(Default)]
 pub struct LookupMeter {
-    trees: Mutex<HashMap<TreeId, Lookups>>,
+    trees: CachePadded<Mutex<HashMap<TreeId, Lookups>>>,
     warm_trees: ArcSwap<Vec<TreeId>>,
 }
 

@@ -82,6 +82,7 @@ use conclave_runtime::Runtime;
 pub use conclave_types::Direction;
 use conclave_types::Member;
 use conclave_types::codec::{append_number, try_take_number};
+use crossbeam_utils::CachePadded;
 pub use edit::Edit;
 pub use find::Want;
 use futures::TryFutureExt;
@@ -249,9 +250,9 @@ struct Shared {
     me: Member,
     settings: Settings,
     inner_cache: Arc<inner_cache::InnerNodeCache>,
-    outbox: announce::Outbox,
+    outbox: CachePadded<announce::Outbox>,
     pool: Arc<spares::Pool>,
-    chores: upkeep::Chores,
+    chores: CachePadded<upkeep::Chores>,
 }
 
 impl Forest {
@@ -265,9 +266,9 @@ impl Forest {
             me: pages.membership().me(),
             pages,
             inner_cache: Arc::new(inner_cache::InnerNodeCache::new(settings.inner_cache_bytes)),
-            outbox: announce::Outbox::default(),
+            outbox: CachePadded::default(),
             pool,
-            chores: upkeep::Chores::new(settings.upkeep_backlog),
+            chores: upkeep::Chores::new(settings.upkeep_backlog).into(),
             settings,
         }));
         forest.pages().set_prefetch(change::PREFETCH);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use conclave_redo::Lsn;
 use conclave_types::HashMap;
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::Round;
@@ -299,7 +300,7 @@ pub(crate) struct Frames {
     /// Where a page was last found. Checked before use, so a hit writes no shared memory.
     shortcuts: Box<[AtomicU32]>,
     table: Box<[Mutex<HashMap<PageId, FrameId>>]>,
-    free: Mutex<Free>,
+    free: CachePadded<Mutex<Free>>,
 }
 
 /// A free frame keeps its body, unless that memory is wanted elsewhere.
@@ -318,7 +319,8 @@ impl Frames {
             free: Mutex::new(Free {
                 with_body: Vec::new(),
                 bare: (0..frame_count).rev().map(FrameId).collect(),
-            }),
+            })
+            .into(),
         }
     }
 

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use conclave_redo::{Lsn, Redo};
 use conclave_types::{Epoch, number_type};
+use crossbeam_utils::CachePadded;
 
 use self::bias::Biases;
 pub(crate) use self::frames::{Contents, Frame, FrameId, Frames};
@@ -47,7 +48,7 @@ pub(crate) struct BufferCache {
     context: Context,
     frames: Frames,
     biases: Biases,
-    shortage: Shortage,
+    shortage: CachePadded<Shortage>,
     redo: Redo,
     holds: Arc<Holds>,
     apply: Apply,

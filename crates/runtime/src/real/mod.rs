@@ -91,6 +91,7 @@ fn trap_from_environment() -> Option<PathBuf> {
 type ThreadLease = Option<Arc<oneshot::Sender<()>>>;
 
 #[derive(Clone)]
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 struct RealHost {
     handle: Handle,
     /// Without it, there is one thread, and tokio runs the tasks.

@@ -15,6 +15,7 @@ use conclave_pages::Pages;
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_tree::TreeId;
 use conclave_types::{Epoch, Member, codec};
+use crossbeam_utils::CachePadded;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
@@ -48,9 +49,9 @@ pub(super) struct Keeping {
     /// Wakes the held answers whenever `hold_from` may have risen.
     releases: Watched<()>,
     /// Commits leave their before-images here, in order, so that none waits under its latches for `state`.
-    inbox: Mutex<Vec<u8>>,
+    inbox: CachePadded<Mutex<Vec<u8>>>,
     inbox_is_full: Notify,
-    state: Mutex<State>,
+    state: CachePadded<Mutex<State>>,
     pub exports: Mutex<super::export::Exports>,
 }
 
@@ -142,9 +143,9 @@ impl Keeping {
             coverage: ArcSwap::from_pointee(Coverage::of(&[])),
             hold_from: AtomicU64::new(NEVER.start().0),
             releases: Watched::new(()),
-            inbox: Mutex::default(),
+            inbox: CachePadded::default(),
             inbox_is_full: Notify::new(),
-            state: Mutex::default(),
+            state: CachePadded::default(),
             exports: Mutex::default(),
         });
         let weak = Arc::downgrade(&keeping);
