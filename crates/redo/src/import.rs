@@ -11,7 +11,7 @@ use crate::frame::{Boundary, FRAME_BLOCKS_MAX, PAYLOAD_BYTES, Packer};
 use crate::quorum::Seating;
 use crate::register::{CutMark, Register, Version};
 use crate::ring::{self, LEADING_BLOCKS};
-use crate::tail::Tail;
+use crate::tail::{Intake, Tail};
 
 /// Some blocks for every seat, with the number of the first in the ring's file.
 pub type RingWrite = (u64, Bytes);
@@ -21,6 +21,7 @@ pub struct RingImport {
     format: Format,
     seating: Seating,
     directory: Directory,
+    intake: Box<Intake>,
     tail: Tail,
     /// Where the frames end that have been made.
     end: Boundary,
@@ -47,6 +48,7 @@ impl RingImport {
             format: Format { salt: file_identity, node },
             seating: Seating { epoch: view.epoch, seats: view.seats().len() as u8 },
             directory,
+            intake: Box::new(Intake::new(start)),
             tail: Tail::new(start),
             end,
         }
@@ -54,7 +56,7 @@ impl RingImport {
 
     /// Adds a record to the log of `life`. That of the life before must have been sealed.
     pub fn append(&mut self, life: Incarnation, record: &[u8]) -> Vec<RingWrite> {
-        self.tail.append(record);
+        self.intake.append(record, Default::default(), 0);
         self.pack_all_but(FRAME_BLOCKS_MAX, life)
     }
 
@@ -84,8 +86,8 @@ impl RingImport {
 
     fn pack_all_but(&mut self, blocks: usize, life: Incarnation) -> Vec<RingWrite> {
         let mut writes = Vec::new();
-        while self.tail.blocks() > blocks {
-            let (stretch, first) = (self.tail.take(FRAME_BLOCKS_MAX), self.end.block);
+        while self.intake.blocks() > blocks {
+            let (stretch, first) = (self.tail.take(&self.intake, FRAME_BLOCKS_MAX), self.end.block);
             let (packed, log) = (Packer::default().pack(stretch), (self.format, self.member(life)));
             let (frame, bytes) = packed.frame(log, first, self.seating, first);
             writes.push((LEADING_BLOCKS + first, bytes));

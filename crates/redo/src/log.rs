@@ -1,6 +1,6 @@
 //! A member's own log: room in it, appending to it, waiting for it and cutting it.
 //!
-//! No two of the synchronous locks here are ever held together.
+//! No two of the synchronous locks here are ever held together. The writer takes the tail's lanes under `appended`.
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -10,10 +10,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use conclave_cluster::{Evicted, Membership};
-use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_runtime::{Runtime, Watched};
 use conclave_types::{BLOCK_SIZE, Epoch, Member};
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::directory::Sealed;
@@ -23,14 +23,11 @@ use crate::register::{Cut, CutMark, Version};
 use crate::ring::Ring;
 use crate::room::{Reservation, Room};
 use crate::space::Space;
-use crate::tail::{Tail, blocks_for};
+use crate::tail::{self, Intake, Tail, blocks_for};
 use crate::{Error, LogSpan, Lsn, Settings, writer};
 
 /// Those who wait for pressure look again each time the log passes one of this many points a lap.
 const PRESSURE_STEPS: u64 = 64;
-
-/// Together they take some ten microseconds.
-const APPEND_ATTEMPTS: usize = 128;
 
 /// How full a node's ring is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +49,7 @@ pub(crate) struct Log {
     /// The blocks below `Space::limit` that are neither opened nor reserved.
     room: Room,
     space: CachePadded<Mutex<Space>>,
+    pub(crate) intake: Intake,
     pub(crate) appended: CachePadded<Mutex<Appended>>,
     /// Wakes the writer.
     pub(crate) work: Notify,
@@ -88,14 +86,10 @@ pub(crate) struct Progress {
 
 pub(crate) struct Appended {
     pub(crate) tail: Tail,
-    /// The number of the next block to be opened, if this log had packed nothing.
-    pub(crate) opened: u64,
+    /// The number of the tail's first block, if this log had packed nothing.
+    pub(crate) taken: u64,
     /// No frame has this block yet, or a later one.
     pub(crate) untouched: u64,
-    /// The writer wants waking by the first append from this time on, or by one that fills a write.
-    pub(crate) wake_from: Option<Instant>,
-    /// About when the last record came.
-    pub(crate) stirred: Instant,
     /// The place of this block is being mended, so the log must stop short of it.
     pub(crate) held_at: Option<u64>,
     /// What is in the tail should not wait for the pace.
@@ -122,12 +116,11 @@ impl Log {
             ring,
             settings,
             room: Room::new(),
+            intake: Intake::new(opening.position),
             appended: CachePadded::new(Mutex::new(Appended {
                 tail: Tail::new(opening.position),
-                opened: first,
+                taken: first,
                 untouched: first,
-                wake_from: None,
-                stirred: Instant::default(),
                 held_at: None,
                 is_hurried: false,
             })),
@@ -160,7 +153,7 @@ impl Log {
     }
 
     fn buffer_blocks(&self) -> u64 {
-        (self.settings.buffer_bytes / BLOCK_SIZE as u64).max(4)
+        (self.settings.buffer_bytes.min(tail::BYTES_MAX) / BLOCK_SIZE as u64).max(4)
     }
 
     pub(crate) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
@@ -181,45 +174,26 @@ impl Log {
 
     pub(crate) fn append(&self, reservation: Reservation, record: &[u8]) -> Lsn {
         assert!(record.len() <= reservation.bytes(), "redo invariant 6: a record outgrew its room");
-        // What may miss the processor's cache is read before the lock is taken.
-        let (write_blocks, now) = (self.write_blocks(), self.runtime.now());
-        let mut appended = self.lock_to_append();
-        let before = appended.tail.blocks();
-        let position = appended.tail.append(record);
-        let after = appended.tail.blocks();
-        appended.opened += (after - before) as u64;
-        appended.stirred = now;
-        let is_wanted = |from: &mut Instant| after > write_blocks || *from <= now;
-        let wake = appended.wake_from.take_if(is_wanted).is_some();
-        drop(appended);
-        if wake {
+        let receipt = self.intake.append(record, self.runtime.now(), self.write_blocks());
+        if receipt.must_wake_writer {
             self.work.notify_one();
         }
-        reservation.spend(&self.room, after - before);
-        position
+        reservation.spend(&self.room, receipt.opened_blocks);
+        receipt.end
     }
 
-    /// The lock is held only for a copy. An appender has latches, and must not go to sleep with them as soon as
-    /// the mutex would have it.
-    fn lock_to_append(&self) -> MutexGuard<'_, Appended> {
-        for _ in 0..APPEND_ATTEMPTS {
-            if let Some(appended) = self.appended.try_lock() {
-                return appended;
-            }
-            (0..4).for_each(|_| std::hint::spin_loop());
-        }
-        self.appended.lock()
+    /// The number of the next block to be opened, if this log had packed nothing.
+    fn opened(&self, appended: &Appended) -> u64 {
+        appended.taken + self.intake.blocks() as u64
     }
 
     /// Takes the room for a frame without records, if there is any.
-    pub(crate) fn open_empty_block(&self, appended: &mut Appended) -> bool {
-        let has_room = self.room.try_take(1);
-        appended.opened += u64::from(has_room);
-        has_room
+    pub(crate) fn open_empty_block(&self) -> bool {
+        self.room.try_take(1)
     }
 
     pub(crate) fn end(&self) -> Lsn {
-        self.lock_to_append().tail.end()
+        self.appended.lock().tail.end(&self.intake)
     }
 
     pub(crate) fn set_busy_logs(&self, count: usize) {
@@ -235,7 +209,7 @@ impl Log {
 
     pub(crate) fn hurry(&self, position: Lsn) {
         let mut appended = self.appended.lock();
-        if position > appended.tail.start() && appended.tail.blocks() > 0 {
+        if position > appended.tail.start() && self.intake.blocks() > 0 {
             appended.is_hurried = true;
             drop(appended);
             self.work.notify_one();
@@ -350,7 +324,7 @@ impl Log {
         let (capacity, writes) = (space.capacity(), space.writes);
         drop(space);
         Usage {
-            used: (self.appended.lock().opened - floor) * BLOCK_SIZE as u64,
+            used: (self.opened(&self.appended.lock()) - floor) * BLOCK_SIZE as u64,
             capacity: capacity * BLOCK_SIZE as u64,
             waiting: is_ring_the_limit && self.room.is_awaited(),
             writes,
@@ -360,7 +334,7 @@ impl Log {
     pub(crate) fn waits_for_a_task(&self) -> bool {
         let (end, opened, is_held) = {
             let appended = self.appended.lock();
-            (appended.tail.end(), appended.opened, appended.held_at.is_some())
+            (appended.tail.end(&self.intake), self.opened(&appended), appended.held_at.is_some())
         };
         if is_held || self.waits_for_disks.load(Ordering::SeqCst) {
             return false;

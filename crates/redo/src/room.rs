@@ -11,22 +11,22 @@ use crossbeam_utils::CachePadded;
 use tokio::sync::Semaphore;
 
 /// Further threads share them.
-const POCKETS: usize = 32;
+pub(crate) const THREAD_SLOTS: usize = 32;
 
-static THREADS: AtomicUsize = AtomicUsize::new(0);
-
-thread_local! {
-    static OWN_POCKET: usize = THREADS.fetch_add(1, SeqCst) % POCKETS;
+pub(crate) fn thread_slot() -> usize {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    thread_local!(static OWN: usize = THREADS.fetch_add(1, SeqCst) % THREAD_SLOTS);
+    OWN.with(|it| *it)
 }
 
 pub(crate) struct Room {
     stock: Arc<Stock>,
-    pockets: [Arc<CachePadded<Pocket>>; POCKETS],
+    pockets: [Arc<CachePadded<Pocket>>; THREAD_SLOTS],
 }
 
 struct Stock {
     spare: CachePadded<AtomicUsize>,
-    in_pockets: [CachePadded<AtomicUsize>; POCKETS],
+    in_pockets: [CachePadded<AtomicUsize>; THREAD_SLOTS],
     waiting: AtomicUsize,
     /// Serves those who wait, in turn. It is closed with the log.
     queue: Semaphore,
@@ -98,7 +98,7 @@ impl Room {
         let take_from = |counter: &AtomicUsize| {
             counter.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(blocks)).is_ok()
         };
-        let own = &in_pockets[OWN_POCKET.with(|it| *it)];
+        let own = &in_pockets[thread_slot()];
         if !self.is_awaited() && !self.is_closed() && (take_from(own) || take_from(spare)) {
             return true;
         }
@@ -125,7 +125,7 @@ impl Room {
     }
 
     fn reservation(&self, blocks: usize, bytes: usize) -> Reservation {
-        Reservation { pocket: self.pockets[OWN_POCKET.with(|it| *it)].clone(), blocks, bytes }
+        Reservation { pocket: self.pockets[thread_slot()].clone(), blocks, bytes }
     }
 }
 

@@ -204,23 +204,29 @@ impl Writer {
         let limit = limit.min(appended.held_at.unwrap_or(u64::MAX));
         let room = limit.saturating_sub(end) as usize;
         if room == 0 || awaited >= self.writes_max() {
-            appended.wake_from = None;
+            log.intake.wake_writer_from(None);
             return Next::Wait;
         }
-        let (due, blocks) = (self.pacer.due(log.write_interval()), appended.tail.blocks());
+        let (due, blocks) = (self.pacer.due(log.write_interval()), log.intake.blocks());
         let is_due = match blocks {
             // An empty frame tells a sealer that the seats are as they are now.
-            0 => is_reseated && log.open_empty_block(&mut appended),
+            0 => is_reseated && log.open_empty_block(),
             _ => blocks > log.write_blocks() || now >= due || appended.is_hurried,
         };
         if is_due {
-            let stretch = appended.tail.take(room.min(log.write_blocks()));
+            // A record that has just come has paid for a block of its own.
+            let most = if blocks == 0 { 0 } else { room.min(log.write_blocks()) };
+            let stretch = appended.tail.take(&log.intake, most);
+            appended.taken += frame::blocks_of(stretch.bytes.len());
             appended.is_hurried = false;
             appended.untouched += frame::blocks_of(stretch.bytes.len());
-            return Next::Take(stretch, now - appended.stirred > log.write_interval() / 3);
+            return Next::Take(stretch, log.intake.quiet_for(now) > log.write_interval() / 3);
         }
         // With nothing waiting there is no timer, so even an early append must wake this task.
-        appended.wake_from = Some(if blocks == 0 { Instant::default() } else { due });
+        log.intake.wake_writer_from(Some(if blocks == 0 { Instant::default() } else { due }));
+        if log.intake.blocks() > if blocks == 0 { 0 } else { log.write_blocks() } {
+            log.work.notify_one();
+        }
         if blocks == 0 { Next::Wait } else { Next::WaitUntil(due) }
     }
 

@@ -49,7 +49,7 @@ impl LastWrites {
         let _switch = self.switch.lock();
         self.is_wanted.store(true, Relaxed);
         if self.complete_from.load(SeqCst) == OFF {
-            // Appending and finding the end take the same lock, so a commit that still sees this
+            // Appending and finding the end use one atomic number, so a commit that still sees this
             // off lies before the end.
             self.complete_from.store(STARTING, SeqCst);
             self.complete_from.store(pages.log_end().0, SeqCst);
