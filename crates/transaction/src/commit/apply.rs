@@ -17,10 +17,11 @@ impl Committer<'_> {
         self,
         proposal: &Proposal,
         latched: &mut Latched,
-        timestamp: Timestamp,
+        header: CommitHeader,
         supplies: &mut Supplies,
     ) -> Result<Lsn, Obstacle> {
         let (shared, request) = (self.shared(), &proposal.request);
+        let timestamp = Timestamp(header.position.timestamp);
         // No recovery ends before this member has its view. Whoever looks after that finds these
         // leaves latched or changed, or else they never will be.
         if request.origin.is_some_and(|origin| self.0.has_evicted(origin))
@@ -59,7 +60,7 @@ impl Committer<'_> {
         let rows = proposal.writes.iter().map(|write| (write.tree, write.key));
         let logged = |end| shared.committing.last_writes.note(rows, end);
         let commit = Logging {
-            header: CommitHeader { role: request.role, ..shared.pages.commit_header(timestamp.0) },
+            header: CommitHeader { role: request.role, ..header },
             rows: &RowsOf::new(proposal),
             attachments: &proposal.attachments,
             note: &request.note,

@@ -113,15 +113,18 @@ impl<'a> Committer<'a> {
             Verdict::Flushed(flushed) => return Err(Obstacle::Flushed(flushed)),
         }
         let timestamp = Timestamp(shared.pages.clock().tick());
+        // At once, while the clock is in this processor's cache.
+        let header =
+            (proposal.goal == Goal::Apply).then(|| shared.pages.commit_header(timestamp.0));
         if timestamp.0.is_multiple_of(shared.settings.growth_sampling) {
             shared.meters.lookups.add(reads);
             shared.meters.footprints.add(proposal, shared.settings.growth_sampling);
         }
         self.check_locks(proposal)?;
-        let logged_at = match proposal.goal {
-            Goal::Check => proposal.reads.logged_at(latched, &shared.committing.last_writes),
+        let logged_at = match header {
+            None => proposal.reads.logged_at(latched, &shared.committing.last_writes),
             // This record follows all that the transaction saw, in the same log.
-            Goal::Apply => self.apply(proposal, latched, timestamp, supplies)?,
+            Some(header) => self.apply(proposal, latched, header, supplies)?,
         };
         Ok(Validated { logged_at, timestamp })
     }
