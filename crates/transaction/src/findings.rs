@@ -19,6 +19,7 @@ use crate::{AccessSet, Database, Intent, Rows};
 /// The findings are searched one by one, and travel with their transaction.
 pub(crate) const TOUCHES_MAX: usize = 128;
 const BYTES_MAX: usize = 24 << 10;
+const FEW_BYTES: usize = 1 << 10;
 const BYTES_OF_ONE_MAX: usize = 8 << 10;
 
 /// Encoded [`Finding`]s, each followed by its rows in ascending order.
@@ -110,6 +111,11 @@ impl Findings {
                 && known.contains(&it.generation)
                 && database.suffices(it.generation, trimmed)
         })
+    }
+
+    /// Whether searching them costs more than asking the filters.
+    pub fn are_many(&self) -> bool {
+        self.0.len() > FEW_BYTES
     }
 
     pub fn value(

@@ -320,8 +320,12 @@ impl Transaction {
             let is_absent = manifest.generation() >= trimmed && manifest.levels.excludes(key);
             is_absent.then_some((manifest.generation(), None))
         };
-        let found = self.findings.value(&self.database, (tree, key), trimmed);
-        let found = found.or_else(|| self.database.0.manifests.with_known(tree, excluded)?);
+        let by_findings = || self.findings.value(&self.database, (tree, key), trimmed);
+        let by_filters = || self.database.0.manifests.with_known(tree, excluded)?;
+        let found = match self.findings.are_many() {
+            true => by_filters().or_else(by_findings),
+            false => by_findings().or_else(by_filters),
+        };
         let Some(value) = found else { return Some(lead) };
         reads.add_point((tree, key), value, spot);
         Some(Lead::Read)
