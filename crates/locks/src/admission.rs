@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 
+use conclave_masters::Service;
 use conclave_runtime::Bug;
 use conclave_transaction::{
     Admission, Claimant, LockCheck, LockKind, LockMode, Note, Notes, Result, SessionId, Tenure,
@@ -181,6 +182,22 @@ impl Locks {
         unwatched(notes).any(|it| {
             table.rivals(&it.lock, session, Modes::pass(it.mode).opponents()).next().is_some()
         })
+    }
+
+    /// Makes this member the master of the noted locks that have none, if it is their home. Returns whether it masters
+    /// all. It may have yet to call the roll, which a pass waits for.
+    pub async fn master_at_home(&self, notes: &Notes) -> bool {
+        let Shared { masters, me, .. } = &*self.0;
+        let mut domains = Vec::from_iter(unwatched(notes).map(|note| Domain::of(&note.lock)));
+        domains.dedup();
+        for domain in domains {
+            if self.0.heir(domain) != *me
+                || !masters.find(domain, *me).await.is_ok_and(|it| it.0 == *me)
+            {
+                return false;
+            }
+        }
+        true
     }
 
     /// Must precede a draw. Returns false if some lock is not mastered here, so that it has to be made real.

@@ -18,6 +18,9 @@ const OVERTAKINGS_MAX: u32 = 6;
 /// One that has noted more locks than this would probably lose each time, and so does that after its first loss.
 const FEW_NOTES: usize = 64;
 
+/// Only a failure makes it take longer to become a master. The wait then goes on where it can be interrupted.
+const MASTERING_PATIENCE: std::time::Duration = std::time::Duration::from_millis(500);
+
 /// For one that yields again. The cycle may rest on what its session has left at a hub, whose release is on its way.
 const REST_AFTER_YIELDING: std::time::Duration = std::time::Duration::from_millis(2);
 /// A hub that finds a cycle after so many lost runs leaves it to the origin.
@@ -148,6 +151,17 @@ impl Locking<'_, '_> {
         if may_watch && engine.locks().watch(self.executor.work.transaction.notes_mut()) {
             return Ok(());
         }
+        // Real locks would get a master too. But thousands that begin together would all queue for the busiest row.
+        if may_watch {
+            let mastering = engine.locks().master_at_home(self.executor.work.transaction.notes());
+            if matches!(engine.runtime().timeout(MASTERING_PATIENCE, mastering).await, Ok(true)) {
+                self.take_passes().await?;
+                if engine.locks().watch(self.executor.work.transaction.notes_mut()) {
+                    return Ok(());
+                }
+            }
+        }
+        engine.runtime().probe("sql: a draw made its locks real");
         self.make_locks_real().await
     }
 

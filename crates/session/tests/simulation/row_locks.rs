@@ -490,6 +490,25 @@ fn one_that_waits_to_draw_under_a_row_goes_to_the_hub_once_that_is_hot() {
     .assert_reached(&["sql: left the queue of a row that had become hot"]);
 }
 
+#[test]
+fn a_crowd_that_is_first_to_draw_under_a_lock_takes_no_real_ones() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 1).await;
+        let mut clients = join_all((0..40).map(|_| connect(&cluster, 1))).await;
+        clients[0]
+            .run(&format!("{TABLES}; CREATE TABLE entries (n int PRIMARY KEY, at timestamptz)"))
+            .await;
+        let post = "UPDATE t SET n = n + 1 WHERE id = 1;
+            INSERT INTO entries SELECT n, clock_timestamp() FROM t WHERE id = 1";
+        join_all(clients.iter_mut().map(|client| client.run(post))).await;
+        assert_eq!(world.probe_count("sql: a draw made its locks real"), 0);
+        let in_order =
+            "SELECT count(*) FROM entries a JOIN entries b ON b.n = a.n + 1 AND b.at >= a.at";
+        assert_eq!(clients[0].run(in_order).await, "39");
+    });
+}
+
 /// Their origin has the row as they begin, and they wait for the leaf of a key that cannot be predicted.
 #[test]
 fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
