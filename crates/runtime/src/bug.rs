@@ -239,6 +239,10 @@ bugs! {
     SessionsOutliveTheirLocks,
     /// A session keeps the advisory locks that only a run which was thrown away has taken.
     LostRunsKeepTheirLocks,
+    /// A listener that has read a batch of notifications takes it for all that there are.
+    ListenerSkipsBacklog,
+    /// A routine that a failure ends after its first commit is refused, as if it had done nothing.
+    RoutineIsRefusedAfterCommit,
     /// A later run takes the values that an earlier one drew, whatever it has read since.
     RerunsKeepOldDraws,
     /// A later run carries out a `setval` again, although values have been drawn since.
@@ -255,6 +259,8 @@ bugs! {
     // The schema.
     /// A transaction outlives every change of schema.
     SchemaChangesAreIgnored,
+    /// A migration that has given way in a deadlock again locks a sequence before that one's table.
+    MigrationRepeatsItsDeadlock,
     /// One that has outlived a change may go on to use what was changed.
     PremiseIsJudgedOnce,
     /// A hub runs statements whose origin has planned them for other definitions.

@@ -248,6 +248,14 @@ impl Work {
             || (self.tape.failures.has_been_in_bulk() && self.transaction.keeps_losing())
     }
 
+    /// The same for a small change of schema that waits or sleeps in each run. No turn lasts through that, so it would lose to
+    /// any other change of schema for ever.
+    pub fn is_outrun_migration(&mut self, engine: &Engine) -> bool {
+        let limit = engine.database().settings().blocked_limit / 2;
+        self.attempt.catalog.is_private
+            && self.tape.spending.has_kept_losing(engine.runtime().now(), limit)
+    }
+
     /// Whether a replay may have differed only because it has left the snapshot on which its queries were planned
     /// by cost, so that their rows came in another order. A draft has one.
     pub fn may_need_its_plans(&self) -> bool {

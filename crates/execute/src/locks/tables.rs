@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use conclave_locks::{Claim, Manner};
-use conclave_plan::catalog::Table;
+use conclave_plan::catalog::{Sequence, Table};
 use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
+use conclave_runtime::Bug;
 use conclave_transaction::{Lock, LockMode, TreeId};
 
 use crate::locks::taking::Locking;
@@ -29,6 +30,24 @@ impl Locking<'_, '_> {
             Box::pin(self.lock_now(Lock::definition(table.storage_id()), mode, true)).await?;
         }
         self.lock_table(table, mode).await
+    }
+
+    /// Must precede a lock on the sequence. The writers of its table come to wait for that with a lock on the table, which
+    /// a migration's commit waits for. So one that has given way in a deadlock keeps them out first. It does not do so at
+    /// once, since that also holds up open transactions that would never draw.
+    pub(crate) async fn outwait_writers_of_owner(&mut self, sequence: &Sequence) -> Flow<()> {
+        let (work, engine) = (&*self.executor.work, self.executor.engine);
+        let is_due = work.locks.has_yielded
+            && !work.answers.is_replaying()
+            && !engine.runtime().planted(Bug::MigrationRepeatsItsDeadlock);
+        let shared = engine.latest_catalog();
+        let owner = shared.sequence_by_id(sequence.id).and_then(|it| it.owner.as_ref());
+        if let Some(table) = owner.and_then(|it| shared.table(&it.0).ok()).filter(|_| is_due) {
+            engine.runtime().probe("sql: a migration outwaited the writers of a sequence's table");
+            self.take(&[Claim::pass(Lock::table(table.storage_id()), LockMode::Exclusive)], false)
+                .await?;
+        }
+        Ok(())
     }
 
     /// Whether another session has written or locked in the table, and is still open.

@@ -9,10 +9,14 @@ use smallvec::SmallVec;
 /// The last resort. The measures against conflicts, and the limits of a draft, all come long before.
 const LOST_MAX: u32 = 1024;
 
+/// So many runs in a row are not lost by chance, nor to one failure.
+const LOST_OF_STARVING: u32 = 4;
+
 #[derive(Default)]
 pub struct Spending {
     /// Since the last one that did something for good.
     lost_runs: u32,
+    losing_since: Option<Instant>,
     /// The time of each new step, if it has a timeout.
     by_step: SmallVec<[Duration; 2]>,
     running: Option<(usize, Instant)>,
@@ -32,6 +36,11 @@ impl Spending {
 
     pub(crate) fn lost_runs(&self) -> u32 {
         self.lost_runs
+    }
+
+    /// For a run that is lost. Whether that has gone on for longer than `limit`, with all waits and sleeps.
+    pub(crate) fn has_kept_losing(&mut self, now: Instant, limit: Duration) -> bool {
+        now - *self.losing_since.get_or_insert(now) > limit && self.lost_runs >= LOST_OF_STARVING
     }
 
     /// For a run that has got further than any before it, and must end for that very reason.

@@ -67,6 +67,7 @@ impl Drawing<'_, '_> {
         if self.executor.work.is_fresh(sequence.tree) {
             return Ok(());
         }
+        Box::pin(self.executor.locking().outwait_writers_of_owner(sequence)).await?;
         Box::pin(self.executor.locking().lock_now(
             Lock::table(sequence.tree),
             LockMode::ShareRowExclusive,

@@ -157,7 +157,10 @@ impl Script {
         origin: Option<&mut Origin<'_>>,
         began: Option<Instant>,
     ) -> Flow<bool> {
-        if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
+        if self.work.is_long_writer(engine)
+            || self.work.is_outrun_migration(engine)
+            || self.work.spare_other_tables()
+        {
             return Ok(true);
         } else if self.is_starving(origin.as_deref()) {
             return Ok(!self.relieve(engine, origin).await?);

@@ -10,6 +10,7 @@ mod partners;
 mod progress;
 mod rebuilds;
 mod reruns;
+mod serial_columns;
 mod shortcuts;
 mod space;
 mod table_versions;
