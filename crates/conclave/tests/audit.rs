@@ -62,6 +62,42 @@ fn every_promise_holds_while_sites_are_lost_and_cut_off() {
 }
 
 #[test]
+#[ignore = "`make audit` runs it"]
+fn lost_disks_that_return_to_an_opened_site_are_caught() {
+    assert_caught(Bug::OpenedSiteKeepsLineage, &[Fault::OpenLastSite], Claim::Opened);
+}
+
+fn round_of_listeners_and_routines(faults: &[Fault]) -> Round {
+    let mut round = Round::new(faults);
+    round.load.trades = &[Trade::Bulletins, Trade::Instalments];
+    round
+}
+
+#[test]
+fn listeners_and_routines_that_commit_keep_their_promises() {
+    let faults = [Fault::KillHub, Fault::IsolateOne, Fault::PauseHub, Fault::DrainHub];
+    let verdict = run(&round_of_listeners_and_routines(&faults));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn bugs_of_listeners_and_of_routines_that_commit_are_caught() {
+    let round = round_of_listeners_and_routines(&[Fault::IsolateOne; 2]);
+    assert_caught_in(&round, Bug::ListenerSkipsBacklog, Claim::Heard);
+    assert_caught_in(&round, Bug::RoutineIsRefusedAfterCommit, Claim::Parts);
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn bugs_in_chains_are_caught() {
+    let round = Round { placement: Placement::OnHub, ..Round::new(&[Fault::KillHubInChains]) };
+    assert_caught_in(&round, Bug::RefusedCallsAreSentAgain, Claim::Pipelined);
+    assert_caught_in(&round, Bug::ChainsAwaitOneCommit, Claim::Durable);
+}
+
+#[test]
 fn every_promise_holds_while_runs_are_written_and_freed() {
     let verdict = run(&Round::new(&[Fault::KillWhileFlushing, Fault::PauseReadingRuns]));
     println!("{verdict}");

@@ -514,7 +514,10 @@ impl Session {
             Err(stop) => {
                 let mut error = script.work.explained(script.work.redacted(stop.into_error()));
                 is_refusal = blames_a_failure(&error);
-                if is_refusal && let [Step::Continue(.., commits)] = script.steps[..] {
+                if is_refusal
+                    && let [Step::Continue(.., commits)] = script.steps[..]
+                    && !engine.runtime().planted(conclave_runtime::Bug::RoutineIsRefusedAfterCommit)
+                {
                     error = self.refusal_of_a_part(error, commits);
                 }
                 self.was_blocked = is_refusal

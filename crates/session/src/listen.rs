@@ -5,6 +5,7 @@ use std::time::Duration;
 use conclave_execute::{Engine, notify};
 use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop};
+use conclave_runtime::Bug;
 use conclave_value::SqlError;
 
 use crate::{Session, State};
@@ -47,6 +48,7 @@ impl Session {
                     client.send(Response::Notification { pid: row.pid, channel, payload });
                 }
             }
+            let next = if engine.runtime().planted(Bug::ListenerSkipsBacklog) { end } else { next };
             (self.heard, self.has_more_to_hear) = (next, next < end);
         }
         Ok(())

@@ -4,6 +4,10 @@ use clap::ValueEnum;
 
 use crate::Claim;
 use crate::deeds::Ticket;
+use crate::record::Outcome;
+
+/// The code of a routine's own error.
+pub const RAISED: &str = "P0001";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Trade {
@@ -55,6 +59,10 @@ pub enum Trade {
     Retirements,
     /// A slot is read through one instance after another, and its copy of the ledger compared
     Followers,
+    /// Transactions notify, and every instance has an idle and a busy listener
+    Bulletins,
+    /// Routines commit and roll back their parts
+    Instalments,
 }
 
 impl Trade {
@@ -66,6 +74,8 @@ impl Trade {
                 Claim::Numbers
             }
             Self::Followers => Claim::Feed,
+            Self::Bulletins => Claim::Heard,
+            Self::Instalments => Claim::Parts,
             Self::Sweeps => Claim::Books,
             Self::Migrations | Self::Scratchpads => Claim::Schema,
             Self::Uploads => Claim::LargeWork,
@@ -119,5 +129,35 @@ impl Due {
             Self::Refusal(due) => code == due,
             Self::AnyRefusal | Self::AnyAnswer => !code.starts_with("XX"),
         }
+    }
+}
+
+/// All that one connection heard. Each notification bears its number, and the ticket of its request.
+#[derive(Clone, Debug, Default)]
+pub struct Hearing {
+    pub client: u32,
+    /// So many had been committed before its `LISTEN`.
+    pub before: i64,
+    /// And so many at some time after that.
+    pub after: Option<i64>,
+    pub heard: Vec<(i64, Ticket)>,
+}
+
+/// One call of a routine that commits.
+#[derive(Clone, Debug)]
+pub struct Instalments {
+    pub ticket: Ticket,
+    /// It raises an error in the part after this, if there is one.
+    pub last: i64,
+    pub outcome: Outcome,
+}
+
+impl Instalments {
+    pub const PARTS: i64 = 8;
+    const ROLLED_BACK: i64 = 3;
+
+    /// What it leaves if no failure comes between.
+    pub fn due_parts(&self) -> Vec<i64> {
+        (1..=self.last).filter(|&part| part != Self::ROLLED_BACK).collect()
     }
 }

@@ -87,6 +87,8 @@ pub struct Round {
     /// At least four.
     pub instances: u16,
     pub placement: Placement,
+    /// Of each instance, in bytes. Otherwise the placement decides.
+    pub cache: Option<u64>,
     pub load: Load,
     /// For showing that the audit can fail. The program must have been built with them.
     pub bugs: Vec<Bug>,
@@ -104,6 +106,7 @@ impl Round {
             faults: faults.to_vec(),
             instances: 4,
             placement: Placement::Spread,
+            cache: None,
             load: Load::default(),
             bugs: Vec::new(),
             seed: 0,
@@ -121,6 +124,9 @@ impl Round {
                 // The last fault may have moved a vote, and the next aims by the configuration.
                 stage.cluster.run(["disks", "sync"], &[]);
                 stage.await_placement(self.placement);
+                if position == 0 {
+                    stage.await_flushes_side_by_side();
+                }
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
                 if self.syncs_hosts && Fault::RESHAPING.contains(fault) {
                     stage.cluster.sync_hosts();
@@ -142,9 +148,7 @@ impl Round {
             if !paths.contains("sql: a hub went on with a chain") {
                 stage.crowd.object(Claim::Exercised, "no calls of a pipeline were chained");
             }
-            if load.has_tenants
-                && !paths.contains("transaction: a flush followed one of other keys")
-            {
+            if load.has_tenants && !paths.contains(stage::SIDE_BY_SIDE) {
                 stage.crowd.object(Claim::Exercised, "no homes flushed a table side by side");
             }
             let cut_chains =
@@ -218,7 +222,9 @@ impl Round {
             disks,
             failure_groups,
             has_sites: self.has_any(Fault::OF_A_SITE),
-            cache: if self.placement == Placement::Spread { 16 * MIB } else { 512 * MIB },
+            cache: self
+                .cache
+                .unwrap_or(if self.placement == Placement::Spread { 16 } else { 512 } * MIB),
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),
@@ -324,10 +330,21 @@ impl Verdict {
             let strict = [Claim::Settled, Claim::Earned, Claim::Prompt, Claim::Spared];
             strict.into_iter().for_each(|claim| findings.note_untried(claim));
         }
-        for claim in [Claim::Moves, Claim::Numbers, Claim::Named, Claim::Rights, Claim::Feed] {
+        for claim in [
+            Claim::Moves,
+            Claim::Numbers,
+            Claim::Named,
+            Claim::Rights,
+            Claim::Feed,
+            Claim::Heard,
+            Claim::Parts,
+        ] {
             if !load.trades.iter().any(|trade| trade.claim() == claim) {
                 findings.note_untried(claim);
             }
+        }
+        if !record.episodes.iter().any(|it| it.name == Fault::OpenLastSite.name()) {
+            findings.note_untried(Claim::Opened);
         }
         Self { findings, stalls, remarks }
     }

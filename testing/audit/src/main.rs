@@ -41,6 +41,9 @@ enum Command {
         /// [default: spread if faults are named, and otherwise each in turn]
         #[arg(long, value_enum)]
         placement: Option<Placement>,
+        /// MiB of cache for each instance [default: 16 if the work is spread, and otherwise 512]
+        #[arg(long)]
+        cache: Option<u32>,
         /// Plant a bug, in a program built with the feature planted-bugs
         #[arg(long, value_parser = |name: &str| Bug::named(name).context("there is no such bug"))]
         bug: Vec<Bug>,
@@ -128,6 +131,7 @@ fn main() -> Result<ExitCode> {
             faults,
             instances,
             placement: chosen,
+            cache,
             bug,
             seed,
             at_once,
@@ -143,6 +147,7 @@ fn main() -> Result<ExitCode> {
                 faults,
                 instances,
                 placement,
+                cache: cache.map(|it| u64::from(it) << 20),
                 load,
                 bugs: bug,
                 seed,
@@ -193,7 +198,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         &[UpgradeBackAndFinalize],
         &[HoldRows, Loiter],
     ];
-    let only_if_named = [ThousandsOfEpochs];
+    let only_if_named = [ThousandsOfEpochs, UpgradeAndGoBack];
     let apart = [
         &of_their_own.concat(),
         Fault::STORMS,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::Findings;
 use crate::deeds::{Deed, Office, Survey, Ticket};
-use crate::errands::Errand;
+use crate::errands::{Errand, Hearing, Instalments};
 
 /// The time since the run began, on the one clock that all its clients share.
 pub type Moment = Duration;
@@ -32,6 +32,8 @@ pub const DAMAGED: &str = "XX001";
 pub struct Record {
     pub exchanges: Vec<Exchange>,
     pub tabs: Vec<conclave_rivals::tabs::Tab>,
+    pub hearings: Vec<Hearing>,
+    pub instalments: Vec<Instalments>,
     /// The payments that were loaded before the run, as if settled at its first moment.
     pub past: Vec<Exchange>,
     pub tenures: Vec<Tenure>,
@@ -206,6 +208,10 @@ pub struct Remains {
     pub tickets: BTreeMap<Ticket, usize>,
     pub rivals: Vec<conclave_rivals::Rows>,
     pub tab_entries: conclave_rivals::Rows,
+    /// The requests that notified, each by the number of its last notification.
+    pub bulletins: BTreeMap<i64, Ticket>,
+    /// What each routine has committed, in that order.
+    pub parts: BTreeMap<Ticket, Vec<i64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -347,6 +353,8 @@ impl Record {
         let mut file = io::BufWriter::new(file);
         self.episodes.iter().try_for_each(|episode| writeln!(file, "{episode:?}"))?;
         self.filings.iter().try_for_each(|filing| writeln!(file, "{filing:?}"))?;
+        self.instalments.iter().try_for_each(|call| writeln!(file, "{call:?}"))?;
+        self.hearings.iter().try_for_each(|hearing| writeln!(file, "{hearing:?}"))?;
         self.absences.iter().try_for_each(|absence| writeln!(file, "absent: {absence:?}"))?;
         self.exchanges.iter().try_for_each(|exchange| writeln!(file, "{exchange}"))?;
         for (list, items) in self.remains.iter().flat_map(|remains| &remains.lists) {

@@ -102,6 +102,8 @@ pub struct Session {
     prepared: Vec<String>,
     /// The result of each statement of the last request that ran to its end.
     results: Vec<(Instant, Rows)>,
+    /// The payloads that nobody has taken yet.
+    notifications: Vec<String>,
     /// Whether the server has been asked for anything that it could commit.
     may_commit: bool,
     in_block: bool,
@@ -124,6 +126,7 @@ impl Session {
             connection,
             prepared,
             results,
+            notifications: Vec::new(),
             may_commit: false,
             in_block: false,
             is_lost: false,
@@ -183,6 +186,18 @@ impl Session {
             answers.push((self.outcome_of(end), self.results.drain(..).map(|it| it.1).collect()));
         }
         answers
+    }
+
+    /// Sends nothing for so long, and returns the payloads of all notifications since it last did this.
+    pub async fn hear(&mut self, runtime: &Runtime, silence: Duration) -> Vec<String> {
+        let hearing = async {
+            while let Ok((b'A', body)) = self.connection.receive().await {
+                self.notifications.push(payload(body));
+            }
+        };
+        // Anything else that comes unasked is the server's farewell.
+        self.is_lost |= runtime.timeout(silence, hearing).await.is_ok();
+        std::mem::take(&mut self.notifications)
     }
 
     fn outcome_of(&mut self, end: Option<Result<(), Mishap>>) -> Outcome {
@@ -337,6 +352,7 @@ impl Session {
         if self.connection.flush().await.is_ok() {
             while let Ok((tag, body)) = self.connection.receive().await {
                 match tag {
+                    b'A' => self.notifications.push(payload(body)),
                     b'D' => rows.push(columns(body)),
                     b'C' => self.results.push((Instant::now(), std::mem::take(&mut rows))),
                     b'E' => outcome = outcome.and(Err(mishap(body))),
@@ -370,6 +386,12 @@ fn columns(row: &[u8]) -> Vec<String> {
         Some(String::from_utf8_lossy(rest.split_off(..length.max(0) as usize)?).into_owned())
     };
     std::iter::from_fn(next).collect()
+}
+
+/// It follows the sender's pid, and the channel.
+fn payload(notification: &[u8]) -> String {
+    let mut texts = notification.get(4..).unwrap_or_default().split(|&byte| byte == 0);
+    String::from_utf8_lossy(texts.nth(1).unwrap_or_default()).into_owned()
 }
 
 fn mishap(fields: &[u8]) -> Mishap {

@@ -48,6 +48,8 @@ pub const RELEASE_BOUND: Duration = Duration::from_secs(12);
 /// "About zero".
 const DEBT_MAX: u64 = 1 << 20;
 
+pub const SIDE_BY_SIDE: &str = "transaction: a flush followed one of other keys";
+
 pub const BALLAST_ROW_BYTES: usize = 1000;
 pub const BALLAST_ROWS_AT_ONCE: u64 = 500;
 
@@ -328,7 +330,7 @@ impl Stage<'_> {
         self.current().repaired = moment;
     }
 
-    fn await_payments(&self, instances: &[u16]) {
+    pub fn await_payments(&self, instances: &[u16]) {
         let settled = |&instance: &u16| self.crowd.settled_by(instance);
         let before: Vec<u64> = instances.iter().map(settled).collect();
         self.cluster.await_until(&format!("the instances {instances:?} settle payments"), || {
@@ -379,6 +381,17 @@ impl Stage<'_> {
     pub fn await_probe(&self, probe: &str) {
         let what = format!("a process reaches {probe:?}");
         self.cluster.await_until(&what, || self.has_reached(probe).then_some(()));
+    }
+
+    /// In a round with tenants, raises the load until two homes flush one table at once.
+    pub fn await_flushes_side_by_side(&self) {
+        if self.crowd.load.has_tenants {
+            let count = || self.cluster.trail().iter().filter(|it| *it == SIDE_BY_SIDE).count();
+            let before = count();
+            let has_risen = || (count() > before).then_some(());
+            self.crowd
+                .in_a_rush(|| self.cluster.await_until("homes flush side by side", has_risen));
+        }
     }
 
     /// Inflicts `fault` until it has led to `probe`. Every attempt is judged.

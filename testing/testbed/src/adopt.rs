@@ -20,4 +20,18 @@ impl Testbed {
         testbed.claim = Some(claim);
         testbed
     }
+
+    /// The same cluster at other addresses, with no disks yet and nothing started.
+    #[must_use]
+    pub fn twin(&self) -> Self {
+        let (path, host) = (self.root.path().join("twin"), &self.sql_address(1).host);
+        fs::create_dir(&path).expect("a directory");
+        let config = self.config().to_toml().replace(host, "127.0.0.1");
+        fs::write(path.join("cluster.toml"), config).expect("it is ours");
+        let secrets = self.directory().join("secrets");
+        std::os::unix::fs::symlink(secrets, path.join("secrets")).expect("a link");
+        let mut twin = Self::adopt(self.program(), &path);
+        twin.options.bugs.clone_from(&self.options.bugs);
+        twin
+    }
 }

@@ -9,22 +9,34 @@ use rand::random_range;
 use super::books::{draw_payment, request_in};
 use super::{Client, RETRY_PERIOD, only_row};
 use crate::Claim;
-use crate::record::{CHECK_VIOLATED, DRAINED, Form, NOT_SERVING, Outcome, Work};
+use crate::record::{CHECK_VIOLATED, DRAINED, Form, NOT_SERVING, OPENING_BALANCE, Outcome, Work};
 use crate::session::Statement;
 
 const CALLS_MAX: usize = 24;
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// So many payments are a chain that spans several writes of the log.
+const RUSHED_PAYMENTS: usize = 300;
+
+/// Says whether the run still goes on.
+async fn rest(client: &mut Client, usual: Duration) -> bool {
+    let is_rushing = client.crowd.is_rushing.load(Ordering::Relaxed) && client.session.is_some();
+    client.rest(if is_rushing { Duration::ZERO } else { PAUSE.max(usual) }).await
+}
+
 /// Sends each payment once. Those that are unanswered when the server says that it hangs up must have had no effect.
 pub async fn pay(mut client: Client) {
     let (crowd, mut references) = (client.crowd.clone(), 1..);
-    while client.rest(PAUSE.max(CALLS_MAX as u32 * crowd.load.thinking / 4)).await {
+    while rest(&mut client, CALLS_MAX as u32 * crowd.load.thinking / 4).await {
         if client.log_in().await.is_err() {
             continue;
         }
-        let references = references.by_ref().take(random_range(1..=CALLS_MAX));
-        let transfers =
-            Vec::from_iter(references.filter_map(|it| Some(draw_payment(&client, it, true)?())));
+        let is_rushing = crowd.is_rushing.load(Ordering::Relaxed);
+        let count = if is_rushing { RUSHED_PAYMENTS } else { random_range(1..=CALLS_MAX) };
+        let draw = |reference| Some(draw_payment(&client, reference, !is_rushing)?());
+        let mut transfers = Vec::from_iter(references.by_ref().take(count).filter_map(draw));
+        // A refusal would have its chain wait for the vote disks, which hides whether it waits for the log.
+        transfers.retain(|it| !is_rushing || it.amount < OPENING_BALANCE);
         let calls = Vec::from_iter(
             transfers.iter().flat_map(|&it| request_in(Form::Routine, it).statements),
         );
@@ -54,9 +66,8 @@ pub async fn pipeline(mut client: Client) {
     while client.rest(RETRY_PERIOD).await {
         if client.log_in().await.is_ok() {
             let mut tab = Tab { id: client.next_ticket(), ..Tab::default() };
-            while client.session.is_some()
-                && client.rest(PAUSE.max(client.crowd.load.thinking)).await
-            {
+            let thinking = client.crowd.load.thinking;
+            while client.session.is_some() && rest(&mut client, thinking).await {
                 send_some(&mut client, &mut tab).await;
             }
             client.crowd.record.lock().tabs.push(tab);

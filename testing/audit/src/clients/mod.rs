@@ -104,6 +104,7 @@ pub struct Crowd {
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
+    is_rushing: AtomicBool,
     next_client: AtomicU32,
     /// Transfers acknowledged by each instance.
     settled: Vec<AtomicU64>,
@@ -140,6 +141,7 @@ impl Crowd {
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            is_rushing: AtomicBool::new(false),
             next_client: AtomicU32::new(1),
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
             paid: Mutex::default(),
@@ -241,6 +243,13 @@ impl Crowd {
         self.lists.schema_rests.store(true, Ordering::Relaxed);
         meanwhile();
         self.lists.schema_rests.store(false, Ordering::Relaxed);
+    }
+
+    /// Pipelines are long, and follow each other at once, while `meanwhile` runs.
+    pub fn in_a_rush<T>(&self, meanwhile: impl FnOnce() -> T) -> T {
+        self.is_rushing.store(true, Ordering::Relaxed);
+        scopeguard::defer!(self.is_rushing.store(false, Ordering::Relaxed));
+        meanwhile()
     }
 
     pub fn migrator(&self, trade: Trade) -> Option<u16> {

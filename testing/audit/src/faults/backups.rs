@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Running, Testbed};
 
+use super::minorities::Site;
 use super::{LINGER, instances, sleep_up_to};
 use crate::clients::Crowd;
 use crate::record::{Backup, Moment};
@@ -44,6 +45,8 @@ pub(super) enum Choice {
     Time(SystemTime),
     /// Nothing: this cluster is promoted instead.
     Standby(Box<Testbed>),
+    /// Or this is opened.
+    Site(Box<Site>),
 }
 
 fn next_path(stage: &Stage) -> PathBuf {
@@ -233,6 +236,7 @@ pub fn follow_through_failures(stage: &mut Stage) {
     let cluster = stage.cluster;
     let standby = cluster.create_standby(Options { instances: 2, disks: 4, ..Options::default() });
     let first = standby.start_standby_command("follow", cluster);
+    stage.await_flushes_side_by_side();
     catch_up(stage);
     standby.restart(Process::Instance(1));
     instances::kill_with_redo_unwritten(stage, stage.hub());
@@ -299,6 +303,7 @@ impl Taken {
                 standby.succeed(["standby", "promote", "--accept-loss"]);
                 return Backup { is_instant: false, ..self.read(standby, maker) };
             }
+            Choice::Site(ref site) => return self.read(site.open(), maker),
             Choice::Number(number) => format!("--number={number}"),
             Choice::Time(time) => format!("--to-time={}", humantime::format_rfc3339_micros(time)),
         };
@@ -319,7 +324,10 @@ impl Taken {
 
     fn read(&self, cluster: &Testbed, maker: &Crowd) -> Backup {
         cluster.succeed(["check"]);
-        let (target, _) = crate::reach(&Directory::new(cluster.directory())).expect("a directory");
+        let (mut target, _) =
+            crate::reach(&Directory::new(cluster.directory())).expect("a directory");
+        let mut running = cluster.instances().into_iter().map(|it| cluster.pid(it).is_some());
+        target.hosts.retain(|_| running.next() == Some(true));
         let record = maker.read_copy(target).expect("a target");
         assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
         let Range { start: began, end: ended } = self.span;

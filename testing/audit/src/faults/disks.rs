@@ -44,7 +44,7 @@ fn image_path(stage: &Stage, disk: u16) -> PathBuf {
     stage.cluster.disk_path(disk).with_extension("old")
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     let copied = Command::new("cp").arg("--sparse=always").args([from, to]).status();
     assert!(copied.is_ok_and(|status| status.success()), "{from:?} cannot be copied");
 }

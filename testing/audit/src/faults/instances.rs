@@ -25,7 +25,7 @@ pub fn relaunch(stage: &mut Stage, victims: &[u16]) {
     processes(victims).into_iter().for_each(|victim| stage.cluster.launch(victim));
 }
 
-fn heal(stage: &mut Stage, victims: &[u16]) {
+pub fn heal(stage: &mut Stage, victims: &[u16]) {
     outlast(stage, victims);
     stage.cluster.heal();
 }

@@ -75,7 +75,8 @@ pub fn outgrow_snapshot_memory(stage: &mut Stage) {
     while dwell < conclave_testbed::PATIENCE / 4 {
         dwell += Duration::from_secs(4);
         stage.plan(&[]);
-        let outcome = stage.crowd.report_slowly(stage.any_but(&[]), dwell);
+        let outcome =
+            stage.crowd.in_a_rush(|| stage.crowd.report_slowly(stage.any_but(&[]), dwell));
         stage.repair();
         if outcome == Outcome::Committed
             && stage.has_reached("snapshot: before-images were spilled")

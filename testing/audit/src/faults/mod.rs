@@ -3,6 +3,7 @@
 
 mod age;
 mod backups;
+mod chains;
 mod damage;
 mod disks;
 mod drains;
@@ -13,6 +14,7 @@ mod logs;
 mod lone_copy;
 mod machines;
 mod migrations;
+mod minorities;
 mod office;
 mod reshaping;
 mod runs;
@@ -51,6 +53,8 @@ pub enum Fault {
     KillHub,
     /// The hub dies, and its heir up to 10 s after it has taken over
     KillHubAndHeir,
+    /// The hub dies four times under long pipelines, with their answers unsent or their redo unwritten
+    KillHubInChains,
     /// Kill a home other than the hub
     KillHome,
     /// Pause one until it has been evicted
@@ -100,6 +104,8 @@ pub enum Fault {
     RollingUpgrade,
     /// Every process is killed into the next release, back, and forward again. One dies as that is finalized
     UpgradeBackAndFinalize,
+    /// Only forward and back, for two releases of one level. Only if named
+    UpgradeAndGoBack,
     /// The hub dies while it drains
     KillWhileDraining,
     /// Another instance dies while the hub drains
@@ -210,6 +216,10 @@ pub enum Fault {
     CutBetweenSites,
     /// The site that only votes is cut off
     CutOffThirdSite,
+    /// Two sites are lost at once, and the last is opened. Their disks return as they were, and then blank
+    OpenLastSite,
+    /// A site is cut off while the others go on. A copy of it is opened after the last fault
+    OpenCutOffSite,
     /// A vote disk is rolled back while everything is down
     OldDiskAtColdStart,
     BlankDiskAtColdStart,
@@ -349,8 +359,14 @@ impl Fault {
     pub const OF_A_MACHINE: &[Self] = &[Self::KillMachine, Self::KillMachineAndLoseWrites];
 
     /// These need a cluster of three sites.
-    pub const OF_A_SITE: &[Self] =
-        &[Self::LoseSite, Self::CutOffSite, Self::CutBetweenSites, Self::CutOffThirdSite];
+    pub const OF_A_SITE: &[Self] = &[
+        Self::LoseSite,
+        Self::CutOffSite,
+        Self::CutBetweenSites,
+        Self::CutOffThirdSite,
+        Self::OpenCutOffSite,
+        Self::OpenLastSite,
+    ];
 
     /// These bring the trades that migrate into their round.
     pub const OF_MIGRATIONS: &[Self] = &[Self::KillInMigrations, Self::PauseInMigrations];
@@ -377,6 +393,7 @@ impl Fault {
             Self::KillControl => instances::kill(stage, &[control]),
             Self::KillHub => instances::kill(stage, &[hub]),
             Self::KillHubAndHeir => instances::kill_with_heir(stage, hub),
+            Self::KillHubInChains => chains::kill_hub(stage),
             Self::KillHome => instances::kill(stage, &[stage.other_home()]),
             Self::PauseHome => instances::pause(stage, &[stage.other_home()]),
             Self::DrainHome => drains::drain(stage, stage.other_home()),
@@ -408,6 +425,10 @@ impl Fault {
             Self::RollingRestart => drains::restart_in_turn(stage),
             Self::RollingUpgrade => drains::upgrade_in_turn(stage),
             Self::UpgradeBackAndFinalize => upgrades::roll_and_finalize(stage),
+            Self::UpgradeAndGoBack => {
+                upgrades::roll_forward_and_back(stage);
+                stage.repair();
+            }
             Self::KillWhileDraining => drains::kill_leaver(stage, hub),
             Self::KillHeirWhileDraining => drains::kill_heir(stage, hub),
             Self::RemoveInstance => drains::remove(stage, hub),
@@ -468,6 +489,8 @@ impl Fault {
             Self::CutOffSite => sites::cut_off(stage),
             Self::CutBetweenSites => sites::cut_between(stage),
             Self::CutOffThirdSite => sites::cut_off_the_third(stage),
+            Self::OpenLastSite => minorities::open_the_last(stage),
+            Self::OpenCutOffSite => minorities::copy_one_that_is_cut_off(stage),
             Self::KillMachine => machines::kill(stage),
             Self::KillMachineAndLoseWrites => machines::kill_and_lose_writes(stage),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),

@@ -11,28 +11,33 @@ use crate::stage::{Stage, any, processes};
 /// Short, so that votes leave a lost site and come back within one fault.
 pub const VOTE_PATIENCE_SECONDS: u32 = 1;
 
-const STALL_BOUND_SECONDS: u64 = 10;
+pub(super) const STALL_BOUND_SECONDS: u64 = 10;
 
 /// Half of each round trip.
 const DISTANCES_MS: [(u16, u16, u64); 3] = [(1, 2, 1), (1, 3, 15), (2, 3, 15)];
 
-fn instances_at(stage: &Stage, site: u16) -> Vec<u16> {
+pub(super) fn instances_at(stage: &Stage, site: u16) -> Vec<u16> {
     let all = stage.cluster.config().instances.into_iter();
     all.filter(|it| it.site == Some(site)).map(|it| it.id.0).collect()
 }
 
-fn all_at(stage: &Stage, site: u16) -> Vec<Process> {
-    let disks = stage.cluster.config().disks.into_iter().filter(|it| it.site == Some(site));
-    disks.map(|it| Process::Disk(it.id.0)).chain(processes(&instances_at(stage, site))).collect()
+pub(super) fn disks_at(stage: &Stage, site: u16) -> Vec<u16> {
+    let all = stage.cluster.config().disks.into_iter();
+    all.filter(|it| it.site == Some(site)).map(|it| it.id.0).collect()
 }
 
-fn site_of_hub_or_control(stage: &Stage) -> u16 {
+pub(super) fn all_at(stage: &Stage, site: u16) -> Vec<Process> {
+    let disks = disks_at(stage, site).into_iter().map(Process::Disk);
+    disks.chain(processes(&instances_at(stage, site))).collect()
+}
+
+pub(super) fn site_of_hub_or_control(stage: &Stage) -> u16 {
     let instance = any(&[stage.hub(), stage.hub(), stage.control()]);
     (1..=2).find(|&site| instances_at(stage, site).contains(&instance)).expect("it has a site")
 }
 
 /// Sets the distances, and waits until `status` says that any site can be lost.
-fn settle(stage: &Stage) {
+pub(super) fn settle(stage: &Stage) {
     for (one, other, milliseconds) in DISTANCES_MS {
         for (from, to) in [(one, other), (other, one)] {
             let (senders, delay) = (all_at(stage, from), Duration::from_millis(milliseconds));
@@ -47,7 +52,7 @@ fn settle(stage: &Stage) {
     sleep(LINGER);
 }
 
-fn isolate(stage: &Stage, site: u16) {
+pub(super) fn isolate(stage: &Stage, site: u16) {
     let others = (1..=3).filter(|&other| other != site).flat_map(|other| all_at(stage, other));
     stage.cluster.partition(&all_at(stage, site), &Vec::from_iter(others));
 }
@@ -93,7 +98,7 @@ pub fn cut_off_the_third(stage: &mut Stage) {
     heal(stage);
 }
 
-fn heal(stage: &mut Stage) {
+pub(super) fn heal(stage: &mut Stage) {
     sleep(LINGER);
     stage.repair();
     stage.cluster.heal();

@@ -10,13 +10,17 @@ use crate::stage::Stage;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
+pub fn roll_forward_and_back(stage: &mut Stage) {
+    stage.cluster.upgrade();
+    roll(stage);
+    stage.cluster.downgrade();
+    roll(stage);
+}
+
 pub fn roll_and_finalize(stage: &mut Stage) {
     let cluster = stage.cluster;
     let level = cluster.status().level;
-    cluster.upgrade();
-    roll(stage);
-    cluster.downgrade();
-    roll(stage);
+    roll_forward_and_back(stage);
     cluster.upgrade();
     assert_eq!(cluster.run(FINALIZE, &[]).status.code(), Some(1), "it was finalized too soon");
     roll(stage);

@@ -5,7 +5,9 @@ mod books;
 mod excuses;
 #[cfg(test)]
 mod fixture;
+mod hearings;
 mod history;
+mod instalments;
 mod lists;
 mod locks;
 mod office;
@@ -35,6 +37,8 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     locks::check(record, &mut findings);
     rivals::check(record, &mut findings);
     trades::check(record, &mut findings);
+    hearings::check(record, &mut findings);
+    instalments::check(record, &mut findings);
     backups::check(record, &mut findings);
     service::check(record, faults, &mut findings);
     service::check_amount_of_work(record, &mut findings);

@@ -128,8 +128,8 @@ impl Stall {
             payments: longest(payments, Moment::ZERO..repaired),
             own_rows: longest(own_rows, Moment::ZERO..repaired),
             during_return: longest(payments, repaired..whole),
-            answer: answers.clone().map(|it| it.answered - it.sent).max(),
-            late: answers.filter(|it| it.answered - it.sent > ANSWER_BOUND).cloned().collect(),
+            answer: answers.clone().map(|it| it.longest_wait).max(),
+            late: answers.filter(|it| it.longest_wait > ANSWER_BOUND).cloned().collect(),
             refusal: refusals.map(|it| it.answered - began).min(),
             rejoin: victims.iter().filter_map(back).max(),
         }

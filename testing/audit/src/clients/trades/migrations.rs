@@ -109,9 +109,10 @@ async fn migrate(mut client: Client) {
             }
             _ => ("add a function", "SELECT 1".into()),
         };
-        let errand = long_errand(Trade::Migrations, what, Due::SuccessOrConflict);
+        let (form, due) =
+            any_of(&[(Form::Message, Due::Success), (Form::Interactive, Due::SuccessOrConflict)]);
+        let errand = long_errand(Trade::Migrations, what, due);
         let sql = format!("{sql}; {add_function}; SELECT pg_sleep(0.1)");
-        let form = any_of(&[Form::Message, Form::Interactive]);
         let request = request(form, &Vec::from_iter(sql.split("; ")));
         client.migrate(Errand { ticket: Some(ticket), ..errand }, request).await;
         client.move_on();
@@ -121,7 +122,7 @@ async fn migrate(mut client: Client) {
 /// The new column writes the table anew, and its indexes must still show the transaction's own row.
 async fn number_rows(client: &mut Client) {
     let ticket = client.next_ticket();
-    let errand = long_errand(Trade::Migrations, "add a serial column", Due::SuccessOrConflict);
+    let errand = long_errand(Trade::Migrations, "add a serial column", Due::Success);
     let sql = format!(
         "ALTER TABLE audit_migrated DROP COLUMN IF EXISTS number; \
          INSERT INTO audit_migrated (ticket, amount) VALUES ({ticket}, 0); \

@@ -1,9 +1,11 @@
 //! Applications other than the ledger. Each has tables of its own, and says what must be true of
 //! them at the end, whichever of its requests took effect.
 
+mod bulletins;
 mod closings;
 mod cursors;
 mod followers;
+mod instalments;
 mod intruders;
 mod migrations;
 mod moves;
@@ -68,6 +70,8 @@ fn charter(trade: Trade) -> Charter {
         Trade::Registers => closings::REGISTERS,
         Trade::Retirements => retirements::RETIREMENTS,
         Trade::Followers => followers::FOLLOWERS,
+        Trade::Bulletins => bulletins::BULLETINS,
+        Trade::Instalments => instalments::INSTALMENTS,
         Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",
@@ -99,6 +103,11 @@ pub async fn read_back(client: &mut Client, remains: &mut Remains) -> Result<()>
             if only_row(&count) != Some([0]) {
                 client.crowd.object(trade.claim(), format!("{trade:?}: {flaw}: {count:?}"));
             }
+        }
+        match trade {
+            Trade::Bulletins => bulletins::read_back(client, remains).await?,
+            Trade::Instalments => instalments::read_back(client, remains).await?,
+            _ => {}
         }
         let Some(query) = tickets else { continue };
         for row in select(client, query).await? {
