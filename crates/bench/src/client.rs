@@ -193,13 +193,13 @@ impl Connection {
         if self.in_transaction { self.run("ROLLBACK", |_| ()).await } else { Ok(()) }
     }
 
-    /// Runs `COPY table FROM STDIN` with the text that `fill` appends, until it appends none.
+    /// Runs `COPY table FROM STDIN` with the binary data that `fill` appends, until it appends none.
     pub async fn copy_in(
         &mut self,
         table: &str,
         mut fill: impl FnMut(&mut Vec<u8>),
     ) -> Result<(), Failure> {
-        self.query(|body| body.extend(format!("COPY {table} FROM STDIN").bytes()));
+        self.query(|body| body.extend(format!("COPY {table} FROM STDIN (FORMAT binary)").bytes()));
         self.flush().await?;
         loop {
             match self.receive().await? {

@@ -17,17 +17,23 @@ use anyhow::{Result, ensure};
 use futures::future::{try_join, try_join_all};
 
 use crate::Bench;
-use crate::calendar::put_time;
+use crate::calendar::booked_at;
+use crate::client::Integer::{self, Big, Int};
+use crate::ledger::Ledger;
 use crate::load::{copy, put};
-use crate::workload::{BANKS, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, Workload};
+use crate::workload::{
+    BANKS, HISTORY_PERIOD, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, Workload,
+};
 
 /// The rows that are sorted at a time: 2 GiB.
 const PASS_ROWS: u64 = 1 << 28;
 /// The last age is not divided further.
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
-/// A pass has a slice for each connection, within these sizes.
-const SLICE_ROWS: Range<usize> = 1 << 19..1 << 21;
+/// A pass has a slice for each connection, within these sizes. Their commits take turns.
+const SLICE_ROWS: Range<usize> = 1 << 19..1 << 23;
+/// Of one machine, and of all together.
 const CONNECTIONS_PER_HOST: usize = 3;
+const ALL_CONNECTIONS_PER_HOST: usize = 8;
 /// Loads into a table that is still small take turns. So these rows go first, by themselves.
 const FIRST_SLICE_ROWS: usize = 1 << 14;
 /// Each has a sum for every account.
@@ -63,19 +69,11 @@ impl Item {
         workload.transfer(Serial::of_history(self.sequence()))
     }
 
-    fn transfer_row(self, workload: Workload) -> Row {
-        let [bank, reference, payer, payee, amount] = self.transfer(workload).columns();
-        [bank, reference, payer, payee, amount, 0, self.sequence() as i64]
-    }
-
     /// For an entry, whose rank is its account.
     fn gain(self, transfer: Transfer) -> i64 {
         if transfer.payer as u64 == self.rank() { -transfer.amount } else { transfer.amount }
     }
 }
-
-/// Five or six columns, and at the end the transfer's sequence.
-type Row = [i64; 7];
 
 /// What some entries of one account add up to.
 #[derive(Clone, Copy, Default)]
@@ -126,6 +124,47 @@ impl Table {
         };
         ranks.into_iter().take(self.rows_per_transfer()).map(|rank| rank as u64)
     }
+
+    /// Adds the rows among `ranks` of the first of these `sequences`, and of those that repeat it.
+    fn find(
+        self,
+        workload: Workload,
+        sequences: Range<u64>,
+        ranks: &Range<u64>,
+        items: &mut Vec<Item>,
+    ) {
+        let original = workload.transfer(Serial::of_history(sequences.start));
+        let varying = if self == Self::Transfers { REFERENCE_RANK_BITS } else { 0 };
+        let near = ranks.start >> varying..=ranks.end >> varying;
+        if !self.ranks(original).any(|rank| near.contains(&(rank >> varying))) {
+            return;
+        }
+        for sequence in sequences.step_by(HISTORY_PERIOD as usize) {
+            let reference = Serial::of_history(sequence).reference();
+            let all = self.ranks(Transfer { reference, ..original });
+            items.extend(all.filter(|it| ranks.contains(it)).map(|it| Item::new(it, sequence)));
+        }
+    }
+
+    fn columns(self) -> (&'static str, &'static str, &'static [Integer]) {
+        match self {
+            Self::Transfers => {
+                ("transfers", "bank, reference, payer, payee, amount", &[Int, Big, Big, Big, Big])
+            }
+            Self::Entries => (
+                "entries",
+                "account, number, bank, reference, amount, balance",
+                &[Big, Big, Int, Big, Big, Big],
+            ),
+        }
+    }
+
+    fn ledger_of(self, item: Item, workload: Workload) -> Ledger {
+        match self {
+            Self::Transfers => workload.ledger_of_bank((item.rank() >> REFERENCE_RANK_BITS) as i64),
+            Self::Entries => workload.ledger_of_account(item.rank() as i64),
+        }
+    }
 }
 
 impl Bench {
@@ -154,11 +193,13 @@ impl Bench {
         let sum_some = |first| {
             self.on_thread(move |bench| async move {
                 let mut sums = vec![(0, 0); bench.workload.accounts as usize];
-                for sequence in (first..bench.history).step_by(SUMMING_THREADS) {
+                for sequence in (first..bench.history.min(HISTORY_PERIOD)).step_by(SUMMING_THREADS)
+                {
+                    let times = (bench.history - sequence).div_ceil(HISTORY_PERIOD) as i64;
                     let transfer = bench.workload.transfer(Serial::of_history(sequence));
                     for (account, gain) in transfer.postings() {
                         let sum = &mut sums[account as usize - 1];
-                        *sum = (sum.0 + gain, sum.1 + 1);
+                        *sum = (sum.0 + gain * times, sum.1 + times);
                     }
                 }
                 Ok(sums)
@@ -194,10 +235,9 @@ impl Bench {
             let (ranks, age) = (ranks.clone(), age.clone());
             self.on_thread(move |bench| async move {
                 let mut run = Vec::new();
-                for sequence in (age.start + first as u64..age.end).step_by(threads) {
-                    let transfer = bench.workload.transfer(Serial::of_history(sequence));
-                    let wanted = table.ranks(transfer).filter(|rank| ranks.contains(rank));
-                    run.extend(wanted.map(|rank| Item::new(rank, sequence)));
+                let end = age.end.min(age.start + HISTORY_PERIOD);
+                for sequence in (age.start + first as u64..end).step_by(threads) {
+                    table.find(bench.workload, sequence..age.end, &ranks, &mut run);
                 }
                 run.sort_unstable();
                 Ok(run)
@@ -216,7 +256,9 @@ impl Bench {
     }
 
     fn loading_connections(&self) -> usize {
-        self.dialer.target.hosts.len() * CONNECTIONS_PER_HOST
+        let hosts = self.dialer.target.hosts.len();
+        let share = (hosts * ALL_CONNECTIONS_PER_HOST).div_ceil(self.options.share.count as usize);
+        share.min(hosts * CONNECTIONS_PER_HOST)
     }
 
     async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
@@ -234,7 +276,8 @@ impl Bench {
         let (alone, count) = (usize::from(pass.is_first), openings.len());
         send_some(0, &Arc::default(), alone).await?;
         let (next, connections) = (Arc::new(alone.into()), self.loading_connections().min(count));
-        try_join_all((0..connections).map(|it| send_some(it, &next, count))).await.map(drop)
+        let first = self.options.share.number as usize * connections;
+        try_join_all((0..connections).map(|it| send_some(first + it, &next, count))).await.map(drop)
     }
 
     async fn send_slices(
@@ -245,33 +288,32 @@ impl Bench {
         openings: &[Sum],
         books: &Books,
     ) -> Result<()> {
-        let (table, names, columns) = match pass.table {
-            Table::Transfers => ("transfers", "bank, reference, payer, payee, amount", 5),
-            Table::Entries => ("entries", "account, number, bank, reference, amount, balance", 6),
-        };
-        let names = format!(" ({names}{})", if self.options.dated { ", booked_at" } else { "" });
+        let ((table, names, kinds), workload) = (pass.table.columns(), self.workload);
+        let time = if self.options.dated { ", booked_at" } else { "" };
+        let columns = kinds.len() + usize::from(self.options.dated);
         let mut connection = self.connect(instance).await?;
         for slice in slices {
             let mut account = (pass.cuts[slice].rank(), openings[slice]);
-            let mut rows =
-                Vec::from_iter(pass.slice(slice).into_iter().map(|it| match pass.table {
-                    Table::Transfers => it.transfer_row(self.workload),
-                    Table::Entries => books.enter(it, self.workload, &mut account),
-                }));
-            rows.sort_unstable();
-            let write = |row @ [.., sequence]: Row, text: &mut Vec<u8>| {
-                put(text, &row[..columns]);
+            let mut write = |item: Item, data: &mut Vec<u8>| {
+                let row: &[i64] = match pass.table {
+                    Table::Transfers => &item.transfer(workload).columns(),
+                    Table::Entries => &books.enter(item, workload, &mut account),
+                };
+                kinds.iter().zip(row).for_each(|(&kind, &number)| put(data, kind, number));
                 if self.options.dated {
-                    put_time(text, sequence as u64, self.history);
+                    put(data, Big, booked_at(item.sequence(), self.history));
                 }
             };
-            let ledger = |row: &Row| match pass.table {
-                Table::Transfers => self.workload.ledger_of_bank(row[0]),
-                Table::Entries => self.workload.ledger_of_account(row[0]),
-            };
-            for rows in Vec::from_iter(rows.chunk_by(|a, b| ledger(a) == ledger(b))) {
-                let table = format!("{table}{}{names}", ledger(&rows[0]));
-                copy(&mut connection, &table, rows.iter().copied(), &books.rows, write).await?;
+            let items = pass.slice(slice);
+            let mut rest = &items[..];
+            while let Some(&first) = rest.first() {
+                let ledger = pass.table.ledger_of(first, workload);
+                let count =
+                    rest.partition_point(|&it| pass.table.ledger_of(it, workload) == ledger);
+                let (target, rows) =
+                    (format!("{table}{ledger} ({names}{time})"), rest[..count].iter().copied());
+                copy(&mut connection, (&target, columns), rows, &books.rows, &mut write).await?;
+                rest = &rest[count..];
             }
         }
         Ok(())
@@ -308,6 +350,11 @@ impl Pass {
         let parts = self.runs.iter().flat_map(|run| Self::between(run, from, to));
         let mut items: Vec<Item> = parts.copied().collect();
         items.sort();
+        if self.table == Table::Transfers {
+            for ties in items.chunk_by_mut(|a, b| a.rank() == b.rank()) {
+                ties.sort_unstable_by_key(|it| Serial::of_history(it.sequence()).reference());
+            }
+        }
         items
     }
 
@@ -332,7 +379,7 @@ impl Pass {
 
 impl Books {
     /// Makes an entry's row, given the account of the entry before it and the sum up to there.
-    fn enter(&self, item: Item, workload: Workload, (account, sum): &mut (u64, Sum)) -> Row {
+    fn enter(&self, item: Item, workload: Workload, (account, sum): &mut (u64, Sum)) -> [i64; 6] {
         if item.rank() != *account {
             (*account, *sum) = (item.rank(), Sum::default());
         }
@@ -344,7 +391,34 @@ impl Books {
         total_count.fetch_add(1, Relaxed);
         let earlier = self.earlier[*account as usize - 1];
         let balance = OPENING_BALANCE + earlier.gain + sum.gain;
-        let number = earlier.count + sum.count;
-        [*account as i64, number, bank, reference, gain, balance, item.sequence() as i64]
+        [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Case;
+    use crate::share::Share;
+
+    #[test]
+    fn one_period_gives_every_share_all_its_rows_of_a_longer_history() {
+        let (workload, age) = (Workload::new(Case::Banks, 1000), 77..HISTORY_PERIOD * 5 / 2);
+        for table in [Table::Transfers, Table::Entries] {
+            let (mut all, mut found) = (Vec::new(), Vec::new());
+            for sequence in age.clone() {
+                let ranks = table.ranks(workload.transfer(Serial::of_history(sequence)));
+                all.extend(ranks.map(|rank| Item::new(rank, sequence)));
+            }
+            for share in Share::ALL.divided(7) {
+                let ranks = share.of(0..table.rank_count(workload) as i64);
+                let ranks = ranks.start as u64..ranks.end as u64;
+                for first in age.start..age.start + HISTORY_PERIOD {
+                    table.find(workload, first..age.end, &ranks, &mut found);
+                }
+            }
+            [&mut all, &mut found].into_iter().for_each(|it| it.sort_unstable());
+            assert!(all == found);
+        }
     }
 }

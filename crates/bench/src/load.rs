@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 
 use crate::calendar::RETENTION;
 use crate::client::Connection;
+use crate::client::Integer::{self, Big, Int};
 use crate::share::Share;
 use crate::workload::Workload;
 use crate::{Bench, Case};
@@ -20,6 +21,8 @@ const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS po
 const UNDEFINED_TABLE: &str = "42P01";
 const DUPLICATE_TABLE: &str = "42P07";
 const CHUNK_BYTES: usize = 64 << 10;
+const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+const COPY_TRAILER: &[u8] = b"\xff\xff";
 
 /// What was loaded.
 #[derive(Clone, Copy, Debug)]
@@ -150,21 +153,28 @@ async fn copy_accounts(
     let (ledgers, mut numbered) = (workload.ledgers(), (1..).zip(accounts.iter().copied()));
     let each = accounts.len() / ledgers.len();
     for ledger in ledgers {
-        let write = |(id, (balance, entries)), text: &mut Vec<u8>| {
-            put(text, &[id]);
-            text.extend(b"holder ");
-            put(text, &[id, balance, entries]);
+        let write = |(id, (balance, entries)), data: &mut Vec<u8>| {
+            put(data, Big, id);
+            put_bytes(data, format!("holder {id}").as_bytes());
+            put(data, Big, balance);
+            put(data, Big, entries);
         };
-        copy(connection, &format!("accounts{ledger}"), numbered.by_ref().take(each), rows, write)
-            .await?;
+        copy(
+            connection,
+            (&format!("accounts{ledger}"), 4),
+            numbered.by_ref().take(each),
+            rows,
+            write,
+        )
+        .await?;
     }
     Ok(())
 }
 
-/// Copies a row for each item. `write` ends every column with a tab, the last one too.
+/// Copies a row for each item. `write` puts so many `columns`.
 pub(crate) async fn copy<T>(
     connection: &mut Connection,
-    table: &str,
+    (table, columns): (&str, usize),
     items: impl Iterator<Item = T>,
     rows: &AtomicU64,
     mut write: impl FnMut(T, &mut Vec<u8>),
@@ -173,24 +183,35 @@ pub(crate) async fn copy<T>(
     if items.peek().is_none() {
         return Ok(());
     }
-    let fill = |text: &mut Vec<u8>| {
+    let (mut header, mut trailer) = (COPY_HEADER, COPY_TRAILER);
+    let fill = |data: &mut Vec<u8>| {
+        data.extend(std::mem::take(&mut header));
         let mut count = 0;
-        while text.len() < CHUNK_BYTES
+        while data.len() < CHUNK_BYTES
             && let Some(item) = items.next()
         {
-            write(item, text);
-            text.pop();
-            text.push(b'\n');
+            data.extend((columns as i16).to_be_bytes());
+            write(item, data);
             count += 1;
+        }
+        if count == 0 {
+            data.extend(std::mem::take(&mut trailer));
         }
         rows.fetch_add(count, Relaxed);
     };
     connection.copy_in(table, fill).await.with_context(|| format!("cannot load {table}"))
 }
 
-pub(crate) fn put(text: &mut Vec<u8>, numbers: &[i64]) {
-    for &number in numbers {
-        text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
-        text.push(b'\t');
+#[inline]
+pub(crate) fn put(data: &mut Vec<u8>, kind: Integer, number: i64) {
+    match kind {
+        Int => put_bytes(data, &(number as i32).to_be_bytes()),
+        Big => put_bytes(data, &number.to_be_bytes()),
     }
+}
+
+#[inline]
+fn put_bytes(data: &mut Vec<u8>, column: &[u8]) {
+    data.extend((column.len() as i32).to_be_bytes());
+    data.extend_from_slice(column);
 }

@@ -28,6 +28,10 @@ const TENANT_DRIFT_APART: f64 = 4e6;
 /// Scatters the large tenants among the small ones. It is coprime to their number.
 const TENANT_STRIDE: u64 = 27;
 
+/// A longer history has the same banks, accounts and amounts again, under new references. So whoever loads a
+/// range of its keys need not make up all of it.
+pub(crate) const HISTORY_PERIOD: u64 = if cfg!(test) { 1 << 18 } else { 1 << 27 };
+
 pub(crate) const SEQUENCE_BITS: u32 = 34;
 const WORKER_BITS: u32 = 8;
 const REFERENCE_BITS: u32 = 62;
@@ -48,7 +52,7 @@ impl Serial {
         Self { series: 0, worker: 0, sequence }
     }
 
-    fn reference(self) -> i64 {
+    pub fn reference(self) -> i64 {
         assert!(self.sequence >> SEQUENCE_BITS == 0 && self.series < SERIES_COUNT);
         let source = self.series << WORKER_BITS | u64::from(self.worker);
         scramble(source << SEQUENCE_BITS | self.sequence, REFERENCE_BITS, ROUNDS) as i64
@@ -175,8 +179,12 @@ impl Workload {
 
     pub fn transfer(&self, serial: Serial) -> Transfer {
         let reference = serial.reference();
-        let random = &mut SmallRng::seed_from_u64(reference as u64);
         let is_past = serial == Serial::of_history(serial.sequence);
+        if is_past && serial.sequence >= HISTORY_PERIOD {
+            let original = self.transfer(Serial::of_history(serial.sequence % HISTORY_PERIOD));
+            return Transfer { reference, ..original };
+        }
+        let random = &mut SmallRng::seed_from_u64(reference as u64);
         let traffic = if is_past { Traffic::default() } else { self.traffic };
         let shift = if is_past { 0 } else { self.shift(serial.sequence) };
         let (each, tenants) = (self.accounts_per_tenant(), i64::from(self.case.tenants()));
