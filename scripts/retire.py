@@ -27,10 +27,13 @@ from stream import Cluster, processor_seconds
 
 SPANS, DAYS = 4, 40
 SPACE_LIMIT, GROWTH_LIMIT = 1.15, 1.1
-BOOKS = """SELECT (SELECT sum(balance) - count(*) * 1000000000000 FROM accounts), (SELECT sum(entries) FROM accounts),
+# A payment is dated when it begins, and numbered when it commits. So for this long after the horizon, the numbers may have gaps.
+EDGE_SECONDS = 5
+BOOKS = """WITH recent AS (SELECT account, min(number) AS oldest FROM entries WHERE booked_at >= '{}' GROUP BY account)
+    SELECT (SELECT sum(balance) - count(*) * 1000000000000 FROM accounts), (SELECT sum(entries) FROM accounts),
     (SELECT count(*) FROM transfers), (SELECT count(*) FROM entries), (SELECT sum(amount) FROM entries),
-    (SELECT count(*) FROM (SELECT account, count(*) AS kept, min(number) AS oldest, max(number) AS newest FROM entries GROUP BY account) e
-        JOIN accounts ON id = account WHERE newest <> entries OR kept <> newest - oldest + 1)"""
+    (SELECT sum(entries - oldest + 1) FROM recent JOIN accounts ON id = account)
+        - (SELECT count(*) FROM entries JOIN recent USING (account) WHERE number >= oldest)"""
 
 
 @dataclass
@@ -121,18 +124,18 @@ def judge_spans(days: list[Day], span: int, timeline: Any) -> bool:
     return most <= SPACE_LIMIT and all(costs[-1][it] <= GROWTH_LIMIT * costs[-2][it] for it in ("reads", "microseconds"))
 
 
-def judge_books(cluster: Cluster, report: Any, horizon: float) -> bool:
+def judge_books(cluster: Cluster, report: Any, began: int, horizon: float) -> bool:
     """`horizon` is in seconds from the start."""
-    surplus, posted, transfers, entries, gain, with_gaps = map(int, sql(cluster, BOOKS)[0].split("|"))
+    edge = datetime.fromtimestamp(began + horizon + EDGE_SECONDS, UTC)
+    surplus, posted, transfers, entries, gain, missing = map(int, sql(cluster, BOOKS.format(edge))[0].split("|"))
     fates = Counter[str]()
     for fate, count in (it for journal in report["acknowledgements"] for it in journal["fates"]):
         fates[fate] += count
-    # These were sent after the horizon's time, with a second to spare for the bench's start.
-    kept = sum(it["settled"] for it in report["run"]["timeline"] if it["second"] - it["max_ms"] / 1000 > horizon + 1)
+    kept = sum(it["settled"] for it in report["run"]["timeline"] if it["second"] > horizon + EDGE_SECONDS)
     print(f"{fates['settled']:,} payments were acknowledged, {posted // 2:,} booked and {transfers:,} kept, of at least {kept:,}")
     is_whole = 0 <= posted - 2 * fates["settled"] <= 2 * fates["unknown"] and transfers >= kept and entries == 2 * transfers
-    is_right = is_whole and (surplus, gain, with_gaps) == (0, 0, 0)
-    print("The books are", "right." if is_right else f"WRONG: {surplus=} {entries=} {gain=} {with_gaps=}.")
+    is_right = is_whole and (surplus, gain, missing) == (0, 0, 0)
+    print("The books are", "right." if is_right else f"WRONG: {surplus=} {entries=} {gain=} {missing=}.")
     print(cluster.ask("check").splitlines()[-1])
     return is_right
 
@@ -151,7 +154,7 @@ def play(flags: argparse.Namespace, cluster: Cluster) -> bool:
     report = json.loads(result.read_text())
     is_flat = judge_spans(days, flags.span, report["run"]["timeline"])
     print("payments: p99 {p99_ms:.0f} ms, the longest {max_ms:.0f} ms".format(**report["run"]["latency"]), flush=True)
-    return judge_books(cluster, report, days[-1].second - flags.span) and is_flat
+    return judge_books(cluster, report, began, days[-1].second - flags.span) and is_flat
 
 
 def main() -> None:
