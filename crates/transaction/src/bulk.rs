@@ -362,7 +362,8 @@ impl Output {
 
 impl Files {
     fn push(&mut self, store: &Store, key: &[u8], stored: &[u8]) {
-        let expected = store.settings().run_bytes / 4;
+        // Each step by which a file grows waits its turn at the control node, with those of all other loads.
+        let expected = store.settings().run_bytes / if self.written.is_empty() { 4 } else { 1 };
         let start = || store.writer(self.prefixer.clone(), expected).for_purpose(self.purpose);
         self.writer.get_or_insert_with(start).push(key, unless_tombstone(stored));
     }
