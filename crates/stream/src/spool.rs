@@ -11,6 +11,7 @@ use conclave_runs::RunId;
 use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, File, Options, Priority};
 use conclave_types::BLOCK_SIZE;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
@@ -19,8 +20,10 @@ use crate::{Break, Link, Result, Segment, for_now};
 
 const PREFIX: &str = "db/stream/spool-";
 
-/// The least that is read at a time, and the most that is written, since redo may have to wait behind it.
+/// The least that is read at a time, and the most that is written in one piece.
 const PIECE_BYTES: usize = 256 << 10;
+/// Redo may have to wait behind these. But the collector waits for them too, so they hold a usual segment.
+const PIECES_AT_ONCE: usize = 4;
 
 /// No more segments are added to an answer that has this much.
 const DELIVERY_BYTES: usize = 8 << 20;
@@ -109,11 +112,13 @@ impl Opening {
 
 async fn write(file: &File, offset: u64, frame: &Frame) -> Result<()> {
     let blocks = frame.padded();
-    for start in (0..blocks.len()).step_by(PIECE_BYTES) {
+    let write = |start: usize| {
         let piece = blocks.slice(start..blocks.len().min(start + PIECE_BYTES));
-        file.write(offset + start as u64, piece, Priority::Read).await.map_err(for_now)?;
-    }
-    Ok(())
+        file.write(offset + start as u64, piece, Priority::Read)
+    };
+    let writes = stream::iter((0..blocks.len()).step_by(PIECE_BYTES)).map(write);
+    let outcomes: Vec<_> = writes.buffer_unordered(PIECES_AT_ONCE).collect().await;
+    outcomes.into_iter().collect::<Result<(), _>>().map_err(for_now)
 }
 
 /// Where a frame begins.
@@ -247,6 +252,8 @@ pub(crate) async fn read(
 
 #[cfg(test)]
 mod tests {
+    use conclave_simulator::DeviceSpeed;
+
     use super::*;
 
     #[test]
@@ -260,6 +267,25 @@ mod tests {
             crate::segment::tests::hex(Frame::seal(&opening, &[]).bytes()),
             "0e000000fdea43575b992df6014d00000000000000010203041e"
         );
+    }
+
+    #[test]
+    fn a_full_segment_waits_for_the_disks_once() {
+        use conclave_transaction::{Settings, testing};
+        conclave_simulator::simulate(0..4, |world| async move {
+            let latency = std::time::Duration::from_millis(100);
+            let cluster = testing::start(&world, 1, Settings::small(), |_, it| async { it }).await;
+            let pages = cluster.next_life(1).await.layers.forest().pages().clone();
+            let opening = Opening::default();
+            let appender =
+                Appender::create(pages.group(), (1, 1), &opening, 1 << 20).await.unwrap();
+            let speed = DeviceSpeed { latency: latency..latency * 11 / 10, ..Default::default() };
+            (1..=3).for_each(|disk| cluster.drive(disk).set_speed(speed.clone()));
+            let (frame, began) = (Frame::seal(&vec![1_u8; 1_000_000], &[]), pages.runtime().now());
+            appender.append(&frame).await.unwrap();
+            let took = pages.runtime().now() - began;
+            assert!(took < 3 * latency, "{took:?}");
+        });
     }
 
     #[test]
