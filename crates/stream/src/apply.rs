@@ -22,8 +22,8 @@ use crate::Settings;
 /// The most that one transaction writes.
 const ROWS_PER_COMMIT: usize = 256;
 
-/// A task writes so many transactions' rows.
-const COMMITS_PER_TASK: usize = 64;
+/// A task writes so many transactions' rows, and waits for the leaves of one at a time.
+const COMMITS_PER_TASK: usize = 8;
 
 /// All transactions together want no more than one in so many of the cache's pages.
 const CACHE_PER_LEAF: usize = 8;
