@@ -30,6 +30,7 @@ A loader that wrote runs itself would be a second way into the database, which n
 
 Two things take turns. Each `COPY` commits a new schema version, so slices are now up to 8 million rows, from 2. And the control node changes one file at a time:
 with extents of 8 KiB it made about 25 runs a second, each grown in steps, where the target needs 20. A load's later files are now reserved whole. **Neither gain was measured.**
+**On separate machines the files were the limit, and not the processors:** with 117 disks, each change waits for a stamp on all of them, and 4 to 8 were made in a second. Before the files were reserved whole, that loaded 30 to 60 MB/s.
 
 **Wrong guesses.** Parsing text was a quarter of the instances' profile, but binary rows gained nothing that showed through the noise. They stay, since they spare the bench a calendar.
 And proving later ages' keys new did not get dearer without memory for filters.
