@@ -60,17 +60,21 @@ impl Compactor {
                 let is_mine = |it: &Compaction| {
                     is_rival || share == Some((it.lot() % sharers as u64) as usize)
                 };
+                // Tight disks would soon refuse payments, unless old runs give up space.
+                let levels = match room.is_tight {
+                    true => manifest.levels.clone(),
+                    false => manifest.levels.sparing().await,
+                };
                 if is_rival || share.is_some() {
                     self.retirement.lock().note_dealt(tree);
-                    self.start_next((tree, &manifest.levels), &jobs, room, is_mine);
+                    self.start_next((tree, &levels), &jobs, room, is_mine);
                 }
                 for job in jobs.lock().values().filter(|job| job.tree == tree) {
                     let pressure = Pressure {
                         growth: arrivals.per_second(tree, &self.settings),
-                        depth: manifest.levels.depth(),
-                        merges: manifest.levels.due_compactions().len().clamp(1, sharers),
-                        owed_bytes: self.owed_bytes((tree, &manifest.levels), room)
-                            / sharers as u64,
+                        depth: levels.unspared_depth(),
+                        merges: levels.due_compactions().len().clamp(1, sharers),
+                        owed_bytes: self.owed_bytes((tree, &levels), room) / sharers as u64,
                     };
                     job.pace
                         .set(pressure.pace((job.bytes, job.takes_flushed_runs), &self.settings));
@@ -81,7 +85,11 @@ impl Compactor {
 
     /// What must be merged for the sake of space.
     fn owed_bytes(&self, (tree, levels): (TreeId, &Levels), room: Room) -> u64 {
-        if room.is_tight { levels.bytes() } else { self.retirement.lock().debt_bytes(tree, levels) }
+        match room.is_tight {
+            true => levels.bytes(),
+            false if levels.spares_any() => 0,
+            false => self.retirement.lock().debt_bytes(tree, levels),
+        }
     }
 
     fn start_next(
@@ -101,8 +109,12 @@ impl Compactor {
             }
         };
         let busy = BTreeSet::from_iter(jobs.values().flat_map(|job| &job.inputs).copied());
-        let may =
-            |it: &Compaction| is_mine(it) && has_place(it.takes_flushed_runs()) && it.avoids(&busy);
+        let may = |it: &Compaction| {
+            is_mine(it)
+                && has_place(it.takes_flushed_runs())
+                && it.avoids(&busy)
+                && !it.rewrites_a_spared_run()
+        };
         let Some(compaction) = self.choose((tree, levels), room, may) else { return };
         let (inputs, pace) =
             (Vec::from_iter(compaction.input_ids()), Pace::new(self.settings.least_pace));

@@ -195,6 +195,11 @@ impl Compactor {
         let (coverage, levels) =
             (Coverage { after: manifest.generation(), keys }, &manifest.levels);
         let (rows, mut range) = self.first_rows(levels, &retrieval).await?;
+        if levels.sparing().await.spares_any_in(&range) {
+            self.runtime().probe("retrieval: put off, as it would cost rows a copy");
+            self.runtime().sleep(self.settings.retry_pause).await;
+            return Ok(None);
+        }
         self.mark((tree, coverage.after.next()), &mut range, &retrieval).await?;
         let rows = Rows::from_iter(rows.iter().filter(|(key, _)| range.contains(key)));
         let (prefixer, pace) = ((self.prefixers)(tree).await, Pace::new(PACE));

@@ -30,18 +30,19 @@ pub struct Remnants {
 
 impl Levels {
     pub async fn excise(&self, range: &KeyRange, remnants: &Remnants) -> Result<Excision> {
-        let (mut edit, mut all) = (Edit::default(), Vec::new());
+        let (mut edit, mut cut, mut all) = (Edit::default(), Vec::new(), Vec::new());
         for (rank, run) in self.reaching_into(range) {
             edit.removed.push((rank, run.meta().id));
             let keys = &run.meta().keys;
             if keys.low < range.low || range.high < keys.high {
                 let left = remnants.of(run, range).await?;
                 edit.added.extend(left.iter().map(|it| Listed { rank, meta: it.meta.clone() }));
+                cut.push(run.clone());
                 all.extend(left);
             }
         }
         self.store.stamp(&all).await?;
-        self.store.require_two_copies(&all).await?;
+        self.store.require_as_many_copies((&cut, &all), Purpose::Merging).await?;
         Ok(Excision { range: range.clone(), edit, remnants: all })
     }
 
@@ -89,13 +90,14 @@ impl Remnants {
     /// Makes a run of about the next `bytes` of the scan that are within `range`.
     async fn write(
         &self,
-        run: &Run,
+        run: &Arc<Run>,
         scan: &mut Scan,
         range: &KeyRange,
         bytes: u64,
     ) -> Result<Option<NewRun>> {
         let writer = run.store.writer(self.prefixer.clone(), bytes.min(run.meta().bytes()));
-        let mut writer = writer.paced(self.pace.clone()).for_purpose(Purpose::Merging);
+        let purpose = run.store.purpose_for(std::slice::from_ref(run), Purpose::Merging).await;
+        let mut writer = writer.paced(self.pace.clone()).for_purpose(purpose);
         while !range.is_empty() && scan.rest().overlaps(range) && writer.bytes() < bytes {
             scan.read().await?;
             let mut count = 0;

@@ -63,13 +63,15 @@ pub struct Levels {
     pub(crate) demand: Arc<Demand>,
     /// The merges that are due, once somebody has asked.
     pub(crate) plan: OnceLock<Vec<Merge>>,
+    /// See [`Levels::sparing`].
+    pub(crate) spared: BTreeSet<RunId>,
 }
 
 impl Store {
     /// The runs of a tree that has none yet.
     pub fn no_runs(&self) -> Arc<Levels> {
-        let (runs, layers, lows, bytes, demand, plan) = Default::default();
-        Arc::new(Levels { store: self.clone(), runs, layers, lows, bytes, demand, plan })
+        let (runs, layers, lows, bytes, demand, plan, spared) = Default::default();
+        Arc::new(Levels { store: self.clone(), runs, layers, lows, bytes, demand, plan, spared })
     }
 }
 
@@ -111,7 +113,7 @@ impl Levels {
         let lows = |layer: &Layer| Heads::of(layer.iter().map(|run| &run.meta().keys.low[..]));
         let (lows, plan) = (layers.iter().map(lows).collect(), OnceLock::new());
         let bytes = runs.iter().map(|(_, run)| run.meta().bytes()).sum();
-        Arc::new(Self { store, runs, layers, lows, bytes, demand, plan })
+        Arc::new(Self { store, runs, layers, lows, bytes, demand, plan, spared: BTreeSet::new() })
     }
 
     /// The same tree after `edit`.

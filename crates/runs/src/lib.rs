@@ -12,6 +12,7 @@
 //! | `levels`, `many`, `scan` | looking into all the runs of a tree |
 //! | `stack`, `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
+//! | `spare` | leaving old runs their second copy while no pair of disks is whole |
 //! | `expiry` | rows that count as tombstones from some time on |
 //! | `store`, `residency`, `share` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup, or for the change stream |
@@ -35,6 +36,7 @@
 //!    filters give way to those.
 //! 7. **Only a filter that has been tested says "absent".** The writer tries every key on it, and puts
 //!    its checksum into the directory. One that differs from that says "maybe". (`seal`)
+//! 8. **No run that has two copies is rewritten with one,** unless a zone is lost and the disks are about to refuse writes. (`spare`)
 
 mod ends;
 mod excise;
@@ -55,6 +57,7 @@ mod run;
 mod scan;
 mod seal;
 mod share;
+mod spare;
 mod stack;
 mod store;
 mod verify;

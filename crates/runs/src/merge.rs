@@ -34,15 +34,21 @@ impl Compaction {
             "invariant 5: it passes no run"
         );
         let (mut outputs, mut balance) = (Vec::new(), Balance::default());
+        let (store, inputs) =
+            (&self.levels.store, Vec::from_iter(self.inputs.iter().map(|it| it.1.clone())));
+        let of_outputs = store.purpose_for(&inputs, purpose).await;
         let edges = self.cuts.iter().map(|cut| &cut[..]);
         let edges = Vec::from_iter([&[][..]].into_iter().chain(edges).chain([KeyRange::END]));
         for part in edges.windows(2).map(|pair| KeyRange::new(pair[0], pair[1])) {
-            self.merge_part(part, &prefixer, (&pace, purpose), (&mut outputs, &mut balance))
+            self.merge_part(part, &prefixer, (&pace, of_outputs), (&mut outputs, &mut balance))
                 .await?;
         }
         self.require_balance(&outputs, balance)?;
-        self.levels.store.stamp(&outputs).await?;
-        self.levels.store.require_two_copies(&outputs).await?;
+        store.stamp(&outputs).await?;
+        store.require_as_many_copies((&inputs, &outputs), purpose).await?;
+        if self.levels.spares_any() {
+            store.runtime().probe("runs: a merge spared the runs that have two copies");
+        }
         Ok(outputs)
     }
 

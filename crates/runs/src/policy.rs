@@ -114,8 +114,10 @@ impl Levels {
     }
 
     pub(crate) fn stack(&self) -> Stack<'_> {
-        let metas = self.runs().map(|(rank, run)| (rank, run.meta()));
-        let spans = metas.map(|(rank, meta)| Span { rank, keys: &meta.keys, bytes: meta.bytes() });
+        let spans = self.runs().map(|(rank, run)| {
+            let (meta, is_spared) = (run.meta(), self.spares(run));
+            Span { rank, keys: &meta.keys, bytes: meta.bytes(), is_spared }
+        });
         Stack::new(spans.collect(), self.limits())
     }
 
@@ -126,7 +128,7 @@ impl Levels {
     fn plan(&self) -> &[Merge] {
         self.plan.get_or_init(|| {
             let (stack, layers) = (self.stack(), into_layers(self.flushed()));
-            match self.move_of_a_load(&stack, &layers) {
+            match self.move_of_oldest_layer(&stack, &layers) {
                 Some(merge) => [stack.plan(&[]), vec![merge]].concat(),
                 None if self.are_due(&layers) => stack.plan(&self.oldest_flushed()),
                 None => stack.plan(&[]),
@@ -152,8 +154,8 @@ impl Levels {
             || self.flushed().len() >= enough * FLUSHED_RUNS_PER_LAYER
     }
 
-    /// A bulk load lists large runs side by side. They get a level as they are.
-    fn move_of_a_load(&self, stack: &Stack, layers: &[Layer]) -> Option<Merge> {
+    /// A bulk load lists large runs side by side. They get a level as they are, and so do those that are spared.
+    fn move_of_oldest_layer(&self, stack: &Stack, layers: &[Layer]) -> Option<Merge> {
         let (oldest, run_bytes) = (layers.last()?, self.limits().run_bytes);
         let bytes: u64 = oldest.iter().map(|run| run.meta().bytes()).sum();
         let is_a_load = bytes > self.limits().flush_merge_bytes
@@ -163,10 +165,14 @@ impl Levels {
             .iter()
             .map(|run| stack.rank_above(Rank::FIRST_FLUSHED, &run.meta().keys))
             .max()?;
+        let are_spared = self.flushed().iter().any(|(_, run)| self.spares(run));
+        // Nothing would take their tombstones from the bottom.
+        let target = if are_spared { target.max(Rank::BOTTOM.next()) } else { target };
         let ids = BTreeSet::from_iter(oldest.iter().map(|run| run.meta().id));
         let inputs =
             (0..self.flushed().len()).filter(|&at| ids.contains(&self.runs[at].1.meta().id));
-        (is_a_load && !target.is_flushed()).then(|| Merge { inputs: inputs.collect(), target })
+        ((is_a_load || are_spared) && !target.is_flushed())
+            .then(|| Merge { inputs: inputs.collect(), target })
     }
 
     /// As many as go down at a time.
@@ -298,7 +304,10 @@ impl Compaction {
         let are_tiny =
             metas.len() > 1 && self.input_bytes() / (metas.len() as u64) < self.run_bytes() / 8;
         let listed = metas.into_iter().map(|meta| Listed { rank: self.target, meta: meta.clone() });
-        (is_disjoint && !has_tombstones && !are_tiny && self.cuts.is_empty() && !self.is_in_place())
+        let must_stay =
+            self.takes_flushed_runs() && self.takes_a_spared_run() && self.target > Rank::BOTTOM;
+        let may_stay = must_stay || !(has_tombstones || are_tiny);
+        (is_disjoint && may_stay && self.cuts.is_empty() && !self.is_in_place())
             .then(|| self.edit_adding(listed.collect()))
     }
 

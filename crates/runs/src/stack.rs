@@ -26,6 +26,8 @@ pub(crate) struct Span<'a> {
     pub rank: Rank,
     pub keys: &'a KeyRange,
     pub bytes: u64,
+    /// No merge of the plan takes it in.
+    pub is_spared: bool,
 }
 
 /// Sizes for one tree.
@@ -84,6 +86,7 @@ impl<'a> Stack<'a> {
         let (mut plan, mut claims) = (Vec::new(), vec![None; self.runs.len()]);
         for seed in self.levels.iter().rev().cloned().flatten() {
             if claims[seed].is_none()
+                && !self.runs[seed].is_spared
                 && let Some(merge) = self
                     .deepest_due(&[seed], self.limits.merge_bytes, &claims)
                     .or_else(|| self.fall(seed))
@@ -98,7 +101,9 @@ impl<'a> Stack<'a> {
         if !flushed.is_empty() {
             let is_free = |it: &Merge| it.inputs.iter().all(|&at| claims[at].is_none());
             let small = self.descents(flushed, self.limits.flush_merge_bytes).take_while(|it| {
-                is_free(it) && self.bytes(&it.inputs) <= self.limits.flush_merge_bytes
+                is_free(it)
+                    && !self.takes_spared(it)
+                    && self.bytes(&it.inputs) <= self.limits.flush_merge_bytes
             });
             let due = small.filter(|it| self.is_due(it)).last();
             plan.push(due.unwrap_or_else(|| self.new_level_of(flushed)));
@@ -152,7 +157,7 @@ impl<'a> Stack<'a> {
     fn deepest_due(&self, top: &[usize], limit: u64, claims: &Claims) -> Option<Merge> {
         let mut deepest = None;
         for (depth, merge) in self.descents(top, limit).enumerate() {
-            if depth > 0 && self.bytes(&merge.inputs) > limit {
+            if (depth > 0 && self.bytes(&merge.inputs) > limit) || self.takes_spared(&merge) {
                 break;
             }
             if let Some(floor) = merge.inputs.iter().filter_map(|&at| claims[at]).min() {
@@ -178,6 +183,10 @@ impl<'a> Stack<'a> {
         let Span { rank, keys, .. } = self.runs[run];
         let target = self.rank_above(rank, keys);
         (rank.0 > target.0 + EMPTY_RANKS_MAX).then(|| Merge { inputs: vec![run], target })
+    }
+
+    fn takes_spared(&self, merge: &Merge) -> bool {
+        merge.inputs.iter().any(|&at| self.runs[at].is_spared)
     }
 
     fn is_due(&self, merge: &Merge) -> bool {

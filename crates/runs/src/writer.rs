@@ -76,17 +76,6 @@ impl Store {
         self.group().raise_stamp().await.map_err(|error| storage_error(run.meta.id, error))
     }
 
-    /// For runs that are to replace others. They were given whole pairs, but a disk may have left since.
-    pub(crate) async fn require_two_copies(&self, runs: &[NewRun]) -> Result<()> {
-        for id in runs.iter().map(|run| run.meta.id) {
-            let check = async {
-                self.group().open_file(&id.file_name()).await?.require_whole_pairs().await
-            };
-            check.await.map_err(|error| storage_error(id, error))?;
-        }
-        Ok(())
-    }
-
     /// `expected_bytes` need only be roughly right. It spares the file from growing step by step.
     pub fn writer(&self, prefixer: Option<Prefixer>, expected_bytes: u64) -> Writer {
         let unlisted = self.new_id();

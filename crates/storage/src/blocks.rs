@@ -71,6 +71,10 @@ impl BlockFormat {
         matches!(self, Self::Versioned { .. })
     }
 
+    pub(crate) fn is_write_once(self) -> bool {
+        matches!(self, Self::WriteOnce { .. })
+    }
+
     /// Judges a copy of the file's block number `place`.
     pub(crate) fn quality(self, place: u64, block: &[u8]) -> Quality {
         let is_ours = match self {

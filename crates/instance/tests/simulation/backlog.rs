@@ -43,7 +43,7 @@ pub async fn consume(run: Run) {
 }
 
 /// Left to itself, the server would take the backlog for a queue, and keep it in leaves.
-async fn flush_all(Stack { forest, database, compactor, .. }: Stack) -> Result<()> {
+pub async fn flush_all(Stack { forest, database, compactor, .. }: Stack) -> Result<()> {
     for tree in forest.trees().await?.into_iter().rev().map(|tree| tree.id) {
         if !TreeId::FIXED.contains(&tree) && database.is_kept(tree).await? {
             let _ = compactor.flush(tree).await;

@@ -53,6 +53,7 @@ mod rivals;
 mod run;
 mod runs;
 mod schema;
+mod second_copies;
 mod shape;
 mod shelves;
 mod sites;

@@ -43,7 +43,7 @@ pub fn site(cluster: &SimulatedCluster, id: u16) -> Vec<Process> {
 }
 
 /// Ends every fault, and leaves the distances.
-fn heal(cluster: &SimulatedCluster) {
+pub fn heal(cluster: &SimulatedCluster) {
     cluster.world.heal();
     for (one, other, each_way) in
         [(1, 2, MILLISECOND), (1, 3, 15 * MILLISECOND), (2, 3, 15 * MILLISECOND)]
@@ -59,7 +59,7 @@ fn heal(cluster: &SimulatedCluster) {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Loss {
+pub enum Loss {
     Power,
     Killed,
     CutOff,
@@ -69,7 +69,7 @@ enum Loss {
 
 const LOSSES: [Loss; 4] = [Loss::Power, Loss::Killed, Loss::CutOff, Loss::CutFromOne];
 
-fn lose(cluster: &SimulatedCluster, id: u16, loss: Loss) {
+pub fn lose(cluster: &SimulatedCluster, id: u16, loss: Loss) {
     let (lost, mut others) = (site(cluster, id), (1..=3).filter(|it| *it != id));
     let cut = |other| cluster.world.partition(&lost, &site(cluster, other));
     match loss {
@@ -85,7 +85,7 @@ fn newest_view(cluster: &SimulatedCluster) -> Option<Arc<View>> {
     stacks.map(|stack| stack.membership.view()).max_by_key(|view| view.epoch)
 }
 
-async fn await_that_any_site_can_be_lost(cluster: &SimulatedCluster) {
+pub async fn await_that_any_site_can_be_lost(cluster: &SimulatedCluster) {
     for _ in 0..PATIENCE.as_secs() {
         let status = cluster.status().await;
         if status.all_serve() && status.sites.iter().filter(|site| site.can_be_lost).count() == 3 {
@@ -138,7 +138,7 @@ async fn lose_each_site_in_turn(world: World) {
         world.sleep(10 * SECOND).await;
         clients.stop();
         if is_long {
-            world.sleep(70 * SECOND).await;
+            world.sleep(10 * SECOND).await;
             assert_commits_stay_near(&cluster, newest_view(&cluster).unwrap().control.node.0).await;
         }
         heal(&cluster);
@@ -198,10 +198,10 @@ fn a_split_keeps_the_site_that_has_all_the_data() {
     assert!(failure.contains("cannot work"), "{failure}");
 }
 
-async fn may_compact(cluster: &SimulatedCluster) -> bool {
-    let make_output = |Stack { group, .. }| async move {
-        let (merging, size) = (group.for_purpose(Purpose::Merging), group.extent_size());
-        merging.create("output", size, Options::plain()).await?.require_whole_pairs().await
+async fn may_compact(cluster: &SimulatedCluster, purpose: Purpose) -> bool {
+    let make_output = move |Stack { group, .. }| async move {
+        let (merging, size) = (group.for_purpose(purpose), group.extent_size());
+        merging.create("output", size, Options::plain()).await?.require_whole_pairs(purpose).await
     };
     inside(cluster.stack(2).unwrap(), make_output).await.unwrap().is_ok()
 }
@@ -228,9 +228,11 @@ fn votes_and_copies_stay_in_their_site_and_no_order_takes_a_site_away() {
         lose(&cluster, 1, Loss::Power);
         world.sleep(30 * SECOND).await;
         world.within(SECOND, time_a_commit(&cluster, 2)).await;
-        assert!(!may_compact(&cluster).await);
+        assert!(!may_compact(&cluster, Purpose::Merging).await);
+        assert!(!may_compact(&cluster, Purpose::Compacting).await);
         world.sleep(35 * SECOND).await;
-        assert!(may_compact(&cluster).await);
+        assert!(!may_compact(&cluster, Purpose::Merging).await);
+        assert!(may_compact(&cluster, Purpose::Compacting).await);
         assert_eq!(newest_view(&cluster).unwrap().mirror_sets, pairs);
     });
 }

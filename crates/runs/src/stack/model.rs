@@ -41,7 +41,12 @@ fn run(rank: Rank, keys: Range<u64>, bytes: u64) -> Run {
 }
 
 fn stack(runs: &[Run]) -> Stack<'_> {
-    let spans = runs.iter().map(|it| Span { rank: it.rank, keys: &it.keys, bytes: it.bytes });
+    let spans = runs.iter().map(|it| Span {
+        rank: it.rank,
+        keys: &it.keys,
+        bytes: it.bytes,
+        is_spared: false,
+    });
     Stack::new(spans.collect(), Settings::default().limits(runs.iter().map(|it| it.bytes).sum()))
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
+use conclave_runtime::Bug;
 use conclave_types::BLOCK_SIZE;
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -24,7 +25,7 @@ use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{Error, Placement, Room};
+use crate::{Error, Location, Placement, Purpose, Room};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -143,17 +144,33 @@ impl File {
         self.cached.map().map_or(0, |map| map.size)
     }
 
-    /// Fails unless two disks that are online have each extent, or a zone is lost. It is for a file that is to replace others.
-    pub async fn require_whole_pairs(&self) -> Result<(), Error> {
+    /// Fails unless two disks that are online have each extent, or `purpose` can wait no longer. It is for a file that is to replace others.
+    pub async fn require_whole_pairs(&self, purpose: Purpose) -> Result<(), Error> {
         let view = self.node.disks.catch_up().await?;
         let map = self.cached.map().ok_or_else(|| self.not_found())?;
         let lone =
             map.extents().filter(|all| all.iter().filter(|it| view.is_online(it.disk)).count() < 2);
         match lone.count() as u64 * self.node.root.extent_size {
             0 => Ok(()),
-            _ if self.node.disks.has_lost_a_zone(&view) => Ok(()),
+            _ if self.node.disks.may_give_up_a_copy(&view, purpose) => Ok(()),
             needed => Err(Error::NoSpace { needed, place: Room::WholePairs, free: 0 }),
         }
+    }
+
+    /// Whether each extent has a disk that has not been online since before the file was made.
+    pub fn is_unmirrored(&self) -> bool {
+        let (Ok(view), Some(map)) = (self.node.disks.view(), self.cached.map()) else {
+            return false;
+        };
+        let birth = match self.node.runtime.planted(Bug::TimerGivesUpLastCopy) {
+            true => Some(view.epoch),
+            false => map.tenure.birth().filter(|birth| *birth <= view.epoch),
+        };
+        let has_missed_it = |copy: &Location| {
+            let behind = view.disks.get(&copy.disk).and_then(|disk| disk.behind);
+            behind.is_some_and(|behind| Some(behind.since) <= birth)
+        };
+        map.extents().all(|copies| copies.iter().any(has_missed_it))
     }
 
     /// Asks the control node for the size.

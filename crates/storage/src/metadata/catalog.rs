@@ -316,9 +316,11 @@ impl Catalog {
                 self.remap(*file).moving = Some(planned.clone());
             }
             Record::SwitchMove { file, stamp } => {
-                let FileMap { extents, moving, tenure, .. } = self.remap(*file);
+                let FileMap { extents, moving, tenure, options, .. } = self.remap(*file);
                 let moving = moving.as_mut().expect("a switch follows a beginning");
-                tenure.note_move(moving, *stamp);
+                if !options.format.is_write_once() {
+                    tenure.note_move(moving, *stamp);
+                }
                 assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
                 extents.relocate(moving.rows, &moving.to);
                 moving.has_switched = true;
@@ -381,6 +383,8 @@ impl Catalog {
             file.tenure.note_growth(old_size / extent_size, zeroing);
         } else if file.options.format.is_labelled() && extents.len() > 0 {
             file.tenure.note_growth(file.extents.len(), zeroing);
+        } else if file.options.format.is_write_once() && old_size == 0 && size > 0 {
+            file.tenure.note_birth(zeroing);
         }
         file.extents.append(extents);
         assert_eq!(file.extents.len(), count, "a file has the extents that its size needs");

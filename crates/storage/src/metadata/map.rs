@@ -136,6 +136,7 @@ pub struct FileMap {
     pub(crate) extents: ExtentMap,
     pub(crate) moving: Option<Move>,
     /// Kept only for plain files and labelled blocks. What another file left passes for no others.
+    /// Of a run, only the birth is known.
     pub(crate) tenure: Tenure,
 }
 

@@ -47,6 +47,16 @@ impl Tenure {
         self.growths.push((first, zeroing));
     }
 
+    /// For a file that keeps no growths. It has no stamp, so nothing counts as foreign.
+    pub fn note_birth(&mut self, Zeroing { began_in, .. }: Zeroing) {
+        self.note_growth(0, Zeroing { began_in, stamp: Stamp::default() });
+    }
+
+    /// Nothing was written to the file before this epoch, if that is known.
+    pub fn birth(&self) -> Option<Epoch> {
+        self.growths.first().map(|(_, zeroing)| zeroing.began_in)
+    }
+
     pub fn note_move(&mut self, moved: &Move, stamp: Stamp) {
         if self.growths.is_empty() {
             return;

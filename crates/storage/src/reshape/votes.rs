@@ -135,7 +135,7 @@ pub(crate) enum Overdue {
     No,
     /// Its vote is to move within its zone.
     Alone,
-    /// So has all the data of its zone, and for longer. Its vote may go to another zone that has data.
+    /// So has all the data of its zone. Its vote may go to another zone that has data.
     WithItsZone,
 }
 

@@ -1,0 +1,176 @@
+//! Old rows keep their copy at a site that is away, however long the load goes on without it.
+
+use conclave_instance::Stack;
+use conclave_instance::admin::Session;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+use conclave_storage::Options;
+
+use crate::connection::Connection;
+use crate::drains::{ask, code, connect, start_as};
+use crate::files::inside;
+use crate::run::{PATIENCE, SECOND};
+use crate::sites::{Loss, await_that_any_site_can_be_lost, heal, lose, stretched};
+
+const ROUNDS: i64 = 40;
+const ROWS_PER_ROUND: i64 = 200;
+
+async fn start(world: &World, layout: Layout) -> (SimulatedCluster, Connection) {
+    world.heal();
+    let cluster = start_as(world, layout, |it| {
+        (it.storage.extent_size, it.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
+        it.compaction = conclave_compaction::Settings::small();
+    })
+    .await;
+    let mut connection = connect(&cluster, 2).await.unwrap();
+    let create = "DROP TABLE counts; CREATE TABLE paid (id int PRIMARY KEY, filler text)";
+    assert_eq!(ask(&mut connection, create).await.error, None);
+    (cluster, connection)
+}
+
+async fn flush(cluster: &SimulatedCluster) {
+    inside(cluster.stack(2).unwrap(), crate::backlog::flush_all).await.unwrap().unwrap();
+    cluster.world.sleep(2 * SECOND).await;
+}
+
+/// Each round's rows lie among all the earlier ones, and it deletes the first of the round before.
+async fn pay(cluster: &SimulatedCluster, connection: &mut Connection, round: i64) {
+    let change = format!(
+        "INSERT INTO paid SELECT {ROUNDS} * n + {round}, md5(n::text) FROM generate_series(0, {ROWS_PER_ROUND}) n; \
+         DELETE FROM paid WHERE id = {round} - 1"
+    );
+    assert_eq!(ask(connection, &change).await.error, None);
+    flush(cluster).await;
+}
+
+async fn old_runs_rot_while_a_site_is_away(world: World) {
+    let (cluster, mut connection) = start(&world, stretched(2, 6)).await;
+    let before = world.random_in(4..12) as i64;
+    for round in 0..before {
+        pay(&cluster, &mut connection, round).await;
+    }
+    lose(&cluster, 1, Loss::Power);
+    world.sleep(15 * SECOND).await;
+    let stack = cluster.stack(2).unwrap();
+    let at_first = stack.compactor.statistics();
+    let listed = || {
+        let manifests = stack.database.known_manifests();
+        Vec::from_iter(manifests.values().flat_map(|it| it.levels.runs()).map(|it| it.1.meta().id))
+    };
+    let old_runs = listed();
+    assert!(old_runs.len() > 1);
+    for round in before..ROUNDS {
+        pay(&cluster, &mut connection, round).await;
+    }
+    assert!(old_runs.iter().all(|run| listed().contains(run)), "old rows have lost a copy");
+    let at_last = stack.compactor.statistics();
+    assert!(at_last.depth <= at_first.depth + 7, "the runs are {} deep", at_last.depth);
+    assert_eq!(at_last.failures, at_first.failures);
+
+    let files = inside(stack.clone(), |it| async move { it.group.list().await }).await;
+    let mut files = files.unwrap().unwrap();
+    files.retain(|file| old_runs.iter().any(|run| run.file_name() == file.name));
+    for copy in files.iter().flat_map(|it| it.extents()).flatten().filter(|it| it.disk.0 % 2 == 0) {
+        let offset = u64::from(copy.extent) * stack.group.extent_size();
+        cluster.drive(copy.disk.0).corrupt(conclave_disk::RESERVED_BYTES + offset);
+    }
+    heal(&cluster);
+    await_that_any_site_can_be_lost(&cluster).await;
+    let count = ask(&mut connection, "SELECT count(*) FROM paid").await;
+    assert_eq!(count.results, [[[ROUNDS * ROWS_PER_ROUND + 1]]]);
+    world.until(PATIENCE, || old_runs.iter().any(|run| !listed().contains(run))).await;
+    let mut session = Session::attach(&world.runtime(), &cluster.deployment, None).await.unwrap();
+    session.check(true).await.unwrap();
+    assert!(session.check(false).await.unwrap().sound);
+}
+
+#[test]
+fn old_rows_keep_their_copy_at_a_lost_site_and_new_ones_are_merged_above_them() {
+    simulate(0..4, old_runs_rot_while_a_site_is_away)
+        .assert_reached(&["runs: a merge spared the runs that have two copies"]);
+    let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..1, old_runs_rot_while_a_site_is_away);
+    assert!(failure.contains("old rows have lost a copy"), "{failure}");
+}
+
+/// Returns how many retrievals there have been while the site was away.
+async fn an_old_backlog_is_consumed(world: World) -> u64 {
+    let (cluster, mut connection) = start(&world, stretched(2, 6)).await;
+    pay(&cluster, &mut connection, 0).await;
+    lose(&cluster, 1, Loss::Power);
+    world.sleep(70 * SECOND).await;
+    let retrievals = || {
+        let stacks = (1..=2).filter_map(|it| cluster.stack(it));
+        stacks.map(|it| it.compactor.statistics().retrievals).sum()
+    };
+    let take = "DELETE FROM paid WHERE id = (SELECT id FROM paid ORDER BY id LIMIT 1) RETURNING id";
+    let mut while_away = 0;
+    for row in 0..=ROWS_PER_ROUND {
+        if row == ROWS_PER_ROUND * 3 / 4 {
+            while_away = retrievals();
+            heal(&cluster);
+            await_that_any_site_can_be_lost(&cluster).await;
+        }
+        assert_eq!(ask(&mut connection, take).await.results, [[[ROUNDS * row]]]);
+        world.sleep(SECOND / 10).await;
+    }
+    assert!(retrievals() > while_away);
+    while_away
+}
+
+#[test]
+fn an_old_backlog_keeps_its_second_copy_too() {
+    simulate(0..2, async |world| assert_eq!(an_old_backlog_is_consumed(world).await, 0))
+        .assert_reached(&["retrieval: put off, as it would cost rows a copy"]);
+}
+
+/// That would take a way to cut keys out of a run without writing it anew.
+#[test]
+#[should_panic(expected = "each scan passes all that was consumed")]
+fn known_issue_the_head_of_an_old_backlog_is_cleared_while_a_site_is_away() {
+    simulate(0..1, async |world| {
+        assert!(
+            an_old_backlog_is_consumed(world).await > 0,
+            "each scan passes all that was consumed"
+        );
+    });
+}
+
+#[test]
+fn full_disks_get_the_space_of_old_rows_back_although_a_site_is_lost() {
+    simulate(0..2, |world| async move {
+        let layout = Layout { disk_size: ByteSize(32 << 20), ..stretched(2, 4) };
+        let (cluster, mut connection) = start(&world, layout).await;
+        let take_most = |Stack { group, .. }| async move {
+            group.create("ballast", 40 << 20, Options::database()).await.map(drop)
+        };
+        inside(cluster.stack(2).unwrap(), take_most).await.unwrap().unwrap();
+        let mut next = 0;
+        let mut fill = async |connection: &mut Connection| {
+            for count in 0.. {
+                next += 20;
+                let insert = format!(
+                    "INSERT INTO paid SELECT {next} + n, repeat('x', 1500) FROM generate_series(1, 20) n"
+                );
+                match code(&ask(connection, &insert).await) {
+                    None if count % 20 == 0 => flush(&cluster).await,
+                    None => {}
+                    Some("53100") => return count,
+                    Some(other) => panic!("an insert failed with {other}"),
+                }
+            }
+            unreachable!("the disks are small")
+        };
+        fill(&mut connection).await;
+        let run_bytes = || cluster.stack(2).unwrap().compactor.statistics().run_bytes;
+        let before = run_bytes();
+        assert!(before > 0);
+        lose(&cluster, 1, Loss::Power);
+        world.sleep(10 * SECOND).await;
+        assert_eq!(ask(&mut connection, "DELETE FROM paid WHERE id < 60").await.error, None);
+        world.sleep(30 * SECOND).await;
+        assert!(run_bytes() >= before, "old rows have lost a copy within a minute");
+        world.until(PATIENCE, || run_bytes() < before).await;
+    });
+}
