@@ -8,7 +8,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::StandbyPolicy;
 use conclave_simulator::{Process, World, simulate};
 
-use crate::drains::start_with;
+use crate::drains::{ask, connect, start_with};
 use crate::lasting::write_everywhere;
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 use crate::stalls::longest_wait;
@@ -17,11 +17,15 @@ const ALL: [u16; 5] = [1, 2, 3, 4, 5];
 
 /// Every other seed has standbys.
 async fn start(world: &World) -> SimulatedCluster {
+    start_with_cache(world, 16 << 20).await
+}
+
+async fn start_with_cache(world: &World, cache_bytes: u64) -> SimulatedCluster {
     world.heal();
     let cluster = start_with(world, ALL.len() as u16, |settings| {
         (settings.cluster, settings.storage, settings.pages) = Default::default();
         (settings.transaction, settings.routing) = Default::default();
-        settings.pages.cache_bytes = 16 << 20;
+        settings.pages.cache_bytes = cache_bytes;
         settings.pages.redo.capacity_bytes = 16 << 20;
         settings.routing.standby =
             [StandbyPolicy::Never, StandbyPolicy::Always][world.seed() as usize % 2];
@@ -62,23 +66,55 @@ fn the_death_of_the_hub_and_then_of_its_heir_each_cost_half_a_second_and_a_rejoi
     });
 }
 
+async fn the_hubs_machine_falls_silent(cluster: &SimulatedCluster) {
+    let (world, view) = (&cluster.world, cluster.stack(1).unwrap().membership.view());
+    // Half of the disks, with one of the three votes.
+    let disks =
+        view.mirror_sets.iter().filter_map(|pair| pair.iter().min_by_key(|it| view.disks[it].vote));
+    let disks = disks.map(|disk| cluster.disk(disk.0));
+    let silence = async {
+        world.sleep(2 * SECOND).await;
+        disks.chain([cluster.node(hub_of(cluster))]).for_each(|it| it.pause());
+        world.sleep(3 * SECOND).await;
+    };
+    assert_within(longest_wait(cluster, &[1, 2].repeat(6), silence).await, 1000);
+}
+
 #[test]
 fn a_busy_hub_that_falls_silent_together_with_some_disks_costs_a_second() {
-    simulate(0..4, |world| async move {
+    simulate(
+        0..4,
+        |world| async move { the_hubs_machine_falls_silent(&start(&world).await).await },
+    );
+}
+
+#[test]
+fn so_does_one_whose_rows_do_not_fit_its_cache() {
+    simulate([0, 2], |world| async move {
+        let cluster =
+            start_with_cache(&world, conclave_pages::Settings::cache_bytes_for(128)).await;
+        let swell = "UPDATE counts SET filler = repeat('x', 1500)";
+        assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), swell).await.error, None);
+        longest_wait(&cluster, &[1, 2].repeat(6), world.sleep(8 * SECOND)).await;
+        assert_eq!(cluster.stack(1).unwrap().router.statistics().standby, None, "the rows fit");
+        the_hubs_machine_falls_silent(&cluster).await;
+    });
+}
+
+#[test]
+fn any_other_machine_that_falls_silent_costs_two_seconds_and_a_half() {
+    simulate(0..6, |world| async move {
         let cluster = start(&world).await;
-        let view = cluster.stack(1).unwrap().membership.view();
-        // Half of the disks, with one of the three votes.
-        let disks = view
-            .mirror_sets
-            .iter()
-            .filter_map(|pair| pair.iter().min_by_key(|it| view.disks[it].vote));
-        let disks = disks.map(|disk| cluster.disk(disk.0));
+        let (hub, view) = (hub_of(&cluster), cluster.stack(1).unwrap().membership.view());
+        let victim = [view.control.node.0, 3, 4][world.seed() as usize / 2 % 3];
+        assert_ne!(victim, hub);
         let silence = async {
             world.sleep(2 * SECOND).await;
-            disks.chain([cluster.node(hub_of(&cluster))]).for_each(|it| it.pause());
-            world.sleep(3 * SECOND).await;
+            cluster.node(victim).pause();
+            cluster.disk(view.vote_disks().next().unwrap().0).pause();
+            world.sleep(4 * SECOND).await;
         };
-        assert_within(longest_wait(&cluster, &[1, 2].repeat(6), silence).await, 1000);
+        assert_within(longest_wait(&cluster, &[2, hub].repeat(6), silence).await, 2500);
     });
 }
 

@@ -299,7 +299,7 @@ impl Placement {
 
     async fn exchange(self: Arc<Self>, database: Database) {
         let (mut total, mut patrol) = (Load::total(&database), None::<Task<()>>);
-        let mut shedding = Shedding::default();
+        let (mut shedding, mut tenure) = (Shedding::default(), succession::Tenure::default());
         for intervals in 1_u64.. {
             self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
@@ -341,7 +341,10 @@ impl Placement {
             }
             let busy_homes = routes.backings.values().filter(|it| it.is_busy).count();
             self.forest.pages().set_busy_logs(busy_homes.max(1));
-            self.membership.set_pivotal(self.routes().backing(self.me).is_busy);
+            let (is_home, interval) =
+                (self.is_sent_work(&routes), self.settings.placement_interval);
+            let is_waited_for = tenure.is_waited_for(standing.load, is_home, interval);
+            self.membership.set_pivotal(is_waited_for || self.routes().backing(self.me).is_busy);
             patrol.take_if(|task| task.now_or_never().is_some());
             if patrol.is_none() && !routes.map.divided.is_empty() {
                 patrol = Some(self.runtime.spawn_owned(self.clone().part_leaves(routes)));
@@ -353,11 +356,14 @@ impl Placement {
         self.sheds_clients.load(Relaxed)
     }
 
+    fn is_sent_work(&self, routes: &Routes) -> bool {
+        routes.homes().contains(&self.me) && !routes.trees.hot.is_empty()
+    }
+
     fn review_shedding(&self, shedding: &mut Shedding, load: Load, routes: &Routes) {
         let (homes, members) = (routes.homes(), self.membership.view().on_duty().count());
         // Without a hot tree, clients may know no other instance.
-        let is_home = homes.contains(&self.me) && !routes.trees.hot.is_empty();
-        let counts = (if is_home { homes.len() } else { 0 }, members);
+        let counts = (if self.is_sent_work(routes) { homes.len() } else { 0 }, members);
         let sheds = shedding.close_interval(load.commits + load.readers, counts, &self.settings);
         if self.sheds_clients.swap(sheds, Relaxed) != sheds {
             tracing::info!(sheds, "whether clients are sent to other instances has changed");

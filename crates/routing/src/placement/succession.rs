@@ -83,7 +83,7 @@ impl Standbys {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Backing {
     pub standbys: Standbys,
-    /// It runs much of the others' work, from its cache. If it falls silent it is evicted early.
+    /// It runs much of the others' work, from its cache.
     pub is_busy: bool,
 }
 
@@ -97,7 +97,8 @@ impl StandbyPolicy {
 #[derive(Default)]
 pub(super) struct Succession(BTreeMap<Member, Tenure>);
 
-struct Tenure {
+#[derive(Default)]
+pub(super) struct Tenure {
     intervals: u32,
     /// For how much longer it counts as busy.
     is_busy_for: Duration,
@@ -167,6 +168,12 @@ impl Succession {
 }
 
 impl Tenure {
+    /// A member's own judgement of whether the others wait for it, as they do for a busy home that has no standby too.
+    pub fn is_waited_for(&mut self, own: Load, is_home: bool, interval: Duration) -> bool {
+        let load = Load { commits: if is_home { own.commits } else { 0 }, ..Load::default() };
+        self.close_interval(load, 0, interval) && is_home
+    }
+
     /// Returns whether the home is busy.
     fn close_interval(&mut self, own: Load, at_origins: u64, interval: Duration) -> bool {
         let commits = (own.commits + at_origins) as f64;
