@@ -1,6 +1,6 @@
 //! Reading the durable blocks of a log from whichever vote disk has them.
 //!
-//! Any whole copy is right (invariant 2). The seat that has least to do for this reader is asked first. If it is slow
+//! Any whole copy is right (invariant 2). The seat that has least to do for this reader is asked first. If it falls silent
 //! or lacks the block, all are. It then counts as busy, until it is the first to have a block that another lacks.
 
 use std::ops::Range;
@@ -41,6 +41,7 @@ pub(crate) struct Source {
 struct SeatLoad {
     awaited_blocks: AtomicU64,
     has_let_down: AtomicBool,
+    answers: AtomicU64,
 }
 
 impl Source {
@@ -82,7 +83,7 @@ impl Source {
     fn idlest_of(&self, seats: usize) -> usize {
         let preferred = self.first_seat.load(Ordering::Relaxed) % seats;
         let load = |&index: &usize| {
-            let SeatLoad { awaited_blocks, has_let_down } = &self.seats[index];
+            let SeatLoad { awaited_blocks, has_let_down, .. } = &self.seats[index];
             (has_let_down.load(Ordering::Relaxed), awaited_blocks.load(Ordering::Relaxed))
         };
         (preferred..seats).chain(0..preferred).min_by_key(load).expect("some disk votes")
@@ -96,6 +97,28 @@ impl Source {
     fn patience(&self) -> Duration {
         let awaited = self.seats.iter().map(|seat| seat.awaited_blocks.load(Ordering::Relaxed));
         PATIENCE + PATIENCE_PER_BLOCK * awaited.sum::<u64>() as u32
+    }
+
+    /// Nothing, if the seat is slow and has answered no other read either. Behind a full link every seat is slow, and
+    /// asking the others would fill it the more.
+    async fn while_it_answers<T>(
+        &self,
+        seat: &SeatLoad,
+        read: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (runtime, mut read) = (&self.ring.runtime, std::pin::pin!(read));
+        let (mut since, mut answers) = (runtime.now(), seat.answers.load(Ordering::Relaxed));
+        // Later reads share the link too, so the patience is worked out anew.
+        while runtime.now() < since + self.patience() {
+            if let Ok(answer) = runtime.timeout_at(since + self.patience(), &mut read).await {
+                seat.answers.fetch_add(1, Ordering::Relaxed);
+                return Some(answer);
+            }
+            if std::mem::replace(&mut answers, seat.answers.load(Ordering::Relaxed)) != answers {
+                since = runtime.now();
+            }
+        }
+        None
     }
 
     /// Shows copies of the places of these `numbers` to `look`, until it finds something in one.
@@ -121,7 +144,7 @@ impl Source {
                 let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
                 Ok(found.inspect(|_| self.prefer(index)))
             };
-            if let Ok(Some(answer)) = ring.runtime.timeout(self.patience(), reads.next()).await
+            if let Some(Some(answer)) = self.while_it_answers(load, reads.next()).await
                 && let found @ (Ok(Some(_)) | Err(_)) = hear(answer)
             {
                 return found;

@@ -77,3 +77,28 @@ fn with_three_disks_online_commits_wait_for_each() {
         assert!(world.runtime().timeout(3 * SECOND, redo.durable(position)).await != Ok(Ok(())));
     });
 }
+
+/// The disks take the place of the reader's link, whose bandwidth the simulator does not limit.
+#[test]
+fn a_reader_that_finds_every_seat_busy_does_not_ask_them_all() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let scene = Scene::with(&world, 5, u16::MAX, 16 << 20).await;
+        let (redo, reader) = (scene.writer().await, scene.cluster.next_life(1).await.layers);
+        for _ in 0..200 {
+            let record = (0..500).flat_map(|_| world.runtime().random().to_le_bytes());
+            commit(&redo, &Vec::from_iter(record)).await.unwrap();
+        }
+        let count_reads = async || {
+            let before = reader.group.ios();
+            assert_eq!(read_all(&reader.redo, redo.span(), 8 << 10).await.unwrap().len(), 201);
+            reader.group.ios() - before
+        };
+        count_reads().await;
+        let usual = count_reads().await;
+        let busy = DeviceSpeed { service: SECOND / 100, ..Default::default() };
+        (1..=5).for_each(|disk| scene.cluster.drive(disk).set_speed(busy.clone()));
+        let reads = count_reads().await;
+        assert!(usual > 0 && reads <= usual * 5 / 4, "{reads} reads, where {usual} will do");
+    });
+}
