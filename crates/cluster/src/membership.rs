@@ -222,6 +222,12 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.hold_newcomers(length));
     }
 
+    /// Says that members may fill their own links for `length` from now, whatever was said before. This one
+    /// then finds nobody slow whose heartbeats are only somewhat late.
+    pub fn expect_full_links(&self, length: Duration) {
+        self.agent().know(|knowledge| knowledge.expect_full_links(length));
+    }
+
     /// Says whether the other members' work passes through this one. If so, they wait less for it.
     pub fn set_pivotal(&self, is_pivotal: bool) {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);

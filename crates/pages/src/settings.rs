@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_redo::LogSpan;
 use conclave_types::BLOCK_SIZE;
 
 const MIB: u64 = 1 << 20;
@@ -51,6 +52,8 @@ pub struct Settings {
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
     pub recovery_bytes: u64,
+    /// With so much in dead logs, a recovery and its checkpoint take seconds, and fill the members' links.
+    pub long_recovery_bytes: u64,
     /// Memory for this member's share of the logs that no standby follows, which it reads ahead of a recovery.
     pub read_ahead_bytes: u64,
     /// The most pages that were passed on unwritten, and are remembered so that this member's log need not be read.
@@ -90,6 +93,7 @@ impl Default for Settings {
             write_batch_pages: 256,
             write_batches: 4,
             recovery_bytes: 384 * MIB,
+            long_recovery_bytes: 32 * MIB,
             read_ahead_bytes: 192 * MIB,
             past_images: 8192,
             image_after_changes: 2048,
@@ -117,6 +121,15 @@ impl Settings {
         };
         [REDO_TARGET_BYTES, ALL_REDO_TARGET_BYTES]
             .map(|it| self.redo_target_bytes.unwrap_or(it.min(most)))
+    }
+
+    pub(crate) fn is_long_recovery(&self, dead_logs: &[LogSpan]) -> bool {
+        dead_logs.iter().map(LogSpan::bytes).sum::<u64>() >= self.long_recovery_bytes
+    }
+
+    /// For how long so many pages may have a link, and leave most of it to the traffic.
+    pub(crate) fn time_to_move(&self, pages: usize) -> Duration {
+        Duration::from_secs_f64(pages as f64 / self.handover_pages_per_second as f64)
     }
 
     pub(crate) fn frame_count(&self) -> u32 {

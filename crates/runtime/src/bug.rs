@@ -151,6 +151,8 @@ bugs! {
     OverlookMovingPages,
     /// A standby rebuilds a page from its standby copy although later changes may have been cut.
     TrustOldStandbyCopies,
+    /// A standby stands in for a log although it has dropped entries of it, and has no later copy of their page.
+    TrustThinnedStandbyCopies,
     /// A member keeps nothing of a page that it passes on unwritten, and its log is not read either.
     ForgetPastImages,
     /// A chunk at the end of a log is read ahead, and kept, before it is complete.

@@ -362,6 +362,10 @@ impl Knowledge {
         self.newcomers_wait_until = self.now + length;
     }
 
+    pub fn expect_full_links(&mut self, length: Duration) {
+        self.probation.links_full_until = self.now + length;
+    }
+
     pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {
         // Peers would otherwise hand each other for ever what each of them has just forgotten.
         if self.record.as_ref().is_some_and(|record| record.lacks_timing(epoch, timing)) {

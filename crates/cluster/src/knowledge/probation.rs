@@ -25,8 +25,12 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// Loss comes by chance, and so a lossy link is quick now and then.
 const LULL: Duration = Duration::from_millis(300);
 
+/// How many times worse a link may be while a long recovery fills it. An eviction would begin that again.
+const LEEWAY_OF_FULL_LINKS: u32 = 5;
+
 #[derive(Default)]
 pub(super) struct Probation {
+    pub links_full_until: Instant,
     spells: BTreeMap<Token, Spell>,
     /// That after the latest eviction for slowness.
     rest: Option<Rest>,
@@ -47,6 +51,10 @@ struct Rest {
 }
 
 impl Probation {
+    pub fn allow_full_links_until(&mut self, end: Instant) {
+        self.links_full_until = self.links_full_until.max(end);
+    }
+
     /// Takes a record that has just been decided. Its history is the only memory that all share.
     pub fn learn(&mut self, record: &Record, now: Instant, settings: &Settings) {
         let Some(latest) = record.history.last().map(EpochSummary::proposed_at) else { return };
@@ -79,14 +87,16 @@ impl Probation {
         let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
         let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
         let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
-        let links = Links::among(&members);
+        let leeway = if now < self.links_full_until { LEEWAY_OF_FULL_LINKS } else { 1 };
+        let links = Links::among(&members, leeway);
         let ends = settings.slow_limit.map(|limit| links.ends_to_drop(limit)).unwrap_or_default();
         let diagnose = |node: &NodeEvidence, limit| {
             let has_slow_link = match is_member(node) {
                 true => ends.contains(&node.seat.token),
                 false => links.is_slow_to_any(node, limit),
             };
-            verdict::diagnose(node, &members, limit).or(has_slow_link.then_some(Slowness::Late))
+            verdict::diagnose(node, &members, (limit, leeway))
+                .or(has_slow_link.then_some(Slowness::Late))
         };
         for node in &*nodes {
             let token = node.seat.token;

@@ -70,6 +70,10 @@ impl Knowledge {
     /// The newest record, and what there is to judge it by.
     pub fn evidence(&mut self) -> Option<(Arc<Record>, Evidence)> {
         let own = Arc::new(self.report()?);
+        if own.opening {
+            // It has yet to learn whether a long recovery is under way.
+            self.probation.allow_full_links_until(self.now + self.settings.beat_period);
+        }
         let record = self.record.clone()?;
         let others = self.lives.iter().filter(|(token, _)| **token != self.token);
         let mut nodes: Vec<_> =

@@ -15,14 +15,16 @@ pub(crate) struct Links<'a> {
     members: &'a [&'a NodeEvidence],
     /// How quick the best is. Without one that is sound, fewer members may well do no better.
     best: Option<Duration>,
+    /// See [`super::diagnose`].
+    leeway: u32,
 }
 
 impl<'a> Links<'a> {
-    pub fn among(members: &'a [&'a NodeEvidence]) -> Self {
+    pub fn among(members: &'a [&'a NodeEvidence], leeway: u32) -> Self {
         let pairs = members.iter().enumerate();
         let pairs = pairs.flat_map(|(i, a)| members[..i].iter().map(move |b| (a, b)));
         let best = pairs.map(|(a, b)| pace(a.peer(b)).max(pace(b.peer(a)))).min();
-        Self { members, best }
+        Self { members, best, leeway }
     }
 
     pub fn is_slow_to_any(&self, newcomer: &NodeEvidence, limit: Duration) -> bool {
@@ -53,7 +55,7 @@ impl<'a> Links<'a> {
         let is_remote = |node| pace_of_disks(node, least) >= limit;
         // If no link is any better, one node still does well alone.
         let is_better_alone = |node| crawls && is_small(pace_of_disks(node, pace));
-        (crawls || delay >= 2 * limit && (is_remote(a) || is_remote(b)))
+        (crawls || delay >= self.leeway.max(2) * limit && (is_remote(a) || is_remote(b)))
             && is_small(vigour(a).lateness.max(vigour(b).lateness))
             && (self.best.is_some_and(is_small) || is_better_alone(a) || is_better_alone(b))
     }

@@ -3,6 +3,7 @@
 //!
 //! A node is slow only beside the others. When all are equally slow nobody is, and a node that is
 //! merely busy is not: its heartbeats have a thread of their own, and it gets the processors it asks for.
+//! They do share its link with its own traffic, so that is allowed for.
 
 use std::time::Duration;
 
@@ -26,11 +27,15 @@ const SPARE_MIN: Duration = Duration::from_secs(1);
 /// Fewer may be bad luck.
 const LOSSES_MIN: u32 = 3;
 
+/// A node whose threads run for so long in each second may be filling its own link. That delays only some answers.
+const HARD_WORK: Duration = Duration::from_secs(1);
+
 /// How `node` is slow at this moment, if it is, beside those of `members` that are not itself.
+/// Its link may be `leeway` times worse than is usual.
 pub(crate) fn diagnose(
     node: &NodeEvidence,
     members: &[&NodeEvidence],
-    limit: Duration,
+    (limit, leeway): (Duration, u32),
 ) -> Option<Slowness> {
     let is_other = |other: &&NodeEvidence| other.seat.member.node != node.seat.member.node;
     let others = Vec::from_iter(members.iter().copied().filter(is_other));
@@ -52,18 +57,27 @@ pub(crate) fn diagnose(
         return Some(Slowness::Starved);
     }
 
+    // No traffic makes a node's timers late.
+    let is_running = own.lateness < limit / 2;
+    let leeway = if is_running { leeway } else { 1 };
     // Where packets are lost for all, chance alone makes one node the worst for a while.
     let usual_losses = median(others.iter().map(|other| vigour(other).losses.lately))?;
     let limit = limit * (1 + usual_losses);
     // The answers of peers that run in fits and starts look just like losses.
     let late_peers = others.iter().filter(|it| vigour(it).lateness >= limit || !it.contact.prompt);
-    if own.losses.now >= LOSSES_MIN * (1 + usual_losses) && late_peers.count() < 2 {
+    if own.losses.now >= LOSSES_MIN * (leeway + usual_losses) && late_peers.count() < 2 {
         return Some(Slowness::Late);
     }
 
     let between = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).delay.max(b.peer(a).delay);
-    let delay = median(others.iter().map(|other| between(node, other)))?;
-    if delay < limit.max(median(others.iter().map(|other| vigour(other).delay))? * MARGIN) {
+    let own_link = |other: &&NodeEvidence| match own.running >= HARD_WORK && is_running {
+        true => node.peer(other).least_delay().min(other.peer(node).least_delay()),
+        false => between(node, other),
+    };
+    let delay = median(others.iter().map(own_link))?;
+    if delay
+        < (limit * leeway).max(median(others.iter().map(|other| vigour(other).delay))? * MARGIN)
+    {
         return None;
     }
     // Only now, since this goes through every link.

@@ -148,3 +148,42 @@ fn slowness_that_follows_the_work_does_not_chase_it_around() {
         assert!(evictions.len() <= 10, "{evictions:?}");
     });
 }
+
+#[test]
+fn a_node_at_work_may_fill_its_own_link_but_goes_if_every_answer_is_late() {
+    simulate(0..6, |world| async move {
+        let count = [3, 8][world.seed() as usize % 2];
+        let cluster = start(&world, Shape::new(count, 4)).await;
+        let (epoch, busy) = (settle_in(&cluster).await, cluster.node(count));
+        busy.overload(Duration::from_micros(100));
+        world.sleep(seconds(2)).await;
+        for other in [cluster.nodes(), cluster.disks()].concat() {
+            let queue = LinkQuality { delay: millis(0)..millis(60), loss: 0.0 };
+            world.set_link_quality(&busy, &other, queue);
+        }
+        world.sleep(seconds(20)).await;
+        assert_eq!(events_after(&cluster, epoch), []);
+        let eviction = world.within(seconds(3), cluster.members(1..count));
+        during(Limp::Delay(30).afflict(&cluster, busy), eviction).await;
+    });
+}
+
+#[test]
+fn a_long_recovery_excuses_only_a_link_that_is_somewhat_late() {
+    simulate(0..LIMPS.len() as u64, |world| async move {
+        let (limp, cluster) =
+            (LIMPS[world.seed() as usize % LIMPS.len()], start(&world, Shape::new(4, 4)).await);
+        let epoch = settle_in(&cluster).await;
+        (1..=4).for_each(|node| membership(&cluster, node).expect_full_links(seconds(10)));
+        let course = async {
+            if matches!(limp, Limp::Delay(30) | Limp::Fits(_, ..100)) {
+                world.sleep(seconds(10)).await;
+            }
+            if matches!(limp, Limp::Delay(30)) {
+                assert_eq!(events_after(&cluster, epoch), []);
+            }
+            world.within(seconds(3), cluster.members(1..4)).await;
+        };
+        during(limp.afflict(&cluster, cluster.node(4)), course).await;
+    });
+}

@@ -64,16 +64,22 @@ impl Policy {
     /// A round that is resumed gets at least this part of its duration.
     const RESUMED_PART: u32 = 5;
 
-    /// Dead logs have no standby, and one failure is often followed by more. So they halve the time.
-    fn new(settings: &Settings, member_count: usize, dead_logs: &[LogSpan]) -> Self {
+    /// Dead logs have no standby, and one failure is often followed by more. So they shorten the time,
+    /// unless the writes of so many `pages` would then fill the link that the heir's redo needs.
+    fn new(settings: &Settings, member_count: usize, dead_logs: &[LogSpan], pages: usize) -> Self {
         let dead_bytes: u64 = dead_logs.iter().map(LogSpan::bytes).sum();
+        let usual = settings.checkpoint_duration;
+        let duration = match settings.is_long_recovery(dead_logs) {
+            true => settings.time_to_move(pages).clamp(usual / Self::RESUMED_PART, usual),
+            false => usual / if dead_bytes > 0 { 2 } else { 1 },
+        };
         let [log_target_bytes, target_bytes] =
             settings.redo_targets(member_count).map(|it| it as f64);
         Self {
             log_target_bytes,
             target_bytes,
             interval: settings.checkpoint_interval,
-            duration: settings.checkpoint_duration / if dead_bytes > 0 { 2 } else { 1 },
+            duration,
             dead_bytes: dead_bytes as f64,
         }
     }
@@ -132,7 +138,9 @@ impl Checkpointer {
         let mut round = Round::start_of(roster.generation);
         self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
         loop {
-            let mut policy = Policy::new(&self.context.settings, roster.members.len(), &dead_logs);
+            let (settings, pages) =
+                (&self.context.settings, self.locks.pages_in_all_caches(roster));
+            let mut policy = Policy::new(settings, roster.members.len(), &dead_logs, pages);
             let resumed =
                 self.resumable(&dead_logs).filter(|_| round == Round::start_of(roster.generation));
             let idle_since = self.context.runtime.now();

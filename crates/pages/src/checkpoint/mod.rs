@@ -119,6 +119,12 @@ impl Checkpointer {
         self.setbacks.lock().generation_began(&self.context, is_log_full);
     }
 
+    pub fn note_dead_logs(&self, dead_logs: &[LogSpan]) {
+        if self.context.settings.is_long_recovery(dead_logs) {
+            self.setbacks.lock().long_recovery_began(&self.context);
+        }
+    }
+
     pub fn receive(&self, generation: Epoch, from: NodeId, message: ToCheckpointer) {
         self.inbox.update(|inbox| {
             if inbox.generation == generation {
@@ -168,7 +174,7 @@ impl Checkpointer {
     ) -> Result<(), Error> {
         let is_coordinator = roster.coordinator() == self.context.me.node;
         let dead = Vec::from_iter(dead_logs.iter().map(|log| log.member));
-        self.setbacks.lock().recovery_ended();
+        self.setbacks.lock().recovery_ended(&self.context);
         tokio::select! {
             biased;
             result = self.take_part(roster, &dead) => result,

@@ -73,6 +73,7 @@ impl Instance {
         let reconfiguration = self.recovery.reconfigure(roster, self.checkpointer.settled_log());
         let (reconfiguration, dead_logs) =
             tokio::try_join!(biased; reconfiguration.map(Ok), self.recovery.dead_logs(roster))?;
+        self.checkpointer.note_dead_logs(&dead_logs);
         self.recovery.recover(roster, reconfiguration, &dead_logs).await?;
         self.checkpointer.run(roster, dead_logs).await
     }

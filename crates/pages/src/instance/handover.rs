@@ -130,8 +130,8 @@ impl Instance {
             self.context.runtime.probe("pages: a draining member's pages were taken");
             batch.clear();
             let count = sent().saturating_sub(counted);
-            let due = count as f64 / self.context.settings.handover_pages_per_second as f64;
-            let due = counted_at + Duration::from_secs_f64(due).min(LONGEST_REST);
+            let due =
+                counted_at + self.context.settings.time_to_move(count as usize).min(LONGEST_REST);
             (counted, counted_at) = (counted + count, due.max(self.context.runtime.now()));
             if due > self.context.runtime.now() {
                 self.context.runtime.sleep_until(due).await;

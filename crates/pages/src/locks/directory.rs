@@ -110,6 +110,10 @@ impl Directory {
         &self.roster
     }
 
+    pub fn held_pages(&self) -> usize {
+        self.holders.len()
+    }
+
     pub fn handle(
         &mut self,
         from: NodeId,

@@ -8,7 +8,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::locks::Locks;
 use crate::page::PageId;
 use crate::peers::message::{Holding, Message, Selection, ToPartition};
-use crate::peers::roster::{Partition, Roster};
+use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
 use crate::replay::Lost;
 
 impl Locks {
@@ -99,6 +99,13 @@ impl Locks {
         for &page in pages {
             holder.sweep(self, page, permits.split(1).expect("a permit for each page"));
         }
+    }
+
+    /// An estimate, from the partitions that are mastered here. Without any, there may be any number.
+    pub fn pages_in_all_caches(&self, roster: &Roster) -> usize {
+        let own = || Partition::all().filter(|&it| roster.master(it) == Some(self.context.me.node));
+        let pages: usize = own().map(|it| self.directory(it).held_pages()).sum();
+        (pages * PARTITION_COUNT).checked_div(own().count()).unwrap_or(u32::MAX as usize)
     }
 
     /// The pages of `partition` that would be suspects if this instance left now.

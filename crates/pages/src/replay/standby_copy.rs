@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_redo::Lsn;
-use conclave_types::HashMap;
+use conclave_types::{HashMap, HashSet};
 
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
@@ -65,6 +65,8 @@ pub(crate) struct Size {
     /// Those with pending entries, and how long these are.
     pub unseeded: usize,
     pub pending_bytes: usize,
+    /// Those that stand for nothing until they are seeded. See [`StandbyCopies::thin`].
+    pub thinned: usize,
 }
 
 impl std::iter::Sum for Size {
@@ -73,6 +75,7 @@ impl std::iter::Sum for Size {
             pages: sum.pages + size.pages,
             unseeded: sum.unseeded + size.unseeded,
             pending_bytes: sum.pending_bytes + size.pending_bytes,
+            thinned: sum.thinned + size.thinned,
         })
     }
 }
@@ -83,11 +86,17 @@ pub(crate) struct StandbyCopies {
     pub all: HashMap<PageId, Arc<StandbyCopy>>,
     unseeded: usize,
     pending_bytes: usize,
+    thinned: HashSet<PageId>,
 }
 
 impl StandbyCopies {
     pub fn size(&self) -> Size {
-        Size { pages: self.all.len(), unseeded: self.unseeded, pending_bytes: self.pending_bytes }
+        Size {
+            pages: self.all.len(),
+            unseeded: self.unseeded,
+            pending_bytes: self.pending_bytes,
+            thinned: self.thinned.len(),
+        }
     }
 
     /// Takes the next entry of the log. Returns whether its page has just come to need a seed.
@@ -106,7 +115,20 @@ impl StandbyCopies {
 
     pub fn remove(&mut self, page: PageId) {
         let pending = self.all.remove(&page).map_or(0, |standby_copy| standby_copy.pending.len());
-        self.account(pending, 0);
+        self.account(page, pending, 0);
+    }
+
+    /// Drops all pending entries but each page's latest. A seed that leads to that one has the others too.
+    pub fn thin(&mut self) {
+        let has_several = |it: &StandbyCopy| entry::changes(&it.pending).nth(1).is_some();
+        let pages = self.all.iter().filter(|(_, it)| has_several(it)).map(|(&page, _)| page);
+        for page in Vec::from_iter(pages) {
+            self.thinned.insert(page);
+            self.change(page, |it| {
+                let latest = entry::changes(&it.pending).max_by_key(|change| change.version);
+                it.pending = latest.expect("it has several").encoded.to_vec();
+            });
+        }
     }
 
     /// For following another log. Returns the pages that need a seed.
@@ -127,11 +149,14 @@ impl StandbyCopies {
         let before = standby_copy.pending.len();
         change(standby_copy);
         let after = standby_copy.pending.len();
-        self.account(before, after);
+        self.account(page, before, after);
         (before, after)
     }
 
-    fn account(&mut self, before: usize, after: usize) {
+    fn account(&mut self, page: PageId, before: usize, after: usize) {
+        if before > 0 && after == 0 {
+            self.thinned.remove(&page);
+        }
         self.pending_bytes = self.pending_bytes + after - before;
         self.unseeded = self.unseeded + usize::from(after > 0) - usize::from(before > 0);
     }
@@ -166,6 +191,16 @@ mod tests {
         standby_copies.absorb(COUNT, entry::changes(&record).next().unwrap(), Lsn(10));
         assert!(!seed(&mut standby_copies, 8));
         assert_eq!(standby_copies.all[&PAGE].version(), Version(9));
+    }
+
+    #[test]
+    fn a_thinned_copy_is_whole_only_with_a_seed_that_has_all_that_was_dropped() {
+        let mut standby_copies = StandbyCopies::default();
+        [5, 7, 6].into_iter().for_each(|version| _ = absorb(&mut standby_copies, version));
+        standby_copies.thin();
+        assert!(seed(&mut standby_copies, 5) && standby_copies.size().thinned == 1);
+        assert!(!seed(&mut standby_copies, 6) && standby_copies.size().thinned == 0);
+        assert_eq!(standby_copies.all[&PAGE].version(), Version(7));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use conclave_redo::Lsn;
 use futures::future::join_all;
 
 use super::{Replica, Standby, UNSEEDED_PART};
+use crate::context::Context;
 use crate::error::Error;
 use crate::locks::Locks;
 use crate::page::PageId;
@@ -87,6 +88,7 @@ impl Standby {
                 replica.state.lock().watching_since = self.context.runtime.now();
             }
             let Some(behind) = self.read_on(replica, log_status).await else { return };
+            self.limit_pending(replica).await;
             // The round that cuts this log further has retired those of its predecessors.
             let is_cut_since = Some(log_status.durable.start) > first_start;
             let has_inherited = !replica.state.lock().predecessors.is_empty();
@@ -106,6 +108,7 @@ impl Standby {
             };
             let is_ready = knows_the_pages
                 && behind <= slack.max(CHUNKS_BEHIND_MAX * chunk_bytes)
+                && !self.has_thinned_copies(size)
                 && size.unseeded * UNSEEDED_PART <= size.pages;
             if !std::mem::replace(&mut replica.state.lock().is_ready, is_ready) && is_ready {
                 self.context.runtime.probe("pages: a standby became ready");
@@ -114,12 +117,27 @@ impl Standby {
             if behind == 0 {
                 tick.await;
             }
-            // Entries that wait for their pages take memory, so the seeding must keep up.
-            while replica.size().pending_bytes as u64 > self.context.settings.recovery_bytes / 4
-                && self.context.membership.view().is_on_duty(replica.primary)
-            {
-                self.context.runtime.sleep(self.context.settings.follow_interval).await;
+        }
+    }
+
+    /// Entries that wait for their pages take memory. To wait for the seeding is the last resort: the log
+    /// may be cut meanwhile, and after such a gap every page needs a seed again.
+    async fn limit_pending(&self, replica: &Replica) {
+        let Context { settings, runtime, membership, .. } = &self.context;
+        let is_over = || replica.size().pending_bytes as u64 > settings.recovery_bytes / 4;
+        if is_over() {
+            // A recovery that has been promised the standby copies must get them whole.
+            let followed_to = replica.followed_to.lock().await;
+            for partition in Partition::all().filter(|_| followed_to.is_some()) {
+                replica.partition(partition).thin();
+                if partition.index() % 16 == 0 {
+                    runtime.yield_now().await;
+                }
             }
+            runtime.probe("pages: a standby dropped entries that waited for their pages");
+        }
+        while is_over() && membership.view().is_on_duty(replica.primary) {
+            runtime.sleep(settings.follow_interval).await;
         }
     }
 
@@ -230,8 +248,10 @@ impl Standby {
             if outcomes.iter().any(Result::is_err) {
                 self.context.runtime.sleep(REST).await;
             } else if !is_hurried {
-                // At most half of the time, so that it fills no link.
-                self.context.runtime.sleep((self.context.runtime.now() - began).min(REST)).await;
+                // Half of the time, so that it fills no link. A wave that is slow has mostly waited for redo.
+                let took = self.context.runtime.now() - began;
+                let spare = self.context.settings.time_to_move(SEED_PAGES).saturating_sub(took);
+                self.context.runtime.sleep(took.min(spare)).await;
             } else {
                 self.context.runtime.yield_now().await;
             }

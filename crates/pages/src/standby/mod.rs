@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use conclave_redo::{LogSpan, Lsn, Redo};
-use conclave_runtime::{Instant, Watched};
+use conclave_runtime::{Bug, Instant, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -197,6 +197,10 @@ impl Standby {
         self.replica().map_or(0, |replica| replica.frames_taken())
     }
 
+    fn has_thinned_copies(&self, size: Size) -> bool {
+        size.thinned > 0 && !self.context.runtime.planted(Bug::TrustThinnedStandbyCopies)
+    }
+
     fn replica(&self) -> Option<Arc<Replica>> {
         self.replica.get()
     }
@@ -226,6 +230,7 @@ impl Standby {
         });
         let replica = self.replica().filter(|it| !roster.contains(it.primary)).filter(is_dead)?;
         let followed_to = replica.followed_to.lock().await.take();
+        let is_thinned = self.has_thinned_copies(replica.size());
         let mut state = replica.state.lock();
         state.frozen_at = state.frozen_at.or(followed_to);
         let cover = Cover {
@@ -234,7 +239,7 @@ impl Standby {
             predecessors: state.predecessors.clone(),
             is_second: state.is_second,
         };
-        let is_whole = !state.has_holes;
+        let is_whole = !state.has_holes && !is_thinned;
         let left: u64 = logs
             .iter()
             .filter(|log| !has_an_heir(log.member))

@@ -5,11 +5,11 @@ use std::time::Duration;
 use conclave_pages::testing::{Life, Setup, Shape};
 use conclave_pages::{Mode, Pages};
 use conclave_runtime::Bug;
-use conclave_simulator::{Lane, simulate};
+use conclave_simulator::{DeviceSpeed, Lane, LinkQuality, simulate};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
-use crate::scenarios::{change, quiet};
+use crate::scenarios::{change, change_all, quiet};
 
 /// By the seed, deaths are less than a recovery apart, or less than a checkpoint.
 #[test]
@@ -44,6 +44,38 @@ fn recoveries_and_checkpoints_end_however_often_members_come_and_go() {
             }
         };
         tokio::select! { biased; () = demand => {}, () = deaths => unreachable!() }
+        rig.heal_and_verify().await;
+    });
+}
+
+/// The disks are slow, so that the recovery lasts. The dead member is back at once, and a survivor's link is full.
+#[test]
+fn neither_a_newcomer_nor_a_full_link_begins_a_long_recovery_again() {
+    const BEGAN: &str = "pages: a long recovery began";
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut setup = Setup::small(1000);
+        (setup.pages.long_recovery_bytes, setup.pages.checkpoint_duration) = (1, 30 * SECOND);
+        let rig = Rig::start(&world, Shape::new(4, 4), setup, Workload::new(48, 4, 16, 0)).await;
+        change_all(&rig, 4).await;
+        let (late, survivor) = (rig.cluster.node(3), rig.life(3).membership);
+        for other in [rig.cluster.nodes(), rig.cluster.disks()].concat() {
+            let delay = SECOND * 30 / 1000..SECOND * 31 / 1000;
+            world.set_link_quality(&late, &other, LinkQuality { delay, loss: 0.0 });
+        }
+        let slow = DeviceSpeed { latency: SECOND / 20..SECOND / 19, ..Default::default() };
+        (1..=4).for_each(|disk| rig.cluster.drive(disk).set_speed(slow.clone()));
+        rig.cluster.node(4).kill();
+        world.until(5 * SECOND, || world.probe_count(BEGAN) == 3).await;
+        rig.cluster.node(4).restart();
+        let statistics = |node| rig.life(node).layers.statistics();
+        let checkpoints = statistics(1).checkpoints;
+        world.within(10 * SECOND, rig.cluster.members(1..=4)).await;
+        assert_eq!((1..=3).map(|node| statistics(node).rebuilt_pages).sum::<u64>(), 48);
+        world.until(10 * SECOND, || statistics(1).checkpoints > checkpoints).await;
+        assert!(!survivor.is_evicted());
+        world.within(4 * SECOND, survivor.evicted()).await;
+        rig.run_clients();
         rig.heal_and_verify().await;
     });
 }

@@ -6,11 +6,11 @@ use conclave_cluster::testing::Shape;
 use conclave_pages::testing::Setup;
 use conclave_pages::{Event, Mode, Observation};
 use conclave_runtime::Bug;
-use conclave_simulator::{Mayhem, World, catch_bug, simulate};
+use conclave_simulator::{Lane, Mayhem, Probe, World, catch_bug, simulate};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
-use crate::scenarios::{change_all, quiet};
+use crate::scenarios::{change, change_all, quiet};
 
 /// Every member changes every page, which is the worst case: standby copies are always out of date.
 async fn start(world: &World) -> Rig {
@@ -139,6 +139,75 @@ fn a_standby_copy_is_not_trusted_past_a_cut() {
         catch_bug(Bug::TrustOldStandbyCopies, 0..4, a_cut_overtakes_the_standby_copies)
             .contains("stale")
     );
+}
+
+const THINNED: &str = "pages: a standby dropped entries that waited for their pages";
+
+/// More entries wait for their pages than the standby has memory for. Returns whether it stood in.
+async fn a_standby_is_flooded(world: World, is_given_time: bool) -> bool {
+    let mut setup = Setup::small(1000);
+    (setup.pages.recovery_bytes, setup.pages.redo_target_bytes) = (12 << 10, Some(16 << 20));
+    let rig = quiet(&world, setup).await;
+    let (standby, primary) = (rig.life(2).layers, rig.life(3).layers);
+    change_all(&rig, 1).await;
+    for _ in 0..4 {
+        change_all(&rig, 3).await;
+    }
+    // Its loans come after its reads.
+    let (node, lag) = (rig.cluster.node(3), Duration::from_millis(10));
+    world.delay_lane(&node, &rig.cluster.node(2), Lane::Mesh, lag..2 * lag);
+    world.observe(move |_, Probe(name)| {
+        if *name == THINNED && !is_given_time {
+            node.kill();
+        }
+    });
+    let follow = || standby.stand_by_for(Some(primary.membership().me()));
+    world.until(5 * SECOND, || follow() || !rig.cluster.node(3).is_alive()).await;
+    rig.cluster.node(3).kill();
+    world.sleep(3 * SECOND).await;
+    rig.verify_on(1).await;
+    assert!(world.probe_count(THINNED) > 0);
+    world.probe_count("pages: a standby recovered its primary") > 0
+}
+
+#[test]
+fn a_standby_that_has_dropped_entries_stands_in_only_once_it_has_their_pages() {
+    simulate(0..4, async |world| assert!(a_standby_is_flooded(world, true).await));
+    simulate(0..4, async |world| assert!(!a_standby_is_flooded(world, false).await));
+}
+
+/// One page of many is changed elsewhere, and then very often by the primary, which dies before it has lent it.
+async fn a_ready_standby_is_flooded(world: World) {
+    let mut setup = Setup::small(1000);
+    (setup.pages.recovery_bytes, setup.pages.redo_target_bytes) = (8 << 10, Some(16 << 20));
+    let rig = quiet(&world, setup).await;
+    let (standby, primary) = (rig.life(2).layers, rig.life(3).layers.membership().me());
+    change_all(&rig, 3).await;
+    world.until(5 * SECOND, || standby.stand_by_for(Some(primary))).await;
+    let (node, lag) = (rig.cluster.node(3), Duration::from_millis(10));
+    for changer in [1, 3] {
+        change(&rig, changer, rig.workload.page(0)).await.unwrap();
+    }
+    rig.cluster.node(2).pause();
+    for _ in 0..100 {
+        change(&rig, 3, rig.workload.page(0)).await.unwrap();
+    }
+    world.delay_lane(&node, &rig.cluster.node(2), Lane::Mesh, lag..2 * lag);
+    world.observe(move |_, Probe(name)| {
+        if *name == THINNED {
+            node.kill();
+        }
+    });
+    rig.cluster.node(2).resume();
+    world.sleep(5 * SECOND).await;
+    assert_eq!(world.probe_count(THINNED), 1);
+    rig.verify_on(1).await;
+}
+
+#[test]
+fn nor_does_one_that_was_ready() {
+    simulate(0..4, a_ready_standby_is_flooded);
+    catch_bug(Bug::TrustThinnedStandbyCopies, 0..4, a_ready_standby_is_flooded);
 }
 
 /// In a hurry it passes over a long log, and then the primary dies instead of leaving.
