@@ -5,7 +5,8 @@
 
 A run is a name, a colon, and flags of `conclave bench`. If its name ends in KILL or STOP, the hub is
 killed, or paused for 3 s, 5 s after the bench starts. A line gives the transfers settled a second,
-then p50/p99/longest wait in ms, and the depth of runs afterwards.
+then p50/p99/longest wait in ms, and the depth of runs afterwards. After a fault it also gives the longest wait of a
+survivor's client. The hub's own clients give a paused hub up only after the bench's `--patience`.
 
 With EXPLAIN=1 a second line follows. It has the µs that a commit costs the busiest instance, the others, the disk
 servers and the bench (user+kernel), and from a run of over 4 s, the lost runs for 100 commits and where a request's ms go.
@@ -47,11 +48,12 @@ def bench(flags: str) -> str:
     return done.stdout
 
 
-def disturb_hub(how: str) -> None:
+def disturb_hub(how: str, victims: list[int]) -> None:
     roles = json.loads(ask("top --once --json --interval 100ms"))["instances"]
     hub = next(it["id"] for it in roles if it["is_hub"])
     pid = next(it["pid"] for it in status()["instances"] if it["id"] == hub)
     os.kill(pid, signal.Signals[f"SIG{how}"])
+    victims.append(hub)
     print(f"({how} {hub})", end=" ")
     if how == "STOP":
         time.sleep(3)
@@ -90,7 +92,8 @@ def note_waits(notes: list[str]) -> None:
 
 
 def measure(name: str, flags: str, results: Path) -> None:
-    fault = threading.Timer(5, disturb_hub, [name[-4:]])
+    victims: list[int] = []
+    fault = threading.Timer(5, disturb_hub, [name[-4:], victims])
     if name.endswith(("KILL", "STOP")):
         fault.start()
     notes: list[str] = []
@@ -104,6 +107,9 @@ def measure(name: str, flags: str, results: Path) -> None:
     run = json.loads(results.read_text())["run"]
     waits = "{p50_ms:.1f}/{p99_ms:.1f}/{max_ms:.0f}".format(**run["latency"])
     lost = [f"{it}={run['counts'][it]}" for it in ("unsent", "unanswered") if run["counts"][it]]
+    by_instance = (it for point in run["timeline"] for it in enumerate(point["max_ms_by_instance"], 1))
+    if victims:
+        waits += f" survivors={max(longest for instance, longest in by_instance if instance not in victims):.0f}"
     depth = (status().get("runs") or {}).get("depth")
     print(name, round(run["settled_per_second"]), waits, *lost, f"depth={depth}", flush=True)
     if before:
