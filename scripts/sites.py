@@ -154,7 +154,7 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> bool:
         cluster.start("disk")
         cluster.start("instance")
         print(f"any site could be lost again {cluster.await_that_any_site_can_be_lost():.1f} s after the return")
-    phases = {0: "warming up", 5: "all sites up", 19: "the loss", 35: "on the far vote", 95: "votes moved"}
+    phases = {0: "warming up", 5: "all sites up", 19: "the loss"}
     phases = {second: name for second, name in phases.items() if second < back} | {back: "the return"}
     told = cluster.run(f"bench --merge {result} --phases {','.join(map(str, list(phases)[1:]))}")
     for name, line in zip(phases.values(), re.findall("^from.*", told, re.MULTILINE), strict=False):
@@ -169,7 +169,7 @@ def main() -> None:
     parser.add_argument("--fault", choices=["power", "cut"], default="power")
     parser.add_argument("--logs", help="where to keep the processes' logs")
     defaults = {"instances": 4, "disks": 6, "cache": "2GiB", "redo": "1GiB", "port": 17000, "near-ms": 2.0, "far-ms": 30.0}
-    for name, default in (defaults | {"accounts": 1_000_000, "rate": 40_000, "connections": 3000, "away": 90}).items():
+    for name, default in (defaults | {"accounts": 1_000_000, "rate": 40_000, "connections": 3000, "away": 50}).items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
