@@ -132,6 +132,26 @@ fn every_kind_of_record_and_the_checkpoint_that_they_lead_to() {
     );
 }
 
+/// Release 0.4.0 leaves the birth out, and the layout is the same.
+#[test]
+fn a_checkpoint_has_the_birth_of_a_run_or_none() {
+    let (options, request) =
+        (Options::database_of(BlockFormat::WriteOnce { seed: 2 }), RequestId::NOBODYS);
+    let zeroing = Zeroing { began_in: Epoch(7), stamp: Stamp { epoch: Epoch(8), count: 9 } };
+    let extents = NewExtents { data: extents(&[1, 2], 0, 1), zeroing, ..NewExtents::default() };
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    catalog.apply(&Record::Create { request, name: "r".to_owned(), options, size: 1, extents });
+    let new = "010101010101017202010202000101000101020100020000010007000000000000000001000001000100000000";
+    let old = "0101010101010172020102020001010001010201000200000000000000000001000001000100000000";
+    assert_eq!(hex(&codec::encode(catalog.contents())), new);
+    let birth_in = |checkpoint: &str| {
+        let byte = |at| u8::from_str_radix(&checkpoint[at..at + 2], 16).unwrap();
+        let bytes = Vec::from_iter((0..checkpoint.len()).step_by(2).map(byte));
+        codec::decode::<Contents>(&bytes).unwrap().files[&FileId(1)].tenure.birth()
+    };
+    assert_eq!([new, old].map(birth_in), [Some(Epoch(7)), None]);
+}
+
 #[test]
 fn a_move_whose_file_is_deleted_counts_towards_the_goal() {
     let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
