@@ -245,7 +245,7 @@ impl Standby {
             .filter(|log| !has_an_heir(log.member))
             .map(|&log| cover.rest_of(log).bytes())
             .sum();
-        let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes / 2;
+        let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes;
         drop(state);
         let is_offered =
             saves_time || self.context.runtime.buggify("pages: an unready standby recovers");

@@ -210,6 +210,29 @@ fn nor_does_one_that_was_ready() {
     catch_bug(Bug::TrustThinnedStandbyCopies, 0..4, a_ready_standby_is_flooded);
 }
 
+#[test]
+fn a_standby_stands_in_beside_an_older_dead_log_that_fits_its_memory() {
+    simulate(0..2, |world| async move {
+        let mut setup = Setup::small(1000);
+        (setup.pages.recovery_bytes, setup.pages.redo_target_bytes) = (64 << 10, Some(64 << 20));
+        setup.pages.redo.capacity_bytes = 32 << 20;
+        setup.pages.checkpoint_duration = 600 * SECOND;
+        let rig = quiet(&world, setup).await;
+        while rig.life(1).layers.durable_position().0 < 40 << 10 {
+            change_all(&rig, 1).await;
+        }
+        rig.cluster.node(1).kill();
+        change_all(&rig, 3).await;
+        let (standby, primary) = (rig.life(2).layers, rig.life(3).layers.membership().me());
+        world.until(5 * SECOND, || standby.stand_by_for(Some(primary))).await;
+        assert_eq!(world.probe_count("pages: a dead log was retired"), 0);
+        rig.cluster.node(3).kill();
+        world.sleep(SECOND).await;
+        rig.verify_on(2).await;
+        assert!(world.probe_count("pages: a standby recovered its primary") > 0);
+    });
+}
+
 /// In a hurry it passes over a long log, and then the primary dies instead of leaving.
 #[test]
 fn a_standby_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
