@@ -24,3 +24,5 @@ They waited a minute only because compactions shared the timer. No safety rests 
 In the simulator the first had moved 12.2 s after the loss, and one is enough for commits to pass the far site. Moving at once was rejected: a cut of a few seconds would move two votes there and back.
 
 **A wrong guess.** The first test lost rows although the runs were spared. It had damaged the wrong extents, having left out the disk's reserved megabyte.
+
+**Going back was run once.** 0.4.0 opened disks with five such runs, removed a disk, settled payments and found all sound. So did the new program afterwards.
