@@ -11,7 +11,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Runtime, Task, Watched};
 use conclave_simulator::{Mayhem, World, simulate};
 use conclave_standby::{Error, Pair};
-use conclave_stream::Kind;
+use conclave_stream::{Kind, Order, Request};
 use futures::future::join_all;
 
 use crate::archives::Inquest;
@@ -118,7 +118,8 @@ pub async fn switch_over(old: &SimulatedCluster, new: &SimulatedCluster) {
 
 pub struct Standby {
     run: Run,
-    _tasks: Vec<Task<()>>,
+    _inquest: Task<()>,
+    relays: Vec<Task<()>>,
     readers: Vec<Task<()>>,
 }
 
@@ -137,27 +138,36 @@ impl Standby {
             shape,
         );
         create(&first.cluster, &run.cluster, run.shape.settings.clone()).await;
-        let mut _tasks = vec![runtime.spawn_owned(Inquest::default().watch(first.clone()))];
-        _tasks
-            .extend((0..=run.below(2)).map(|_| keep_relaying(&first.cluster, &run.cluster, true)));
+        let _inquest = runtime.spawn_owned(Inquest::default().watch(first.clone()));
+        let relays =
+            (0..=run.below(2)).map(|_| keep_relaying(&first.cluster, &run.cluster, true)).collect();
         let readers = vec![
             runtime.spawn_owned(Ledger { run: run.clone(), history: Arc::default() }.report()),
             runtime.spawn_owned(read_statements(run.clone())),
             runtime.spawn_owned(harm(run.clone())),
         ];
-        Self { run, _tasks, readers }
+        Self { run, _inquest, relays, readers }
     }
 
     pub async fn verify(self, ledger: &Ledger) {
-        let (Self { run, _tasks, readers }, first) = (self, &ledger.run);
+        let (Self { run, _inquest, relays, readers }, first) = (self, &ledger.run);
         let world = &run.world;
         run.stop();
         world.within(PATIENCE, join_all(readers)).await;
         world.heal_and_demand(PATIENCE, join_all([run.settle_down(), first.settle_down()])).await;
+        // Redo counts as lost only after a while. A mark is answered once all has been collected, or the stream is broken.
+        let pair = pair_of(&run.runtime, &first.cluster, &run.cluster);
+        let mark = || conclave_backup::Request::Stream(Request::Order(Order::Mark));
+        let marking = async {
+            while pair.primary.ask(mark(), PATIENCE).await.is_err() {
+                world.sleep(100 * MILLISECOND).await;
+            }
+        };
+        world.within(PATIENCE, marking).await;
         let status = first.cluster.status().await.stream.expect("a control node");
         if status.of_kind(Kind::Standby).all(|(_, it)| it.is_broken) {
             // The inquest has found a cause. What it had by then must be of use.
-            let pair = pair_of(&run.runtime, &first.cluster, &run.cluster);
+            world.within(PATIENCE, join_all(relays)).await;
             conclave_standby::promote(&run.runtime, &*pair.standby, &pair.settings).await.unwrap();
             return world.within(PATIENCE, run.check(false)).await;
         }
