@@ -36,7 +36,11 @@ impl Case {
     /// The table that marks its tables as the bench's own. Real ledgers have tables named like the
     /// workload's, so nothing is dropped without it.
     fn mark(self) -> &'static str {
-        if self == Self::Ledgers { "bench_ledgers" } else { "bench_ledger" }
+        match self {
+            Self::Ledgers => "bench_ledgers",
+            Self::ManyLedgers => "bench_many_ledgers",
+            _ => "bench_ledger",
+        }
     }
 
     /// Cases with the same one make up the same history.
@@ -46,6 +50,7 @@ impl Case {
             Self::Customers | Self::Banks => 1,
             Self::Ledgers => 2,
             Self::Tenants => 3,
+            Self::ManyLedgers => 4,
         }
     }
 }
@@ -96,7 +101,7 @@ impl Bench {
         let mut first = self.connect(0).await?;
         if read_mark(&mut first, case).await?.is_some() {
             let opener =
-                if case == Case::Ledgers { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
+                if ledgers.len() > 1 { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
             let sql = format!("{opener}{} DROP TABLE {mark}", for_all(DROP));
             first.run(&sql, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }

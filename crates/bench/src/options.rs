@@ -24,6 +24,9 @@ pub enum Case {
     Banks,
     /// Eight ledgers like customers, each with tables of its own and 1,250,000 accounts
     Ledgers,
+    /// 32 such ledgers, with a quarter of the accounts each: enough for over eight instances
+    #[serde(rename = "many-ledgers")]
+    ManyLedgers,
     /// 64 tenants of uneven and drifting size, in shared tables
     Tenants,
 }
@@ -208,14 +211,14 @@ impl Options {
                         .case
                         .connections_of_each(self.connections as usize)
                         .all(|it| !it.is_empty()),
-            "--apart needs --case ledgers and 8 connections, or --case tenants and 128"
+            "--apart needs --case ledgers and a connection for each, or --case tenants and 128"
         );
         ensure!(
             self.only.is_none_or(|(first, last)| 1 <= first && first <= last && last <= count),
             "--only must lie within 1-{count} in this case"
         );
         ensure!(
-            self.ledger.is_none() || self.case != Case::Ledgers,
+            self.ledger.is_none() || self.case.first_ledger().is_none(),
             "--case ledgers has its own schema, so it takes no --ledger"
         );
         Ok(())

@@ -109,7 +109,17 @@ impl Case {
         match self {
             Self::Even | Self::Customers | Self::Banks => 1,
             Self::Ledgers => 8,
+            Self::ManyLedgers => 32,
             Self::Tenants => 64,
+        }
+    }
+
+    /// If each tenant has tables of its own: the number that those of the first end with.
+    pub(crate) fn first_ledger(self) -> Option<u8> {
+        match self {
+            Self::Ledgers => Some(1),
+            Self::ManyLedgers => Some(101),
+            _ => None,
         }
     }
 
@@ -153,7 +163,7 @@ impl Workload {
 
     /// In the order of their accounts and banks.
     pub fn ledgers(&self) -> Vec<Ledger> {
-        let count = if self.case == Case::Ledgers { self.case.tenants() } else { 1 };
+        let count = self.case.first_ledger().map_or(1, |_| self.case.tenants());
         (0..count.into()).map(|tenant| self.ledger(|| tenant)).collect()
     }
 
@@ -166,7 +176,7 @@ impl Workload {
     }
 
     fn ledger(&self, tenant: impl FnOnce() -> i64) -> Ledger {
-        Ledger((self.case == Case::Ledgers).then(|| tenant() as u8 + 1))
+        Ledger(self.case.first_ledger().map(|first| first + tenant() as u8))
     }
 
     fn accounts_per_tenant(&self) -> i64 {
