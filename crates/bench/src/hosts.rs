@@ -3,6 +3,7 @@
 //! A paused instance answers nothing, yet keeps its connections. Instead of a timer for every
 //! request, one watcher for each instance sends it empty queries, and gives it up for all of them.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use conclave_runtime::{Runtime, Watched};
@@ -16,9 +17,9 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) enum Health {
     #[default]
     Serving,
-    /// It has refused or dropped a connection, so new ones go elsewhere.
+    /// It has refused a login or dropped a connection, so new ones go elsewhere.
     Failing,
-    /// It has not answered in time, so requests that wait for it are sent elsewhere.
+    /// It has not answered in time, or is gone, so requests that wait for it are sent elsewhere.
     Silent,
 }
 
@@ -71,6 +72,10 @@ pub(crate) async fn watch(
             Ok(Ok(answered)) => {
                 connection = Some(answered);
                 Health::Serving
+            }
+            // A machine that has lost power has closed nothing, and may be back before it was missed.
+            Ok(Err(Failure::Lost(error))) if error.kind() == ErrorKind::ConnectionRefused => {
+                Health::Silent
             }
             Ok(Err(_)) => Health::Failing,
             Err(_) => Health::Silent,
