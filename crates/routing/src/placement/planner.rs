@@ -1,7 +1,8 @@
 //! Which group has which home: **begin gathered, split slowly, and gather again at once.**
 //!
 //! A group, or each part of a divided one, is at the hub until it is moved. One move is made at a time, from a busy home to the least
-//! busy member, and the next waits until that one has its pages. Groups that come to be used together
+//! busy member, and the next waits until that one has its pages. Only members without any work are given some side by side,
+//! and no more of them than there are settled homes. Groups that come to be used together
 //! get one home in the same interval. A home whose pages keep coming and going loses its groups to the hub,
 //! unless as many moved while all was gathered, and those stay there for longer each time.
 
@@ -25,6 +26,7 @@ use crate::Settings;
 const INTERVALS_OF_WATCHING: u64 = 8;
 /// A move takes so many, by how soon its pages have come.
 const INTERVALS_OF_A_MOVE: Range<u64> = 3..10;
+const MOVES_AT_ONCE_MAX: usize = 4;
 const INTERVALS_OF_FIGHTING: u32 = 3;
 const INTERVALS_OF_REST: u64 = 120;
 const REST_DOUBLINGS: u32 = 5;
@@ -109,8 +111,8 @@ pub(super) struct Planner {
     intervals: u64,
     /// Since when there has been calm, and enough traffic to split.
     busy_since: u64,
-    /// When the last move began, and where to.
-    last_move: Option<(u64, Member)>,
+    /// Those under way: when each began, and where to.
+    moves: Vec<(u64, Member)>,
     /// For how many intervals each home's pages have been coming and going.
     fighting: BTreeMap<Member, u32>,
     rests: BTreeMap<TreeId, Rest>,
@@ -149,7 +151,8 @@ impl Planner {
             self.end_fights(map, scene);
         }
         let mut lots = Vec::from_iter(groups.iter().map(|it| self.lots_of(it, map, scene)));
-        if self.may_move(scene) {
+        self.end_moves(scene);
+        if self.fighting.is_empty() && self.intervals >= self.busy_since + INTERVALS_OF_WATCHING {
             self.relieve_a_home(&mut Vec::from_iter(lots.iter_mut().flatten()), scene);
         }
         self.shown.clear();
@@ -278,17 +281,14 @@ impl Planner {
         shares.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(scene.hub, |it| it.0)
     }
 
-    fn may_move(&self, scene: &Scene) -> bool {
-        let has_ended = |(began, home): (u64, Member)| {
+    fn end_moves(&mut self, scene: &Scene) {
+        self.moves.retain(|&(began, home)| {
             let is_fetching = scene.loads.get(&home).is_some_and(|it| {
                 is_much(it.pages_in.saturating_sub(it.pages_out), it, PAGES_PER_TRANSACTION_MAX)
             });
             let Range { start, end } = INTERVALS_OF_A_MOVE;
-            self.intervals >= began + if is_fetching { end } else { start }
-        };
-        self.fighting.is_empty()
-            && self.intervals >= self.busy_since + INTERVALS_OF_WATCHING
-            && self.last_move.is_none_or(has_ended)
+            self.intervals < began + if is_fetching { end } else { start }
+        });
     }
 
     /// Gives the least busy member its share of the load of the busiest home that can spare any.
@@ -299,7 +299,14 @@ impl Planner {
         // Of equals the first member comes last, as it is usually the control node.
         loads.sort_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)));
         let Some(&(to, least)) = loads.first() else { return };
-        for &(from, load) in loads.iter().rev() {
+        let is_settled =
+            |it: &&(Member, f64)| it.1 > 0.0 && self.moves.iter().all(|&(_, to)| to != it.0);
+        let settled = Vec::from_iter(loads.iter().filter(is_settled));
+        let most = if least > 0.0 { 1 } else { settled.len().min(MOVES_AT_ONCE_MAX) };
+        if self.moves.len() >= most {
+            return;
+        }
+        for &(from, load) in settled.into_iter().rev() {
             if load < scene.split_load() || least >= load * LIGHTER {
                 return;
             }
@@ -320,7 +327,7 @@ impl Planner {
             if moved > 0 {
                 scene.runtime.probe("placement: a group was moved");
                 tracing::info!(%from, %to, count = moved, share = given / load, "moving tables or ranges to another home");
-                self.last_move = Some((self.intervals, to));
+                self.moves.push((self.intervals, to));
                 return;
             }
         }
@@ -414,6 +421,18 @@ mod tests {
                 assert_eq!(rig.run(100, &traffic), 0);
             });
         }
+    }
+
+    #[test]
+    fn slow_moves_begin_singly_and_reach_sixteen_members_within_twenty_seconds() {
+        with_members(16, |rig| {
+            let (traffic, fetching) =
+                (ledgers(&[1000; 32]), Load { pages_in: 1000, ..Load::default() });
+            rig.loads.values_mut().for_each(|load| *load = fetching);
+            assert_eq!(rig.run(4, &traffic), 1);
+            rig.run(16, &traffic);
+            assert_eq!(rig.groups_of_each(), [2; 16]);
+        });
     }
 
     #[test]
