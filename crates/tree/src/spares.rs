@@ -26,7 +26,9 @@ use crate::{Error, Forest, Result, Settings, change};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESTOCK_DELAY: Duration = Duration::from_secs(1);
 
-const BATCHES_WHEN_AWAITED: usize = 8;
+const BATCHES_AT_ONCE_MAX: usize = 8;
+/// A pool in demand is filled by about so many visits of the space page.
+const VISITS_PER_POOL: usize = 3;
 
 /// Demand may fill one in this many of the cache's frames with spares.
 const CACHE_PER_SPARE: u64 = 32;
@@ -116,6 +118,15 @@ impl PoolState {
     fn restock(&mut self, reserve_target: usize) {
         let count = (reserve_target - self.reserve.len()).min(self.ready.len());
         self.reserve.extend(self.ready.drain(..count));
+    }
+
+    fn batches_at_once(&self, batch_pages: usize) -> usize {
+        match self.waiters.is_empty() {
+            true => {
+                (self.demand.target() / VISITS_PER_POOL / batch_pages).clamp(1, BATCHES_AT_ONCE_MAX)
+            }
+            false => BATCHES_AT_ONCE_MAX,
+        }
     }
 
     fn available(&self, allowance: Allowance) -> usize {
@@ -432,8 +443,7 @@ impl Forest {
             }
             None => {
                 // The space page goes from instance to instance too slowly for a load on all of them.
-                let is_awaited = !self.0.pool.state.lock().waiters.is_empty();
-                let usual = batch_pages * if is_awaited { BATCHES_WHEN_AWAITED } else { 1 };
+                let usual = batch_pages * self.0.pool.state.lock().batches_at_once(batch_pages);
                 let count = if is_crowded { wanted.max(usual) } else { usual } as u32;
                 let start = space.frontier;
                 space.frontier += u64::from(count);
