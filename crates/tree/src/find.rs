@@ -28,6 +28,8 @@ const FAR_TRAILS_MAX: usize = 64;
 /// After so many, a search that splits keep overtaking follows the links instead.
 const GUESSES_MAX: u32 = 8;
 
+const LINKS_BEFORE_DESCENDING: u32 = 8;
+
 /// How long a lookup that the cached nodes cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
 
@@ -121,6 +123,12 @@ impl Search {
     pub fn should_follow_link(&mut self) -> bool {
         self.links += 1;
         self.links == 1 || !self.links.is_power_of_two()
+    }
+
+    /// The same for a claim, which is more patient. It meets links mostly behind another instance's busy leaf. The parent lacks
+    /// that one's last splits, so a descent would lead it back, and it would keep taking leaves from their writer.
+    fn should_take_next(&mut self) -> bool {
+        self.should_follow_link() || self.links < LINKS_BEFORE_DESCENDING
     }
 
     /// Whether it has met links even after a fresh descent, so that more splits than one are unposted.
@@ -348,7 +356,7 @@ impl Forest {
             match self.follow(want, acquired) {
                 Trail::Found(latch) if latch.page() == acquired => continue,
                 Trail::Found(latch) => want.near = Some(latch.page()),
-                Trail::Uncached(page) if page == acquired || search.should_follow_link() => {
+                Trail::Uncached(page) if page == acquired || search.should_take_next() => {
                     want.near = Some(page);
                 }
                 Trail::Far(page) if std::mem::replace(&mut search.was_far, true) => {
@@ -372,15 +380,20 @@ impl Forest {
     /// A page may split many times while it is waited for, and the cached nodes hear of that. A descent
     /// would replace them with copies of parents that have yet to.
     fn guess_again(&self, want: &Want, acquired: PageId, search: &mut Search) -> Option<PageId> {
-        let has_split =
-            matches!(want.bearing(self.pages().read(acquired)?.body()), Bearing::Right(..));
-        if !has_split || search.guesses == GUESSES_MAX {
-            return None;
-        }
+        let (fence, right) = match want.bearing(self.pages().read(acquired)?.body()) {
+            Bearing::Right(fence, right) if search.guesses < GUESSES_MAX => (fence.to_vec(), right),
+            _ => return None,
+        };
         let page = self.guess(*want)?;
-        let is_right = want.found_in(self.pages().read(page)?.body()).is_some();
-        search.guesses += u32::from(is_right);
-        is_right.then_some(page)
+        let is_better = match self.pages().read(page) {
+            Some(latch) => want.found_in(latch.body()).is_some(),
+            // A link gains one page in a wave, and their writer may add more meanwhile.
+            None => {
+                self.0.inner_cache.guess(want.tree, want.level, Place::at(&fence)) == Some(right)
+            }
+        };
+        search.guesses += u32::from(is_better);
+        is_better.then_some(page)
     }
 
     pub(crate) fn find_cached(&self, want: &Want) -> Option<ReadLatch<'_>> {

@@ -219,7 +219,7 @@ impl Default for Settings {
             reserve_pages: 384,
             batch_pages: 256,
             growth_pages: 1 << 16,
-            announce_delay: Duration::from_millis(20),
+            announce_delay: Duration::from_millis(3),
             upkeep_delay: Duration::from_millis(100),
             upkeep_backlog: 1 << 15,
         }
