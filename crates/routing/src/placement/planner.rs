@@ -2,7 +2,7 @@
 //!
 //! A group, or each part of a divided one, is at the hub until it is moved. One move is made at a time, from a busy home to the least
 //! busy member, and the next waits until that one has its pages. Only members without any work are given some side by side,
-//! and no more of them than there are settled homes. Groups that come to be used together
+//! and no more of them than there are other homes. Groups that come to be used together
 //! get one home in the same interval. A home whose pages keep coming and going loses its groups to the hub,
 //! unless as many moved while all was gathered, and those stay there for longer each time.
 
@@ -35,6 +35,8 @@ const REST_DOUBLINGS: u32 = 5;
 const PAGES_PER_TRANSACTION_MAX: f64 = 0.25;
 /// The same for a home of ranges, which more transactions may cross.
 const PAGES_PER_TRANSACTION_OF_RANGES: f64 = 1.0;
+/// A home that gains more is still slowed by its last move.
+const PAGES_PER_TRANSACTION_OF_SETTLING: f64 = 0.05;
 /// In an interval. Fewer are moved by any work.
 const FEW_PAGES: u64 = 16;
 /// Homes are to blame only if all members together move so many times their usual number.
@@ -111,14 +113,21 @@ pub(super) struct Planner {
     intervals: u64,
     /// Since when there has been calm, and enough traffic to split.
     busy_since: u64,
-    /// Those under way: when each began, and where to.
-    moves: Vec<(u64, Member)>,
+    /// By their new homes, until those have settled.
+    moves: BTreeMap<Member, Move>,
     /// For how many intervals each home's pages have been coming and going.
     fighting: BTreeMap<Member, u32>,
     rests: BTreeMap<TreeId, Rest>,
     /// The pages that came and went in an interval, on all members, while the hub was the only home. A running average.
     usual_churn: f64,
     pub shown: Vec<PlacedGroup>,
+}
+
+struct Move {
+    began: u64,
+    is_under_way: bool,
+    /// Work that waits for its pages seems light. So until then its home neither takes more nor gives any.
+    settles: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -151,7 +160,7 @@ impl Planner {
             self.end_fights(map, scene);
         }
         let mut lots = Vec::from_iter(groups.iter().map(|it| self.lots_of(it, map, scene)));
-        self.end_moves(scene);
+        self.follow_moves(scene);
         if self.fighting.is_empty() && self.intervals >= self.busy_since + INTERVALS_OF_WATCHING {
             self.relieve_a_home(&mut Vec::from_iter(lots.iter_mut().flatten()), scene);
         }
@@ -281,13 +290,17 @@ impl Planner {
         shares.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(scene.hub, |it| it.0)
     }
 
-    fn end_moves(&mut self, scene: &Scene) {
-        self.moves.retain(|&(began, home)| {
-            let is_fetching = scene.loads.get(&home).is_some_and(|it| {
-                is_much(it.pages_in.saturating_sub(it.pages_out), it, PAGES_PER_TRANSACTION_MAX)
-            });
-            let Range { start, end } = INTERVALS_OF_A_MOVE;
-            self.intervals < began + if is_fetching { end } else { start }
+    fn follow_moves(&mut self, scene: &Scene) {
+        let (now, Range { start, end }) = (self.intervals, INTERVALS_OF_A_MOVE);
+        self.moves.retain(|home, it| {
+            let load = scene.loads.get(home).copied().unwrap_or_default();
+            let fetches = |rate| is_much(load.pages_in.saturating_sub(load.pages_out), &load, rate);
+            it.is_under_way &=
+                now < it.began + if fetches(PAGES_PER_TRANSACTION_MAX) { end } else { start };
+            if fetches(PAGES_PER_TRANSACTION_OF_SETTLING) {
+                it.settles = (now + INTERVALS_OF_WATCHING).min(it.began + INTERVALS_OF_REST);
+            }
+            it.is_under_way || now < it.settles
         });
     }
 
@@ -298,12 +311,11 @@ impl Planner {
             scene.loads.keys().map(|&it| (it, load_of(it))).collect();
         // Of equals the first member comes last, as it is usually the control node.
         loads.sort_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)));
-        let Some(&(to, least)) = loads.first() else { return };
-        let is_settled =
-            |it: &&(Member, f64)| it.1 > 0.0 && self.moves.iter().all(|&(_, to)| to != it.0);
-        let settled = Vec::from_iter(loads.iter().filter(is_settled));
-        let most = if least > 0.0 { 1 } else { settled.len().min(MOVES_AT_ONCE_MAX) };
-        if self.moves.len() >= most {
+        let settled = Vec::from_iter(loads.iter().filter(|it| !self.moves.contains_key(&it.0)));
+        let Some(&&(to, least)) = settled.first() else { return };
+        let under_way = self.moves.values().filter(|it| it.is_under_way).count();
+        let homes = loads.iter().filter(|it| it.1 > 0.0).count().saturating_sub(under_way);
+        if under_way >= if least > 0.0 { 1 } else { homes.min(MOVES_AT_ONCE_MAX) } {
             return;
         }
         for &(from, load) in settled.into_iter().rev() {
@@ -327,7 +339,8 @@ impl Planner {
             if moved > 0 {
                 scene.runtime.probe("placement: a group was moved");
                 tracing::info!(%from, %to, count = moved, share = given / load, "moving tables or ranges to another home");
-                self.moves.push((self.intervals, to));
+                self.moves
+                    .insert(to, Move { began: self.intervals, is_under_way: true, settles: 0 });
                 return;
             }
         }
@@ -431,7 +444,20 @@ mod tests {
             rig.loads.values_mut().for_each(|load| *load = fetching);
             assert_eq!(rig.run(4, &traffic), 1);
             rig.run(16, &traffic);
-            assert_eq!(rig.groups_of_each(), [2; 16]);
+            assert!(!rig.groups_of_each().contains(&0), "{:?}", rig.groups_of_each());
+        });
+    }
+
+    #[test]
+    fn a_home_that_seems_idle_because_it_waits_for_pages_gets_no_more() {
+        with_members(2, |rig| {
+            rig.loads.insert(member(2), Load { commits: 200, pages_in: 500, ..Load::default() });
+            assert_eq!(rig.run(3, &ledgers(&[1000; 6])), 1);
+            let load = |n| rig.map.home_of(tree(2 * n), &[], Side::At).map_or(1000, |_| 100);
+            let slowed = ledgers(&Vec::from_iter((0..6).map(load)));
+            assert_eq!(rig.run(20, &slowed), 0);
+            rig.loads.insert(member(2), Load::default());
+            assert_eq!(rig.run(5, &slowed), 1);
         });
     }
 
