@@ -213,6 +213,24 @@ impl Database {
             set.is_located = are_all_here || set.wants().all(|want| peek(want).is_some());
         }
     }
+
+    /// For sets that will run one after another. If [`Self::locate`] has missed the leaves of many, as at a new
+    /// home, it asks for all those at once. It keeps none, and waits for nothing.
+    pub fn send_for_leaves(&self, sets: &[AccessSet]) {
+        /// Fewer are likely to want another home's leaves, which had better stay there until they are needed.
+        const LEAST: usize = 4;
+        let (pages, lacking) =
+            (self.forest().pages(), || sets.iter().filter(|set| !set.is_located));
+        if lacking().count() >= LEAST {
+            self.runtime().probe("transaction: a chain sent for its leaves");
+            let wanted =
+                lacking().flat_map(AccessSet::wants).filter_map(|it| Some((it.near?, it.mode)));
+            let missing =
+                Vec::from_iter(wanted.filter(|&(page, mode)| pages.peek(page, mode).is_none()));
+            // A request outlives its claim.
+            _ = futures::FutureExt::now_or_never(pages.claim(pages.age_now()).acquire(&missing));
+        }
+    }
 }
 
 /// Where a prefetch found its leaves, which spares the lookups that follow a second descent.

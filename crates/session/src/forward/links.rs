@@ -58,6 +58,9 @@ impl Runner {
         );
         let (mut turn_ends, mut next_pause) = Default::default();
         let outcome = loop {
+            if place == open.staged.start && open.staged.len() > 1 {
+                self.stage.send_for_leaves(forwarded, open);
+            }
             let outcome =
                 self.run_call(&mut script, (forwarded, open), (place, position), deadline).await;
             (place, position) = (place + 1, position + 1);

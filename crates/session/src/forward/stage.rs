@@ -172,6 +172,14 @@ impl Stage {
         engine.database().locate(&mut self.access_sets[..self.length]);
     }
 
+    /// This instance's own calls may yet prove to have another home, and must not take that one's leaves.
+    pub fn send_for_leaves(&self, forwarded: &Forwarded, chain: &OpenChain) {
+        let database = self.grounds[chain.ground].engine.database();
+        if forwarded.origin != database.me() {
+            database.send_for_leaves(&self.access_sets[chain.staged.clone()]);
+        }
+    }
+
     /// Puts a chain's next calls in the places of those that it has run.
     pub fn advance(&mut self, forwarded: &Forwarded, chain: &mut OpenChain) {
         assert_eq!(chain.staged.len(), GROUP_CALLS, "the later places may be another chain's");
