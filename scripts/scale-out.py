@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""Tenants in pipelines, on separate machines. Run it with 4 instances and with 16, and compare the reports.
+"""Tenants, or with `--case many-ledgers` 32 ledgers, in pipelines on separate machines.
+
+Run it with 4 instances and with 16, and compare the reports.
 
     anywhere:           scripts/scale-out.py BINARY DIR init --instance-hosts a,b,c,d --disk-hosts e,f,g,h,i
                         then copy DIR to every machine, onto the disk that is to be measured
     on each server:     scripts/scale-out.py BINARY DIR serve HOST      until it is ended; the logs are in DIR
     on one client:      scripts/scale-out.py BINARY DIR load
-    on all N clients:   scripts/scale-out.py BINARY DIR run N UNIX_TIME FILE [--rate 500000] [--mixed]
+    on client K of N:   scripts/scale-out.py BINARY DIR run K N UNIX_TIME FILE [--rate 500000] [--mixed]
     on one client:      scripts/scale-out.py BINARY DIR report FILE...   adds them up, and verifies the books
 
 Connections go to all instances in turn, whatever their tenant. Each sends for one tenant at a time, as a bank's gateway
@@ -14,10 +16,12 @@ does. With --mixed each sends for all, and there are as many more as it takes to
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import tomllib
 from pathlib import Path
+from typing import Any
 
 from homes import wait_until
 
@@ -32,7 +36,11 @@ def call(flags: argparse.Namespace, words: str) -> None:
 
 
 def bench(flags: argparse.Namespace, words: str) -> None:
-    call(flags, f"bench --case tenants --accounts {flags.accounts} {words}")
+    call(flags, f"bench --case {flags.case} --accounts {flags.accounts} {words}")
+
+
+def read_config(flags: argparse.Namespace) -> dict[str, Any]:
+    return tomllib.loads((flags.dir / "cluster.toml").read_text())
 
 
 def init(flags: argparse.Namespace) -> None:
@@ -42,7 +50,7 @@ def init(flags: argparse.Namespace) -> None:
 
 
 def serve(flags: argparse.Namespace) -> None:
-    config = tomllib.loads((flags.dir / "cluster.toml").read_text())
+    config = read_config(flags)
     everywhere = [(f"{kind} {it['id']}", it[key]) for kind, key in [("disk", "address"), ("instance", "sql")] for it in config[kind]]
     names = [name for name, address in everywhere if address.rpartition(":")[0] == flags.host]
     if not names:
@@ -72,12 +80,26 @@ def load(flags: argparse.Namespace) -> None:
 
 
 def run(flags: argparse.Namespace) -> None:
-    connections, form = (8192, "--pipeline 8") if flags.mixed else (1024, "--apart --pipeline 12")
+    hosts = [it["sql"] for it in read_config(flags)["instance"]]
+    if flags.mixed:
+        connections, form = 8192, "--pipeline 8"
+    elif flags.case == "tenants":
+        connections, form = 384 * len(hosts), "--apart --pipeline 12"
+    else:
+        connections, form = 48 * len(hosts), "--apart --pipeline 80"
+    # One client has too few connections for a tenant to use every instance, so each begins with another.
+    first = (flags.client - 1) * len(hosts) // flags.clients
+    os.environ["PGPASSWORD"] = (flags.dir / "secrets/password").read_text().strip()
     each = f"--connections {(flags.connections or connections) // flags.clients}"
+    each += f" --url postgres://conclave@{','.join(hosts[first:] + hosts[:first])}/conclave"
+    if read_config(flags)["tls"]:
+        each += f"?sslrootcert={flags.dir}/secrets/authority.pem"
+    if flags.case == "tenants":
+        each += " --crossing 3"
     if flags.rate:
         each += f" --rate {flags.rate // flags.clients}"
     times = f"--start-at {flags.start_at} --warmup {flags.warmup}s --duration {flags.seconds}s"
-    bench(flags, f"--steps run --crossing 3 {form} {each} {times} --json {flags.file}")
+    bench(flags, f"--steps run {form} {each} {times} --json {flags.file}")
 
 
 def report(flags: argparse.Namespace) -> None:
@@ -90,6 +112,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("dir", type=Path)
+    parser.add_argument("--case", choices=["tenants", "many-ledgers"], default="tenants")
     parser.add_argument("--accounts", type=int, default=10_000_000)
     commands = parser.add_subparsers(required=True)
     steps = {it: commands.add_parser(it.__name__) for it in [init, serve, load, run, report]}
@@ -100,6 +123,7 @@ def main() -> None:
     steps[init].add_argument("--disks-each", type=int, default=2)
     steps[init].add_argument("--more", default="--cache 16GiB --disk-size 14GiB --tls off", help="flags of conclave init")
     steps[serve].add_argument("host")
+    steps[run].add_argument("client", type=int, help="from 1")
     steps[run].add_argument("clients", type=int)
     steps[run].add_argument("start_at", type=int)
     steps[run].add_argument("file")
