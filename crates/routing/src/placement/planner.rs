@@ -453,7 +453,7 @@ mod tests {
         with_members(2, |rig| {
             rig.loads.insert(member(2), Load { commits: 200, pages_in: 500, ..Load::default() });
             assert_eq!(rig.run(3, &ledgers(&[1000; 6])), 1);
-            let load = |n| rig.map.home_of(tree(2 * n), &[], Side::At).map_or(1000, |_| 100);
+            let load = |n: u8| rig.map.home_of(tree(2 * n), &[], Side::At).map_or(1000, |_| 100);
             let slowed = ledgers(&Vec::from_iter((0..6).map(load)));
             assert_eq!(rig.run(20, &slowed), 0);
             rig.loads.insert(member(2), Load::default());
