@@ -11,7 +11,7 @@ use conclave_types::{
 };
 
 use crate::ends::{EndsBuilder, Prefixer};
-use crate::file::{append_blocks, storage_error};
+use crate::file::{PAYLOAD_SIZE, append_blocks, storage_error};
 use crate::filter::{self, KeyHash};
 use crate::layout::{Digest, RunId, RunMeta, Section, Segment, encode_directory};
 use crate::list::{ENTRY_OVERHEAD_MAX, ListBuilder};
@@ -24,6 +24,9 @@ const WRITES_AT_ONCE: usize = 4;
 
 /// A run of up to so many segments is written in one go, into a file of just its size.
 const BUFFERED_SEGMENTS: usize = 2;
+
+/// From so many extents on, padding the last costs less than having them all zeroed.
+const FILLED_EXTENTS_MIN: u64 = 2;
 
 /// A durable run that is not listed yet. Its file is kept while a clone of this lives.
 #[derive(Clone)]
@@ -63,6 +66,8 @@ struct Output {
     expected_bytes: u64,
     pace: Pace,
     purpose: Purpose,
+    /// Whether it writes every block of its file. The first write decides that.
+    fills: Option<bool>,
     writing: Option<Task<Result<File>>>,
 }
 
@@ -95,6 +100,7 @@ impl Store {
                 expected_bytes,
                 pace,
                 purpose: Purpose::Growth,
+                fills: None,
                 writing: None,
             },
         }
@@ -240,9 +246,12 @@ impl Output {
             (store.clone(), unlisted.clone(), self.expected_bytes);
         let pace = self.pace.clone();
         let group = store.group().for_purpose(self.purpose);
+        let is_large = end.max(expected) >= FILLED_EXTENTS_MIN * group.extent_size();
+        // A load goes to fresh space as a rule, which needs no zeroing.
+        let fills = *self.fills.get_or_insert(is_large && self.purpose != Purpose::Growth);
         self.writing = Some(store.runtime().spawn_owned(async move {
             let write = async {
-                let file = make_room(&group, unlisted.id, file, end, expected).await?;
+                let file = make_room(&group, unlisted.id, file, (end, expected), fills).await?;
                 its_store.runtime().probe("runs: a write began");
                 write_in_pieces(&its_store, &file, (end - bytes.len() as u64, bytes), pace).await?;
                 Ok(file)
@@ -262,6 +271,12 @@ impl Output {
         let file = self.written().await?.expect("a write has just begun");
         let (group, end) = (store.group(), self.blocks * BLOCK_SIZE as u64);
         let size = end.next_multiple_of(group.extent_size());
+        let padding = (size.min(file.size()) - end) as usize / BLOCK_SIZE;
+        if self.fills == Some(true) && !store.runtime().planted(Bug::RunKeepsForeignTail) {
+            self.append(&vec![0; padding * PAYLOAD_SIZE]);
+            let written = write_in_pieces(store, &file, (end, self.buffer.into()), self.pace).await;
+            written.map_err(|error| storage_error(self.id, error))?;
+        }
         if file.size() > size {
             group.truncate(file.name(), size).await.map_err(|it| storage_error(self.id, it))?;
         }
@@ -273,10 +288,13 @@ async fn make_room(
     group: &DiskGroup,
     id: RunId,
     file: Option<File>,
-    end: u64,
-    expected_bytes: u64,
+    (end, expected_bytes): (u64, u64),
+    fills: bool,
 ) -> Result<File, conclave_storage::Error> {
-    let rounded = |size: u64| size.next_multiple_of(group.extent_size());
+    let rounded = |size: u64| match fills {
+        true => group.size_to_fill(size).max(end),
+        false => size.next_multiple_of(group.extent_size()),
+    };
     match file {
         None => {
             let size = rounded(end.max(expected_bytes));

@@ -368,6 +368,56 @@ fn a_full_resync_keeps_the_only_good_copy_of_a_block() {
     });
 }
 
+/// The disks are full of another file's blocks. In most seeds one of them misses a part of the run.
+async fn a_run_takes_used_extents(world: World) {
+    let settings = Settings { memory_bytes: 0, segment_blocks: 4, ..Settings::default() };
+    let (cluster, mut tree) = start(&world, settings).await;
+    let group = cluster.next_life(1).await.layers;
+    let (extent, priority) = (group.extent_size(), conclave_storage::Priority::Read);
+    let old =
+        group.create("old", 12 * extent, conclave_storage::Options::database()).await.unwrap();
+    for index in 0..12 {
+        old.write(index * extent, vec![0xa5; extent as usize].into(), priority).await.unwrap();
+    }
+    group.delete("old").await.unwrap();
+
+    let rows = world.random_in(extent..5 * extent) as u32 / 1000;
+    let mut writer = tree.store.writer(None, 3 * extent).for_purpose(Purpose::Tidying);
+    for row in 0..rows {
+        writer.push(&row.to_be_bytes(), Some(&[7; 1000]));
+        tree.model.insert(row.to_be_bytes().into(), Some(vec![7; 1000]));
+        writer.drain().await.unwrap();
+        if row == rows / 2 && !world.seed().is_multiple_of(5) {
+            cluster.disk((world.seed() % 5) as u16).kill();
+        }
+    }
+    let meta = writer.finish().await.unwrap().unwrap().meta;
+    world.heal_and_demand(testing::PATIENCE, cluster.whole()).await;
+
+    let file = group.list().await.unwrap().pop().unwrap();
+    for (index, copies) in (0..).zip(file.extents()) {
+        for copy in copies {
+            let offset = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * extent;
+            let blocks = cluster.drive(copy.disk.0).peek(offset, extent as usize);
+            for (place, block) in (index * extent / 4096..).zip(blocks.chunks(4096)) {
+                let is_sound = conclave_runs::verify_block(meta.id, place, block);
+                assert!(is_sound || block == [0; 4096], "block {place} would pass for damage");
+            }
+        }
+    }
+    let added = vec![Listed { rank: tree.levels.next_rank(), meta }];
+    tree.apply(&Edit { added, ..Edit::default() }).await;
+    let found = tree.scan(KeyRange::all(), Direction::Forward, usize::MAX).await;
+    assert!(found.into_iter().map(|(key, value)| (key, Some(value))).eq(tree.model));
+}
+
+#[test]
+fn a_run_that_is_spared_the_zeroing_leaves_nothing_of_an_earlier_file() {
+    simulate(0..10, a_run_takes_used_extents)
+        .assert_reached(&["storage: a run was given extents as they were"]);
+    catch_bug(Bug::RunKeepsForeignTail, 0..5, a_run_takes_used_extents);
+}
+
 /// Rows, a tombstone, the block index, prefix ends, the filter and the directory.
 #[test]
 fn golden_bytes_of_a_run() {

@@ -169,6 +169,8 @@ bugs! {
     FlushHasNoPrecedence,
     /// Trees keep their leaves until look-ups have missed many.
     CrowdingIsIgnored,
+    /// A run's last extent keeps what an earlier file had there.
+    RunKeepsForeignTail,
 
     // Transactions.
     /// A look-up in runs is trusted although its leaf has been trimmed since.

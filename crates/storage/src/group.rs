@@ -174,6 +174,16 @@ impl DiskGroup {
         self.node.root.salt
     }
 
+    /// The size of the extents for `bytes`, less one block. That is what to ask for if a run's file need not be zeroed. Its maker must write a sound block to
+    /// every place that it does not truncate, since a resync or a move takes anything but those and zeros for damage.
+    ///
+    /// Zeroing makes holes in a sparse file or a thin volume, which stalls the device, and makes the next writes there slower.
+    /// A run is spared that if its size is no whole number of extents.
+    pub fn size_to_fill(&self, bytes: u64) -> u64 {
+        let whole = bytes.next_multiple_of(self.extent_size());
+        whole.saturating_sub(conclave_types::BLOCK_SIZE as u64)
+    }
+
     /// Makes a file of `size` zero bytes.
     pub async fn create(&self, name: &str, size: u64, options: Options) -> Result<File, Error> {
         let state =

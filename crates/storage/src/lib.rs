@@ -13,7 +13,8 @@
 //! 2. **No write lands in another file.** Truncating or deleting puts extents in quarantine. They
 //!    are freed only after each member has installed the shorter map and seen its earlier I/O to
 //!    the file end, or has been fenced. A write keeps its place at the file's gate until every disk
-//!    has answered, even if its caller gives up. Extents are zeroed before a file gets them.
+//!    has answered, even if its caller gives up. Extents are zeroed before a file gets them, but for what the
+//!    maker of a run will overwrite: no other file's block passes a run's checksum.
 //! 3. **A finished write is durable on every copy that is not offline.** It skips an offline disk
 //!    only when every member has stopped reading that disk. The cluster service never takes the
 //!    last online disk of a mirror pair offline, and every extent's first two copies are on a pair.

@@ -17,7 +17,9 @@ use crate::metadata::sums;
 use crate::mirror::{Payload, Put, Span};
 use crate::protocol::FileState;
 use crate::register::Register;
-use crate::{Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, Room};
+use crate::{
+    BlockFormat, Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, RUN_FILE_PREFIX, Room,
+};
 
 /// For so many extents that are free on all disks together, each vote disk keeps one. That is enough for the
 /// marks or checksums of whatever fills them, so a vote disk that fills up early does not strand the others' space.
@@ -52,6 +54,15 @@ impl Control {
                 let blocks = first * per_extent..(first + extents.data.len()) * per_extent;
                 self.blank(register, blocks, |index| extents.data.mirrors(index - first)).await?;
             }
+            None if has_grown && self.will_be_filled(file, size) => {
+                let (last, extent_size) = (extents.data.len() - 1, node.root.extent_size);
+                let (mirrors, bytes) =
+                    (extents.data.mirrors(last), size % extent_size..extent_size);
+                let rest = Span { mirrors, shadows: Mirrors::new(), bytes };
+                let puts = node.disks.puts(&rest, Payload::Zeros(rest.len() as u64));
+                node.disks.write(&Vec::from_iter(puts), Priority::Read).await?;
+                node.runtime.probe("storage: a run was given extents as they were");
+            }
             None => self.zero(runs).await?,
         }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
@@ -59,6 +70,13 @@ impl Control {
             extents.zeroing.stamp = node.stamps.raise().await?;
         }
         Ok(extents)
+    }
+
+    /// See [`DiskGroup::size_to_fill`](crate::DiskGroup::size_to_fill). Earlier releases ask only for whole extents.
+    fn will_be_filled(&self, file: &FileMap, size: u64) -> bool {
+        file.name.starts_with(RUN_FILE_PREFIX)
+            && matches!(file.options.format, BlockFormat::WriteOnce { .. })
+            && !size.is_multiple_of(self.node.root.extent_size)
     }
 
     fn plan(&self, file: &FileMap, size: u64, purpose: Purpose) -> Result<NewExtents, Error> {

@@ -161,7 +161,9 @@ impl Verifier<'_> {
     }
 
     fn report_if_lost(&self, index: usize, quality: Quality, source: &[u8]) {
-        if !quality.is_sound() && source != ZEROS {
+        // A run that is being written may hold anything. The scrub reports what a finished one has lost.
+        if !quality.is_sound() && source != ZEROS && !self.file.starts_with(crate::RUN_FILE_PREFIX)
+        {
             let (file, block) = (self.file, self.first + index as u64);
             tracing::error!(file, block, "a block is sound on no copy; the others are copied");
         }
