@@ -7,13 +7,13 @@ use conclave_transaction::TreeId;
 use crate::Settings;
 
 /// The merges of a tree's flushed runs take turns, and write each byte two or three times.
-const FLUSH_PACE_PER_GROWTH: u64 = 8;
-/// All its other merges together go at so many times its growth for each of its layers.
-const PACE_PER_GROWTH_AND_LAYER: u64 = 2;
+const FLUSH_PACE_PER_GROWTH: u64 = 5;
+/// All its other merges together go at so many times its growth for each of its layers. Under one is what they need.
+const PACE_PER_GROWTH_AND_LAYER: f64 = 1.25;
 /// A merge of up to this size ends within `Settings::debt_horizon`.
 const BYTES_WITHIN_HORIZON: u64 = 1 << 30;
 /// Each layer beyond so many doubles the pace.
-const DEPTH_OF_HASTE: usize = 8;
+const DEPTH_OF_HASTE: usize = 9;
 
 /// The size of each tree's runs, and what has been added to them within about `Settings::debt_horizon`.
 #[derive(Default)]
@@ -53,7 +53,8 @@ impl Pressure {
         let keeping_up = match takes_flushed_runs {
             true => self.growth * FLUSH_PACE_PER_GROWTH,
             false => {
-                self.growth * PACE_PER_GROWTH_AND_LAYER * self.depth as u64 / self.merges as u64
+                let share = self.growth * self.depth as u64 / self.merges as u64;
+                (share as f64 * PACE_PER_GROWTH_AND_LAYER) as u64
             }
         };
         let owed = self.owed_bytes + bytes.min(BYTES_WITHIN_HORIZON);
@@ -84,6 +85,6 @@ mod tests {
                 / 1_000_000
         };
         let cases = [(0, 5), (1_000_000, 5), (1_000_000, 10), (0, 5)];
-        assert_eq!(cases.map(&mut pace_after), [12, 49, 399, 12]);
+        assert_eq!(cases.map(&mut pace_after), [12, 31, 124, 12]);
     }
 }
