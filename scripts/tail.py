@@ -115,6 +115,11 @@ def main(workload: str, flags: str, scratch: Path) -> None:
         means = [fmean(it[name] for it in rows[low:high]) for low, high in zip(cuts, cuts[1:], strict=False)]
         if max(means) >= 0.1:
             print(name, *(f"{it:.0f}" if it >= 30 else f"{it:.1f}" for it in means))
+    logs = "".join(it.read_text() for it in (scratch / "data").rglob("instance*.log"))
+    print("seconds of flushes:", *re.findall(r"flushed an? .*elapsed=(\d+\.\d)\d*s", logs)[-20:])
+    cluster = status()
+    cached = max(it["activity"]["pages"]["cached_pages"] for it in cluster["instances"] if it.get("activity"))
+    print(f"depth={(cluster.get('runs') or {}).get('depth')} cached_pages={cached}")
     print(round(run["settled_per_second"]), "{p50_ms:.1f}/{p99_ms:.1f}/{max_ms:.0f}".format(**run["latency"]))
 
 
