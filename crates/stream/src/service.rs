@@ -107,8 +107,12 @@ impl Stream {
         };
         if let Err(Error::Broken(why)) = outcome {
             // After a fork the stream needs another id, or two segments would have one name.
-            let reader = (why != Break::Forked).then_some(reader);
-            ask::<()>(membership, Order::Break { reader, why }).await?;
+            let broken = (why != Break::Forked).then(|| reader.clone());
+            ask::<()>(membership, Order::Break { reader: broken, why }).await?;
+            if why == Break::Lost {
+                // Its part may have been deleted because it was broken meanwhile. This fails with the first cause.
+                pass_on(membership, Order::Locate { reader, after: Link::default() }).await?;
+            }
         }
         outcome
     }
