@@ -153,6 +153,73 @@ fn only_a_trigger_for_its_own_event_keeps_a_statement_from_bulk() {
     }
 }
 
+/// What is left of the statement must not go on in trees that the trigger has replaced.
+#[test]
+fn a_trigger_may_change_much_of_its_own_table_by_another_event() {
+    let load = &*fill("t", "g, NULL, 1", 1001, 2000);
+    let rewrite = "UPDATE t SET n = n + 1;";
+    let cases = [
+        ("z AFTER UPDATE", load, "UPDATE t SET n = 7 WHERE id = 1", "2000|1007", true),
+        ("z BEFORE UPDATE", load, "UPDATE t SET n = 7 WHERE id <= 2", "2000|1014", false),
+        (r#""A" AFTER UPDATE"#, load, "UPDATE t SET up = 1500 WHERE id = 1", "2000|1000", false),
+        ("z AFTER DELETE", rewrite, "DELETE FROM t WHERE id = 1", "999|999", true),
+        ("z AFTER DELETE", rewrite, "DELETE FROM t WHERE id <= 2", "997|997", false),
+        ("z BEFORE DELETE", rewrite, "DELETE FROM t WHERE id = 1", "0A000", false),
+    ];
+    for (trigger, work, change, outcome, is_in_bulk) in cases {
+        simulate(0..1, |world| async move {
+            let cluster = start(&world).await;
+            let mut a = connect(&cluster, 1).await;
+            a.run(
+                "CREATE TABLE t (id int PRIMARY KEY, up int REFERENCES t ON DELETE CASCADE, n int)",
+            )
+            .await;
+            a.run(&fill("t", "g, CASE g WHEN 3 THEN 2 END, 0", 1, 1000)).await;
+            a.run(&format!(
+                "CREATE FUNCTION work() RETURNS trigger LANGUAGE plpgsql AS
+                    'BEGIN IF old.id = 1 THEN {work} END IF; RETURN coalesce(new, old); END';
+                CREATE TRIGGER {trigger} ON t FOR EACH ROW EXECUTE FUNCTION work()"
+            ))
+            .await;
+            if outcome == "0A000" {
+                return assert_eq!(a.refusal(change).await, outcome);
+            }
+            let before = world.probe_count("sql: a statement was run in bulk");
+            a.run(change).await;
+            assert_eq!(a.run("SELECT count(*), sum(n) FROM t").await, outcome, "{change}");
+            assert!(!is_in_bulk || world.probe_count("sql: a statement was run in bulk") > before);
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_waiting_trigger_sees_what_was_changed_in_bulk_meanwhile() {
+    let changes = [
+        "BEGIN; INSERT INTO t VALUES (0, 4); UPDATE t SET n = n + 1; COMMIT",
+        "WITH u AS (UPDATE t SET n = n + 1) INSERT INTO t VALUES (0, 5)",
+        "WITH i AS (INSERT INTO t VALUES (0, 5) RETURNING id) UPDATE t SET n = n + (SELECT count(*) FROM i)",
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        simulate(0..1, |world| async move {
+            let cluster = start(&world).await;
+            let mut a = connect(&cluster, 1).await;
+            a.run("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE seen (n bigint)").await;
+            a.run(&fill("t", "g, 0", 1, 1000)).await;
+            a.run(
+                "CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS
+                    'BEGIN INSERT INTO seen SELECT sum(n) FROM t; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER look AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION look()",
+            )
+            .await;
+            let before = world.probe_count("sql: a statement was run in bulk");
+            a.run(change).await;
+            assert_eq!(a.run("SELECT n FROM seen").await, "1005", "{change}");
+            assert!(index > 0 || world.probe_count("sql: a statement was run in bulk") > before);
+        });
+    }
+}
+
 /// The child saw its parent as it was, so it came first. Then the delete would have failed.
 #[test]
 fn a_late_child_is_not_saved_by_a_parent_that_comes_again() {
