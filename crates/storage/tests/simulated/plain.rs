@@ -181,6 +181,22 @@ fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_ret
     });
 }
 
+/// A disk that drops the first writes of a block shows zeros, and so cannot be told from one that has rotted.
+#[test]
+#[should_panic(expected = "the file has lost a block")]
+fn known_issue_a_plain_file_on_three_seats_outlasts_dropped_checksums_while_one_is_away() {
+    simulate(0..2, |world| async move {
+        let (cluster, file) = on_one_pair(&world).await;
+        let (_, sums) = blocks_of_file(&cluster.drive(3));
+        while_away(&cluster, 2, async {
+            file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+            cluster.drive(3).poke(sums, &[0; BLOCK_SIZE]);
+        })
+        .await;
+        assert!(first_block(&file).await == Ok(sealed_block(2)), "the file has lost a block");
+    });
+}
+
 #[test]
 fn a_resync_keeps_a_block_whose_source_has_lost_the_write_and_its_checksum() {
     simulate(0..2, |world| async move {
