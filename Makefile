@@ -1,9 +1,14 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build deb try-installs check test-runner demo scorecard instructions thousandth audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
+.PHONY: build train deb try-installs check test-runner demo scorecard instructions thousandth audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
+
+# Records the profile by which release builds are optimised.
+train: compiler
+	@scripts/require.sh postgresql-client psql --version
+	scripts/train.sh
 
 deb: build
 	@scripts/require.sh dpkg-dev dpkg-shlibdeps --version
