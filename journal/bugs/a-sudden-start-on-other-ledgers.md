@@ -35,3 +35,6 @@ Each search then followed it page by page, and one at the origin took every page
 payment of the first moments took real locks, and they queued for the busiest accounts one by one, each behind all who had come for passes meanwhile.
 
 **Fix.** The table's home first makes itself the master, and then only notes its locks.
+
+**Left.** Such a start can still crawl: one later run on the saturated machine fell to about 20 a second, with waits of 9 s. Three on the quiet machine did not. The suspect is a crowd that waits for
+the sequence's ceiling to be raised. Keeping the headroom through slow raises settled 11,000 to 15,000 in three runs, against 12,000 to 17,000 without. None of the six crawled, so that change was dropped.
