@@ -125,7 +125,7 @@ impl Round {
                 stage.cluster.run(["disks", "sync"], &[]);
                 stage.await_placement(self.placement);
                 if position == 0 {
-                    stage.await_flushes_side_by_side();
+                    stage.bring_on_flushes_side_by_side();
                 }
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
                 if self.syncs_hosts && Fault::RESHAPING.contains(fault) {
@@ -345,6 +345,9 @@ impl Verdict {
         }
         if !record.episodes.iter().any(|it| it.name == Fault::OpenLastSite.name()) {
             findings.note_untried(Claim::Opened);
+        }
+        if load.trades.contains(&Trade::Followers) && record.fed.is_empty() {
+            findings.note(Claim::Exercised, "the feed gave no payment");
         }
         Self { findings, stalls, remarks }
     }

@@ -32,12 +32,16 @@ pub const DAMAGED: &str = "XX001";
 pub struct Record {
     pub exchanges: Vec<Exchange>,
     pub tabs: Vec<conclave_rivals::tabs::Tab>,
+    /// The payments that the feed gave, in its order.
+    pub fed: Vec<TransferKey>,
     pub hearings: Vec<Hearing>,
     pub instalments: Vec<Instalments>,
     /// The payments that were loaded before the run, as if settled at its first moment.
     pub past: Vec<Exchange>,
     pub tenures: Vec<Tenure>,
     pub episodes: Vec<Episode>,
+    /// Whether the audit started the cluster itself.
+    pub is_local: bool,
     /// Payments of unknown outcome that were not there once their failure had been recovered from.
     pub absences: Vec<(Transfer, Moment)>,
     pub filings: Vec<Filing>,
@@ -244,7 +248,7 @@ pub struct Filing {
 pub struct Backup {
     pub began: Moment,
     pub ended: Moment,
-    /// Otherwise it is a standby, which may have the later of two commits that do not conflict, and lack the earlier.
+    /// Otherwise it is a standby, whose order of two commits that do not conflict rests on the clocks.
     pub is_instant: bool,
     pub restored: Remains,
 }
@@ -346,6 +350,12 @@ impl Record {
             }
             _ => exchange.answered,
         }
+    }
+
+    /// Whether all processes ran on this machine, and saw its true time.
+    pub fn has_one_clock(&self) -> bool {
+        let jumps = crate::Fault::ClockJumps.name();
+        self.is_local && self.episodes.iter().all(|it| it.name != jumps)
     }
 
     /// For a person to search.

@@ -142,6 +142,7 @@ pub fn perform_on(
         record.findings.extend(crowd.take_findings());
     }
     record.backups = backups;
+    record.is_local = !cluster.is_attached();
     record.episodes = stage.episodes;
     let mut verdict = Verdict::on(&record, Faults::Known, load, stage.remarks);
     if !verdict.findings.is_empty() && !is_meant_to_fail {
@@ -383,15 +384,14 @@ impl Stage<'_> {
         self.cluster.await_until(&what, || self.has_reached(probe).then_some(()));
     }
 
-    /// In a round with tenants, raises the load until two homes flush one table at once.
-    pub fn await_flushes_side_by_side(&self) {
-        if self.crowd.load.has_tenants {
-            let count = || self.cluster.trail().iter().filter(|it| *it == SIDE_BY_SIDE).count();
-            let before = count();
-            let has_risen = || (count() > before).then_some(());
-            self.crowd
-                .in_a_rush(|| self.cluster.await_until("homes flush side by side", has_risen));
-        }
+    /// In a round with tenants, raises the load until two homes flush one table at once. Returns false if it gives up.
+    pub fn bring_on_flushes_side_by_side(&self) -> bool {
+        let count = || self.cluster.trail().iter().filter(|it| *it == SIDE_BY_SIDE).count();
+        let (before, deadline) = (count(), self.crowd.now() + conclave_testbed::PATIENCE / 2);
+        let is_over =
+            || (count() > before || self.crowd.now() > deadline).then_some(count() > before);
+        !self.crowd.load.has_tenants
+            || self.crowd.in_a_rush(|| self.cluster.await_until("homes flush", is_over))
     }
 
     /// Inflicts `fault` until it has led to `probe`. Every attempt is judged.

@@ -20,6 +20,8 @@ pub struct Replica {
     applied: BTreeMap<u64, u64>,
     /// The tag of each change that it has applied.
     pub tags: String,
+    /// The rows that are inserted into the table of this name are also listed, in their order.
+    pub watched: Option<(&'static str, Vec<Row>)>,
 }
 
 #[derive(Default)]
@@ -64,7 +66,12 @@ impl Table {
         }
     }
 
-    fn change(&mut self, tag: u8, mut body: &[u8]) -> Result<(), String> {
+    fn change(
+        &mut self,
+        tag: u8,
+        mut body: &[u8],
+        inserted: Option<&mut Vec<Row>>,
+    ) -> Result<(), String> {
         let (name, mut tuples) = (&self.name, Vec::new());
         let columns = self.columns.as_ref().ok_or("a table was not described")?;
         while let Ok(_kind) = body.try_get_u8() {
@@ -82,6 +89,9 @@ impl Table {
             let twins = self.rows.entry(project(&new, &self.identity)).or_default();
             if self.is_unique && !twins.is_empty() {
                 return Err(format!("{name} has the row {key:.80?} already"));
+            }
+            if let (b'I', Some(inserted)) = (tag, inserted) {
+                inserted.push(new.clone());
             }
             twins.push(new);
         }
@@ -137,7 +147,9 @@ impl Replica {
         match tag {
             b'R' => self.tables.entry(body.get_u32()).or_default().describe(body),
             b'I' | b'U' | b'D' => {
-                self.tables.entry(body.get_u32()).or_default().change(tag, body)?
+                let table = self.tables.entry(body.get_u32()).or_default();
+                let watched = self.watched.as_mut().filter(|it| *it.0 == *table.name);
+                table.change(tag, body, watched.map(|it| &mut it.1))?
             }
             b'T' => body[5..]
                 .chunks(4)

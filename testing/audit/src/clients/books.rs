@@ -66,6 +66,20 @@ pub fn draw_payment(
     (payer != payee).then_some(attempt)
 }
 
+/// Payments of one tenant, of which none is refused. A refusal would have their chain wait for the vote
+/// disks, which hides whether it waits for the log.
+pub fn draw_chain(client: &Client, references: impl Iterator<Item = i64>) -> Vec<Transfer> {
+    let tenants = if client.crowd.load.has_tenants { TENANTS } else { 1 };
+    let (own, each) = (random_range(0..tenants), ACCOUNTS / tenants);
+    let draw = |reference| {
+        let (key, payer) = (((own << 32) + i64::from(client.id), reference), random_range(0..each));
+        let [payer, payee] =
+            [payer, (payer + random_range(1..each)) % each].map(|it| own * each + it);
+        Transfer { key, payer, payee, amount: random_range(1..1_000_000) }
+    };
+    references.map(draw).collect()
+}
+
 /// A few keys are sent by many clients, on all instances, at about the same time.
 fn contested_key(at: Moment) -> TransferKey {
     (0, (at.as_millis() / 50) as i64)

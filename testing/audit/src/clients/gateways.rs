@@ -6,10 +6,10 @@ use std::time::Duration;
 use conclave_rivals::tabs::{Answer, Tab};
 use rand::random_range;
 
-use super::books::{draw_payment, request_in};
+use super::books::{draw_chain, draw_payment, request_in};
 use super::{Client, RETRY_PERIOD, only_row};
 use crate::Claim;
-use crate::record::{CHECK_VIOLATED, DRAINED, Form, NOT_SERVING, OPENING_BALANCE, Outcome, Work};
+use crate::record::{CHECK_VIOLATED, DRAINED, Form, NOT_SERVING, Outcome, Work};
 use crate::session::Statement;
 
 const CALLS_MAX: usize = 24;
@@ -31,12 +31,12 @@ pub async fn pay(mut client: Client) {
         if client.log_in().await.is_err() {
             continue;
         }
-        let is_rushing = crowd.is_rushing.load(Ordering::Relaxed);
-        let count = if is_rushing { RUSHED_PAYMENTS } else { random_range(1..=CALLS_MAX) };
-        let draw = |reference| Some(draw_payment(&client, reference, !is_rushing)?());
-        let mut transfers = Vec::from_iter(references.by_ref().take(count).filter_map(draw));
-        // A refusal would have its chain wait for the vote disks, which hides whether it waits for the log.
-        transfers.retain(|it| !is_rushing || it.amount < OPENING_BALANCE);
+        let transfers = if crowd.is_rushing.load(Ordering::Relaxed) {
+            draw_chain(&client, references.by_ref().take(RUSHED_PAYMENTS))
+        } else {
+            let references = references.by_ref().take(random_range(1..=CALLS_MAX));
+            Vec::from_iter(references.filter_map(|it| Some(draw_payment(&client, it, true)?())))
+        };
         let calls = Vec::from_iter(
             transfers.iter().flat_map(|&it| request_in(Form::Routine, it).statements),
         );

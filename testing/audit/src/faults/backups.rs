@@ -236,7 +236,9 @@ pub fn follow_through_failures(stage: &mut Stage) {
     let cluster = stage.cluster;
     let standby = cluster.create_standby(Options { instances: 2, disks: 4, ..Options::default() });
     let first = standby.start_standby_command("follow", cluster);
-    stage.await_flushes_side_by_side();
+    if !stage.bring_on_flushes_side_by_side() {
+        stage.crowd.object(Claim::Exercised, "no standby followed flushes side by side");
+    }
     catch_up(stage);
     standby.restart(Process::Instance(1));
     instances::kill_with_redo_unwritten(stage, stage.hub());

@@ -105,7 +105,7 @@ fn check_instant(
         findings.note(Claim::Backup, format!("begun at {began:?}, it lacks {first}"));
     } else if last.sent > ended {
         findings.note(Claim::Backup, format!("ended at {ended:?}, it has {last}"));
-    } else if is_instant && record.deadline(first) < last.sent {
+    } else if (is_instant || record.has_one_clock()) && record.deadline(first) < last.sent {
         findings.note(Claim::Backup, format!("it lacks {first}\nbut has {last}"));
     }
 }

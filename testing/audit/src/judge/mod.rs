@@ -3,6 +3,7 @@
 mod backups;
 mod books;
 mod excuses;
+mod feed;
 #[cfg(test)]
 mod fixture;
 mod hearings;
@@ -37,6 +38,7 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     locks::check(record, &mut findings);
     rivals::check(record, &mut findings);
     trades::check(record, &mut findings);
+    feed::check(record, &mut findings);
     hearings::check(record, &mut findings);
     instalments::check(record, &mut findings);
     backups::check(record, &mut findings);

@@ -9,7 +9,7 @@ use rand::random_range;
 
 use super::Charter;
 use crate::Claim;
-use crate::clients::{CHORE_PATIENCE, Client, RETRY_PERIOD};
+use crate::clients::{CHORE_PATIENCE, Client, Crowd, RETRY_PERIOD};
 
 pub const FOLLOWERS: Charter = Charter {
     setup: "DROP PUBLICATION IF EXISTS audit;
@@ -21,6 +21,18 @@ pub const FOLLOWERS: Charter = Charter {
 
 const LIFE_MAX: Duration = Duration::from_secs(3);
 const LIVES_PER_COMPARISON: u32 = 8;
+
+fn note_payments(crowd: &Crowd, follower: &mut Follower) {
+    let Some(replica) = &mut follower.replica else { return };
+    let (_, rows) = replica.watched.get_or_insert(("audit_transfers", Vec::new()));
+    let keys = rows.drain(..).map(|row| {
+        let number = |column| {
+            row[column].as_ref().and_then(|it| it.parse().ok()).expect("a key is a number")
+        };
+        (number("bank"), number("reference"))
+    });
+    crowd.record.lock().fed.extend(keys);
+}
 
 async fn follow(mut client: Client) {
     let (runtime, crowd) = (client.runtime.clone(), client.crowd.clone());
@@ -42,7 +54,9 @@ async fn follow(mut client: Client) {
                 following.await.unwrap_or(Ok(())).map(|()| false)
             }
         };
-        match runtime.timeout(crowd.load.patience, step).await {
+        let outcome = runtime.timeout(crowd.load.patience, step).await;
+        note_payments(&crowd, &mut follower);
+        match outcome {
             Ok(Ok(true)) => break,
             // The faults that damage or fill disks, or set clocks, may lose a slot. It has then said so.
             Ok(Err(error)) if error.is("55000") => follower.replica = None,
