@@ -22,6 +22,7 @@ import time
 import tomllib
 import urllib.request
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 
@@ -112,7 +113,7 @@ def main(workload: str, flags: str, scratch: Path) -> None:
     rows.sort(key=lambda it: it["p99"])
     cuts = [round(it * len(rows)) for it in BORDERS]
     for name in list(rows[0]):
-        means = [fmean(it[name] for it in rows[low:high]) for low, high in zip(cuts, cuts[1:], strict=False)]
+        means = [fmean(it[name] for it in rows[low:high]) for low, high in pairwise(cuts)]
         if max(means) >= 0.1:
             print(name, *(f"{it:.0f}" if it >= 30 else f"{it:.1f}" for it in means))
     logs = "".join(it.read_text() for it in (scratch / "data").rglob("instance*.log"))
