@@ -4,7 +4,8 @@
     scripts/retire.py BINARY [--span 60] [--rate 40000] [--kills 6]
 
 What the kept rows need is taken from the first span, in which none has expired. It fails if the runs later take over 1.15 times that,
-if reads of runs or processor time are a tenth greater in the last span than in the one before, or if the books are wrong.
+if reads of runs or processor time are a tenth greater in the last span than in the one before, if the books are wrong,
+or if one more rise keeps other rows than it should.
 """
 
 import argparse
@@ -29,11 +30,18 @@ SPANS, DAYS = 4, 40
 SPACE_LIMIT, GROWTH_LIMIT = 1.15, 1.1
 # A payment is dated when it begins, and numbered when it commits. So for this long after the horizon, the numbers may have gaps.
 EDGE_SECONDS = 5
+PATIENCE_SECONDS = 600
 BOOKS = """WITH recent AS (SELECT account, min(number) AS oldest FROM entries WHERE booked_at >= '{}' GROUP BY account)
     SELECT (SELECT sum(balance) - count(*) * 1000000000000 FROM accounts), (SELECT sum(entries) FROM accounts),
     (SELECT count(*) FROM transfers), (SELECT count(*) FROM entries), (SELECT sum(amount) FROM entries),
-    (SELECT sum(entries - oldest + 1) FROM recent JOIN accounts ON id = account)
-        - (SELECT count(*) FROM entries JOIN recent USING (account) WHERE number >= oldest)"""
+    (SELECT count(*) FROM (SELECT account, oldest, count(*) AS kept, max(number) AS newest
+            FROM entries JOIN recent USING (account) WHERE number >= oldest GROUP BY account, oldest) e
+        JOIN accounts ON id = account WHERE newest <> entries OR kept <> newest - oldest + 1)"""
+# Of the rows that meet a condition. It ends with the accounts whose numbers have gaps among those.
+DIGEST = """SELECT * FROM (SELECT count(*), sum(amount) FROM transfers WHERE {0}) t,
+    (SELECT sum(kept), sum(account * numbers), count(*) FILTER (WHERE kept <> width) FROM
+        (SELECT account, count(*) AS kept, sum(number) AS numbers, max(number) - min(number) + 1 AS width
+            FROM entries WHERE {0} GROUP BY account) a) e"""
 
 
 @dataclass
@@ -127,17 +135,34 @@ def judge_spans(days: list[Day], span: int, timeline: Any) -> bool:
 def judge_books(cluster: Cluster, report: Any, began: int, horizon: float) -> bool:
     """`horizon` is in seconds from the start."""
     edge = datetime.fromtimestamp(began + horizon + EDGE_SECONDS, UTC)
-    surplus, posted, transfers, entries, gain, missing = map(int, sql(cluster, BOOKS.format(edge))[0].split("|"))
+    surplus, posted, transfers, entries, gain, with_gaps = map(int, sql(cluster, BOOKS.format(edge))[0].split("|"))
     fates = Counter[str]()
     for fate, count in (it for journal in report["acknowledgements"] for it in journal["fates"]):
         fates[fate] += count
     kept = sum(it["settled"] for it in report["run"]["timeline"] if it["second"] > horizon + EDGE_SECONDS)
     print(f"{fates['settled']:,} payments were acknowledged, {posted // 2:,} booked and {transfers:,} kept, of at least {kept:,}")
     is_whole = 0 <= posted - 2 * fates["settled"] <= 2 * fates["unknown"] and transfers >= kept and entries == 2 * transfers
-    is_right = is_whole and (surplus, gain, missing) == (0, 0, 0)
-    print("The books are", "right." if is_right else f"WRONG: {surplus=} {entries=} {gain=} {missing=}.")
+    is_right = is_whole and (surplus, gain, with_gaps) == (0, 0, 0)
+    print("The books are", "right." if is_right else f"WRONG: {surplus=} {entries=} {gain=} {with_gaps=}.")
     print(cluster.ask("check").splitlines()[-1])
     return is_right
+
+
+def judge_edge(cluster: Cluster, horizon: datetime) -> bool:
+    """The books say nothing of the rows next to the horizon. So it rises once more, into rows that they have shown to be whole."""
+    due = sql(cluster, DIGEST.format(f"booked_at >= '{horizon}'"))[0]
+    before, deadline = cluster.status()["runs"]["bytes"], time.time() + PATIENCE_SECONDS
+    alter(cluster, f"retain_from = '{horizon}'")
+    while True:
+        has_shrunk = cluster.status()["runs"]["bytes"] <= before * 3 / 4
+        kept = sql(cluster, DIGEST.format("true"))[0]
+        if has_shrunk or kept != due or time.time() > deadline:
+            break
+        time.sleep(1)
+    print("A last rise keeps", "exactly its rows:" if kept == due else f"the WRONG rows, {kept} for", due)
+    if kept == due and not has_shrunk:
+        print("The runs have NOT shrunk.")
+    return kept == due and has_shrunk
 
 
 def play(flags: argparse.Namespace, cluster: Cluster) -> bool:
@@ -154,7 +179,9 @@ def play(flags: argparse.Namespace, cluster: Cluster) -> bool:
     report = json.loads(result.read_text())
     is_flat = judge_spans(days, flags.span, report["run"]["timeline"])
     print("payments: p99 {p99_ms:.0f} ms, the longest {max_ms:.0f} ms".format(**report["run"]["latency"]), flush=True)
-    return judge_books(cluster, report, began, days[-1].second - flags.span) and is_flat
+    is_right = judge_books(cluster, report, began, days[-1].second - flags.span)
+    middle = datetime.fromtimestamp(began + days[-1].second - flags.span / 2, UTC)
+    return judge_edge(cluster, middle) and is_right and is_flat
 
 
 def main() -> None:
