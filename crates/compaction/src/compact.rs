@@ -53,6 +53,7 @@ impl Compactor {
             let sharers = if are_shared { members.len().max(1) } else { 1 };
             let mut trees = Vec::from_iter(manifests.into_iter().enumerate());
             trees.sort_by_key(|(_, (_, manifest))| std::cmp::Reverse(manifest.levels.depth()));
+            let mut spared_depths = BTreeMap::new();
             for (turn, (tree, manifest)) in trees {
                 let share =
                     members.iter().cycle().skip(turn).take(sharers).position(|&it| it == me);
@@ -65,6 +66,9 @@ impl Compactor {
                     true => manifest.levels.clone(),
                     false => manifest.levels.sparing().await,
                 };
+                if levels.spares_any() {
+                    spared_depths.insert(tree, levels.depth() - levels.unspared_depth());
+                }
                 if is_rival || share.is_some() {
                     self.retirement.lock().note_dealt(tree);
                     self.start_next((tree, &levels), &jobs, room, is_mine);
@@ -80,6 +84,7 @@ impl Compactor {
                         .set(pressure.pace((job.bytes, job.takes_flushed_runs), &self.settings));
                 }
             }
+            self.spared_depths.set(spared_depths);
         }
     }
 

@@ -123,9 +123,12 @@ impl Compactor {
     ) {
         let (manifests, mut agenda) = (self.database().known_manifests(), shared.lock());
         let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
-        let may = |tree| {
-            is_own(tree) && depth(tree) < self.settings.depth_max && !busy.contains_key(&tree)
+        // No merge would make room above spared runs, however long the flush waited.
+        let depth_max = |tree| {
+            let spared = self.spared_depths.read(|it| it.get(&tree).copied().unwrap_or(0));
+            self.settings.depth_max + spared.min(self.settings.depth_max)
         };
+        let may = |tree| is_own(tree) && depth(tree) < depth_max(tree) && !busy.contains_key(&tree);
         if busy.len() < FLUSHES_MAX
             && let Some((tree, take)) = self.next_flush(&mut agenda, may, busy.is_empty())
         {

@@ -52,6 +52,7 @@ mod scatter;
 mod sweep;
 mod usage;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -88,7 +89,7 @@ pub struct Settings {
     pub slice_bytes: usize,
     /// The pause between telling the members of a flush and trimming, for their requests under way.
     pub trim_delay: Duration,
-    /// A tree with so many layers of runs is not flushed.
+    /// A tree with so many layers of runs is not flushed. Up to as many more do not count while merges must spare them.
     pub depth_max: usize,
     /// How many compactions one member does at a time, and how many more of flushed runs.
     pub compactions_max: usize,
@@ -192,6 +193,8 @@ pub struct Compactor {
     counters: Arc<Counters>,
     room: Watched<room::Room>,
     retirement: Arc<parking_lot::Mutex<retire::Retirement>>,
+    /// How much of each tree's depth is due to runs that keep a copy on absent disks.
+    spared_depths: Watched<BTreeMap<TreeId, usize>>,
     /// Held by the one compaction that may use the headroom, until its inputs are gone.
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -200,9 +203,19 @@ impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
     pub fn start(router: &Router, prefixers: Prefixers, gate: Gate, settings: Settings) -> Self {
         let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
-        let (router, retirement, headroom_turn) = (router.clone(), Arc::default(), Arc::default());
-        let compactor =
-            Self { router, prefixers, gate, settings, counters, room, retirement, headroom_turn };
+        let (router, (retirement, spared_depths, headroom_turn)) =
+            (router.clone(), Default::default());
+        let compactor = Self {
+            router,
+            prefixers,
+            gate,
+            settings,
+            counters,
+            room,
+            retirement,
+            spared_depths,
+            headroom_turn,
+        };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor
             .runtime()

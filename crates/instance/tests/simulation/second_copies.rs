@@ -18,10 +18,19 @@ const ROUNDS: i64 = 40;
 const ROWS_PER_ROUND: i64 = 200;
 
 async fn start(world: &World, layout: Layout) -> (SimulatedCluster, Connection) {
+    start_with_depth(world, layout, conclave_compaction::Settings::default().depth_max).await
+}
+
+async fn start_with_depth(
+    world: &World,
+    layout: Layout,
+    depth_max: usize,
+) -> (SimulatedCluster, Connection) {
     world.heal();
     let cluster = start_as(world, layout, |it| {
         (it.storage.extent_size, it.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
         it.compaction = conclave_compaction::Settings::small();
+        it.compaction.depth_max = depth_max;
     })
     .await;
     let mut connection = connect(&cluster, 2).await.unwrap();
@@ -92,6 +101,25 @@ fn old_rows_keep_their_copy_at_a_lost_site_and_new_ones_are_merged_above_them() 
         .assert_reached(&["runs: a merge spared the runs that have two copies"]);
     let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..1, old_runs_rot_while_a_site_is_away);
     assert!(failure.contains("old rows have lost a copy"), "{failure}");
+}
+
+#[test]
+fn a_tree_is_flushed_although_its_spared_runs_alone_are_as_deep_as_it_may_be() {
+    const DEPTH_MAX: usize = 2;
+    simulate(0..2, |world| async move {
+        let (cluster, mut connection) = start_with_depth(&world, stretched(2, 6), DEPTH_MAX).await;
+        let statistics = || cluster.stack(2).unwrap().compactor.statistics();
+        for round in (0..ROUNDS).take_while(|_| statistics().depth < DEPTH_MAX as u64) {
+            pay(&cluster, &mut connection, round).await;
+        }
+        lose(&cluster, 1, Loss::Power);
+        world.sleep(15 * SECOND).await;
+        let before = statistics();
+        assert!(before.depth >= DEPTH_MAX as u64);
+        let insert = "INSERT INTO paid SELECT -n, md5(n::text) FROM generate_series(1, 2000) n";
+        assert_eq!(ask(&mut connection, insert).await.error, None);
+        world.until(90 * SECOND, || statistics().run_bytes > before.run_bytes).await;
+    });
 }
 
 /// Returns how many retrievals there have been while the site was away.
