@@ -35,7 +35,7 @@ The second, a thirty-thousandth, offered a rate that could be kept. Space and re
 - Every acknowledged payment was booked once (41,693,074 and 10,557,772), money was conserved, the kept entries were twice the kept transfers and summed to zero, and `check` was sound.
 - **The first run's check of entry numbers failed for 23 accounts, and that check was wrong.** It allowed no gap among kept entries, but `now()` is a payment's start and its number comes later.
   A plain `WHERE booked_at >=` in the middle of the second run's kept rows gave 15 such accounts. The 23 themselves could no longer be examined. The script now requires every entry after the first that is 5 s clear of the horizon.
-  That held in a trial of 17 MiB with this release, whose ten runs took up to 1.18 times the kept rows.
+  That held in a trial of 17 MiB with this release, whose ten runs took up to 1.18 times the kept rows. [A review](review-of-recovery-and-homes-0.4.1.md) confirmed the cause, and made the check stricter.
 
 ## The design's cases
 
