@@ -190,7 +190,11 @@ mod tests {
             Vec::from_iter(batches(0..1_000_000, 30_000).map(|blocks| Piece { run, blocks }));
         let mut read = Vec::new();
         for number in 7..7 + TURNS_MAX {
-            let share = share_of(number, &pieces, &Settings::default());
+            let share = share_of(
+                number,
+                &pieces,
+                &Settings { reread_bytes: 4 << 20, ..Settings::default() },
+            );
             assert!(share.iter().map(|(_, it)| it.end - it.start).sum::<u64>() < 40_000);
             read.extend(share.into_iter().flat_map(|(_, blocks)| blocks));
         }

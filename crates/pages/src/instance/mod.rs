@@ -407,7 +407,7 @@ impl Pages {
     }
 
     /// For work that makes room in the cache.
-    pub fn take_precedence(&self) -> crate::Precedence {
+    pub fn take_precedence(&self) -> crate::locks::Precedence {
         self.0.locks.take_precedence()
     }
 
