@@ -13,6 +13,20 @@ use crate::snapshot::Timestamp;
 use crate::writes::Pending;
 
 impl Committer<'_> {
+    /// Must precede the check of the locks, which counts the proposal as their last holder. Otherwise each rival
+    /// that a turn holds back would overtake the draws of the one whose turn it is.
+    pub(super) fn respect_turns(
+        self,
+        proposal: &Proposal,
+        latched: &Latched,
+    ) -> Result<(), Obstacle> {
+        let pages = proposal.placed_writes().map(|(want, _)| latched.leaf(want).page());
+        self.shared()
+            .turns
+            .blocker(proposal.request.age, pages)
+            .map_or(Ok(()), |it| Err(Obstacle::Turn(it)))
+    }
+
     pub(super) fn apply(
         self,
         proposal: &Proposal,
@@ -29,10 +43,7 @@ impl Committer<'_> {
         {
             return Err(Obstacle::Orphaned);
         }
-        let pages = proposal.placed_writes().map(|(want, _)| latched.leaf(want).page());
-        if let Some(blocker) = shared.turns.blocker(request.age, pages) {
-            return Err(Obstacle::Turn(blocker));
-        }
+
         // If it then lacks supplies, these rows are still what they were at the cut.
         self.keep_before_images(proposal, latched, timestamp)?;
         let growth = self.measure_growth(proposal, latched, timestamp);

@@ -120,6 +120,9 @@ impl<'a> Committer<'a> {
             shared.meters.lookups.add(reads);
             shared.meters.footprints.add(proposal, shared.settings.growth_sampling);
         }
+        if header.is_some() {
+            self.respect_turns(proposal, latched)?;
+        }
         self.check_locks(proposal)?;
         let logged_at = match header {
             None => proposal.reads.logged_at(latched, &shared.committing.last_writes),

@@ -5,6 +5,7 @@ mod rows;
 mod rules;
 mod snapshots;
 mod trees;
+mod turns;
 
 use conclave_simulator::World;
 use conclave_transaction::testing::{self, Cluster, Row, create_tree, drain};
