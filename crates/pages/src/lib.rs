@@ -95,7 +95,6 @@ pub use cache::entry::{CommitHeader, Entry, Tag, entries};
 pub use cache::hold::Hold;
 pub use cache::latch::{Peek, ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
-pub use cache::take_latch_wait;
 pub use clock::{Clock, Position, Reading};
 pub use conclave_redo::{
     Flaws as RingFlaws, Lsn, Reservation, log_block_claim, node_of_file as ring_of_file,

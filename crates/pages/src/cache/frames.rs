@@ -1,6 +1,5 @@
 //! The frames that hold pages, and the way from a page's id to its frame.
 
-use std::cell::Cell;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 use std::time::Duration;
@@ -253,16 +252,10 @@ impl Frame {
         try_latch: impl Fn() -> Option<Guard>,
         try_latch_for: impl Fn(Duration) -> Option<Guard>,
     ) -> Option<Guard> {
-        #[expect(
-            clippy::disallowed_methods,
-            reason = "a simulation has one thread, so it never waits here"
-        )]
-        let began = std::time::Instant::now();
         let mut guard = spin(try_latch);
         while guard.is_none() && self.page() == Some(page) {
             guard = try_latch_for(LATCH_RECHECK);
         }
-        LATCH_WAIT.set(LATCH_WAIT.get() + began.elapsed());
         guard
     }
 
@@ -287,13 +280,6 @@ impl Frame {
     pub fn allows(&self, page: PageId, mode: Mode) -> bool {
         self.access.load(Acquire) > mode as u8 && self.page.load(Acquire) == page.0
     }
-}
-
-thread_local!(static LATCH_WAIT: Cell<Duration> = const { Cell::new(Duration::ZERO) });
-
-/// How long this thread has waited for latches since it last asked.
-pub fn take_latch_wait() -> Duration {
-    LATCH_WAIT.take()
 }
 
 fn spin<Guard>(try_latch: impl Fn() -> Option<Guard>) -> Option<Guard> {

@@ -20,7 +20,6 @@ use conclave_types::{Epoch, number_type};
 use crossbeam_utils::CachePadded;
 
 use self::bias::Biases;
-pub use self::frames::take_latch_wait;
 pub(crate) use self::frames::{Contents, Frame, FrameId, Frames};
 use self::hold::Holds;
 pub(crate) use self::shortage::Shortage;

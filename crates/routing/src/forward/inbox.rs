@@ -169,7 +169,7 @@ impl Inbox {
                 Entry::Place(place) => places.push((place, verdict.err())),
             }
         }
-        state.width.count((calls, conclave_pages::take_latch_wait()), now, conflicts);
+        state.width.count(calls, conflicts);
         self.review(state);
         for refusal in
             group.iter().map(|it| it.refusal).chain(places.iter().map(|it| it.1)).flatten()
