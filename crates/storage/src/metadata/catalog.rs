@@ -383,7 +383,12 @@ impl Catalog {
             file.tenure.note_growth(old_size / extent_size, zeroing);
         } else if file.options.format.is_labelled() && extents.len() > 0 {
             file.tenure.note_growth(file.extents.len(), zeroing);
-        } else if file.options.format.is_write_once() && old_size == 0 && size > 0 {
+        } else if file.options.format.is_write_once()
+            && file.options.placement == crate::Placement::Pairs
+            && old_size == 0
+            && size > 0
+        {
+            // Release 0.4.0 could not move a vote if a file on the vote disks had one.
             file.tenure.note_birth(zeroing);
         }
         file.extents.append(extents);

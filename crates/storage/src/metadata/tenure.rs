@@ -68,10 +68,12 @@ impl Tenure {
 
     /// Whether a disk that is being resynced may hold another file's blocks in extent `index`.
     pub fn may_be_foreign(&self, index: u64, (id, disk): (DiskId, &Disk)) -> bool {
+        // One that is only being filled for a vote is online, and has missed no zeroing.
+        let Some(behind) = disk.behind else { return false };
         let known = &self.growths[..self.growths.partition_point(|(first, _)| *first <= index)];
         // A move leads only to a disk that is online, so that lacks it only if it has gone back.
-        known.last().is_some_and(|(_, zeroing)| zeroing.may_have_missed(disk))
-            || self.arrival(index, id).is_some_and(|stamp| has_shown_less(behind(disk), stamp))
+        known.last().is_some_and(|(_, zeroing)| zeroing.may_have_missed(disk, behind))
+            || self.arrival(index, id).is_some_and(|stamp| has_shown_less(behind, stamp))
     }
 
     pub fn note_cut(&mut self, first: u64, record: Sequence) {
@@ -112,14 +114,10 @@ impl Tenure {
 }
 
 impl Zeroing {
-    fn may_have_missed(self, disk: &Disk) -> bool {
-        let (behind, was_back) = (behind(disk), disk.since <= self.began_in);
+    fn may_have_missed(self, disk: &Disk, behind: Behind) -> bool {
+        let was_back = disk.since <= self.began_in;
         !was_back && (self.stamp.epoch >= behind.since || has_shown_less(behind, self.stamp))
     }
-}
-
-fn behind(disk: &Disk) -> Behind {
-    disk.behind.expect("it is being resynced")
 }
 
 fn has_shown_less(behind: Behind, stamp: Stamp) -> bool {
