@@ -70,7 +70,7 @@ pub fn draw_payment(
 /// disks, which hides whether it waits for the log.
 pub fn draw_chain(client: &Client, references: impl Iterator<Item = i64>) -> Vec<Transfer> {
     let tenants = if client.crowd.load.has_tenants { TENANTS } else { 1 };
-    let (own, each) = (random_range(0..tenants), ACCOUNTS / tenants);
+    let (own, each) = (2 * i64::from(client.instance) % tenants, ACCOUNTS / tenants);
     let draw = |reference| {
         let (key, payer) = (((own << 32) + i64::from(client.id), reference), random_range(0..each));
         let [payer, payee] =
