@@ -248,9 +248,17 @@ pub struct Filing {
 pub struct Backup {
     pub began: Moment,
     pub ended: Moment,
-    /// Otherwise it is a standby, whose order of two commits that do not conflict rests on the clocks.
-    pub is_instant: bool,
+    pub kind: CopyKind,
     pub restored: Remains,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyKind {
+    Instant,
+    /// Its order of two commits that do not conflict rests on the clocks.
+    Standby,
+    /// A site that was cut off. What was under way then may have taken effect in either history alone.
+    Fork,
 }
 
 /// One fault, from its start until the cluster was whole again.

@@ -14,7 +14,7 @@ use conclave_testbed::{Options, Process, Running, Testbed};
 use super::minorities::Site;
 use super::{LINGER, instances, sleep_up_to};
 use crate::clients::Crowd;
-use crate::record::{Backup, Moment};
+use crate::record::{Backup, CopyKind, Moment};
 use crate::stage::{RELEASE_BOUND, Stage, list_files};
 use crate::{Claim, MIB};
 
@@ -303,9 +303,11 @@ impl Taken {
             Choice::Standby(ref standby) => {
                 standby.restart_everything();
                 standby.succeed(["standby", "promote", "--accept-loss"]);
-                return Backup { is_instant: false, ..self.read(standby, maker) };
+                return Backup { kind: CopyKind::Standby, ..self.read(standby, maker) };
             }
-            Choice::Site(ref site) => return self.read(site.open(), maker),
+            Choice::Site(ref site) => {
+                return Backup { kind: CopyKind::Fork, ..self.read(site.open(), maker) };
+            }
             Choice::Number(number) => format!("--number={number}"),
             Choice::Time(time) => format!("--to-time={}", humantime::format_rfc3339_micros(time)),
         };
@@ -333,6 +335,11 @@ impl Taken {
         let record = maker.read_copy(target).expect("a target");
         assert!(record.findings.is_empty(), "in the restored database:\n{}", record.findings);
         let Range { start: began, end: ended } = self.span;
-        Backup { began, ended, is_instant: true, restored: record.remains.expect("it was read") }
+        Backup {
+            began,
+            ended,
+            kind: CopyKind::Instant,
+            restored: record.remains.expect("it was read"),
+        }
     }
 }

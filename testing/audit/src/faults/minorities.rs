@@ -58,7 +58,7 @@ pub fn open_the_last(stage: &mut Stage) {
     lost.into_iter().for_each(|process| cluster.launch(process));
 }
 
-/// The copy is judged as a backup whose instant is that of the cut.
+/// The copy is judged as if everything had lost power at the cut.
 pub fn copy_one_that_is_cut_off(stage: &mut Stage) {
     settle(stage);
     let (cluster, site) = (stage.cluster, site_of_hub_or_control(stage));

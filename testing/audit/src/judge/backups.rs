@@ -7,7 +7,7 @@
 use conclave_types::{HashMap, HashSet};
 
 use super::{books, lists::appends};
-use crate::record::{Backup, Exchange, Item, List, Record, Remains, Step, Work};
+use crate::record::{Backup, CopyKind, Exchange, Item, List, Outcome, Record, Remains, Step, Work};
 use crate::{Claim, Findings};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,11 +19,45 @@ enum Side {
 pub fn check(record: &Record, findings: &mut Findings) {
     let Some(remains) = &record.remains else { return };
     for backup in &record.backups {
+        if backup.kind == CopyKind::Fork {
+            check_fork(record, backup, findings);
+            continue;
+        }
         books::check_accounts(&backup.restored, Claim::Backup, findings);
         check_prefixes(&backup.restored, remains, findings);
         let mut placed = place_lists(record, &backup.restored, remains, findings);
         placed.extend(place_transfers(record, &backup.restored, remains));
         check_instant(record, backup, &placed, findings);
+    }
+}
+
+/// Judges it as the end of a run in which nothing was sent or answered after the cut.
+fn check_fork(record: &Record, fork: &Backup, findings: &mut Findings) {
+    let as_at_the_cut = |exchange: &Exchange| {
+        let work = match &exchange.work {
+            _ if exchange.answered < fork.began => return Some(exchange.clone()),
+            _ if exchange.sent > fork.ended || exchange.outcome == Outcome::Abandoned => {
+                return None;
+            }
+            Work::Lists(steps) => {
+                Work::Lists(appends(steps).map(|(list, item)| Step::Append(list, item)).collect())
+            }
+            Work::Transfer(transfer) => Work::Transfer(*transfer),
+            _ => return None,
+        };
+        Some(Exchange { outcome: Outcome::Unanswered, work, ..*exchange })
+    };
+    let record = Record {
+        exchanges: record.exchanges.iter().filter_map(as_at_the_cut).collect(),
+        past: record.past.clone(),
+        remains: Some(fork.restored.clone()),
+        ..Record::default()
+    };
+    let mut own = Findings::default();
+    super::lists::check(&record, &mut own);
+    books::check(&record, &mut own);
+    if !own.is_empty() {
+        findings.note(Claim::Backup, format!("at the site that was opened:\n{own}"));
     }
 }
 
@@ -91,7 +125,7 @@ fn place_transfers<'a>(
 
 fn check_instant(
     record: &Record,
-    &Backup { began, ended, is_instant, .. }: &Backup,
+    &Backup { began, ended, kind, .. }: &Backup,
     placed: &[(&Exchange, Side)],
     findings: &mut Findings,
 ) {
@@ -105,7 +139,9 @@ fn check_instant(
         findings.note(Claim::Backup, format!("begun at {began:?}, it lacks {first}"));
     } else if last.sent > ended {
         findings.note(Claim::Backup, format!("ended at {ended:?}, it has {last}"));
-    } else if (is_instant || record.has_one_clock()) && record.deadline(first) < last.sent {
+    } else if (kind == CopyKind::Instant || record.has_one_clock())
+        && record.deadline(first) < last.sent
+    {
         findings.note(Claim::Backup, format!("it lacks {first}\nbut has {last}"));
     }
 }
@@ -115,7 +151,7 @@ mod tests {
     use super::*;
     use crate::clients::ACCOUNTS;
     use crate::judge::fixture::{exchange, seconds};
-    use crate::record::{Account, OPENING_BALANCE, Outcome, Shape};
+    use crate::record::{Account, OPENING_BALANCE, Shape};
 
     const X: List = List(Shape::Text, 1);
     const Y: List = List(Shape::Text, 2);
@@ -128,6 +164,10 @@ mod tests {
 
     /// Judges a backup that ran from 10 s to 20 s, and holds `x` and `y`.
     fn is_instant(more: &[(u64, u64, &[Step])], x: &[Item], y: &[Item]) -> bool {
+        is_right(CopyKind::Instant, more, x, y)
+    }
+
+    fn is_right(kind: CopyKind, more: &[(u64, u64, &[Step])], x: &[Item], y: &[Item]) -> bool {
         let always: [(u64, u64, &[Step]); 2] =
             [(0, 1, &[Step::Append(X, 1)]), (30, 31, &[Step::Append(X, 4)])];
         let committed = |&(sent, answered, steps): &(u64, u64, &[Step])| {
@@ -138,7 +178,7 @@ mod tests {
             backups: vec![Backup {
                 began: seconds(10),
                 ended: seconds(20),
-                is_instant: true,
+                kind,
                 restored: holding(x, y),
             }],
             remains: Some(holding(&[1, 2, 4], &[3])),
@@ -162,6 +202,16 @@ mod tests {
         assert!(!is_instant(&history, &[2], &[]));
         assert!(!is_instant(&[(5, 6, TO_X), (13, 14, TO_Y)], &[1], &[]));
         assert!(!is_instant(&[(11, 12, TO_X), (21, 22, TO_Y)], &[1, 2], &[3]));
+    }
+
+    #[test]
+    fn a_fork_has_all_that_was_answered_before_the_cut_and_nothing_that_was_sent_after() {
+        let is_fork = |sent, answered, y| {
+            is_right(CopyKind::Fork, &[(sent, answered, &[Step::Append(Y, 9)])], &[1], y)
+        };
+        assert!(is_fork(5, 25, &[9]) && is_fork(5, 25, &[]) && is_fork(5, 6, &[9]));
+        assert!(!is_fork(5, 6, &[]) && !is_fork(21, 25, &[9]));
+        assert!(!is_right(CopyKind::Fork, &[(5, 25, &[TO_X, TO_Y].concat())], &[1, 2], &[]));
     }
 
     #[test]
