@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use conclave_instance::Directory;
+use conclave_instance::status::Status;
 use conclave_testbed::{Options, Process, Running, Testbed};
 
 use super::minorities::Site;
@@ -182,19 +183,17 @@ pub fn back_up_incrementally(stage: &mut Stage) {
     cluster.succeed([OsStr::new("backups"), path.as_os_str(), "--remove=2".as_ref()]);
 }
 
-/// Waits until a reader of the change stream has all that was committed before.
+/// Waits until an archive or a standby has all that was committed before.
 fn catch_up(stage: &Stage) {
     let now = SystemTime::now().into();
+    let readers = |status: &Status| {
+        let all = status.stream.clone().into_iter().flat_map(|it| it.readers);
+        all.filter(|(name, _)| !name.starts_with("slot:")).map(|(_, reader)| reader)
+    };
     let status = stage.cluster.await_status("the reader has caught up", |status| {
-        status
-            .stream
-            .iter()
-            .flat_map(|it| it.readers.values())
-            .any(|it| it.has_base && it.through > now)
+        readers(status).any(|it| it.has_base && it.through > now)
     });
-    if let Some((_, why)) =
-        status.stream.iter().flat_map(|it| it.readers.values()).find_map(|it| it.last_break)
-    {
+    if let Some((_, why)) = readers(&status).find_map(|it| it.last_break) {
         stage.crowd.object(Claim::Backup, format!("the reader was broken, as {why}"));
     }
 }

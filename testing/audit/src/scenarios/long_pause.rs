@@ -35,7 +35,8 @@ const WRITERS: u64 = 8;
 pub fn cluster(options: Options) -> Options {
     let (redo_target, checkpoint_interval_seconds) = (Some(ByteSize(16 << 30)), Some(3600));
     let tuning = Tuning { redo_target, checkpoint_interval_seconds, ..Tuning::default() };
-    Options { cache: 1024 * MIB, redo: 8192 * MIB, disk_size: 16 << 30, tuning, ..options }
+    // Each vote disk has all eight logs.
+    Options { cache: 1024 * MIB, redo: 8192 * MIB, disk_size: 96 << 30, tuning, ..options }
 }
 
 pub fn play(stage: &mut Stage, scenario: &Scenario) {

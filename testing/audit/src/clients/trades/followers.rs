@@ -1,6 +1,7 @@
 //! A client of the feed, which is killed at any moment. Now and then, and at the end, its copy of the ledger is
 //! compared with a snapshot at the same position.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_follower::Follower;
@@ -54,12 +55,18 @@ async fn follow(mut client: Client) {
                 following.await.unwrap_or(Ok(())).map(|()| false)
             }
         };
+        let role_changes = || crowd.role_changes.load(Ordering::SeqCst);
+        let before = role_changes();
         let outcome = runtime.timeout(crowd.load.patience, step).await;
         note_payments(&crowd, &mut follower);
         match outcome {
             Ok(Ok(true)) => break,
             // The faults that damage or fill disks, or set clocks, may lose a slot. It has then said so.
             Ok(Err(error)) if error.is("55000") => follower.replica = None,
+            // A standby serves no slot.
+            Ok(Err(error)) if error.is("25006") && (before % 2 == 1 || role_changes() > before) => {
+                runtime.sleep(RETRY_PERIOD).await
+            }
             Ok(Err(error)) if !error.may_pass() && !error.is("53100") => {
                 return crowd.object(Claim::Feed, error);
             }
