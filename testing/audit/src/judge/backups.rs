@@ -31,12 +31,20 @@ pub fn check(record: &Record, findings: &mut Findings) {
     }
 }
 
-/// Judges it as the end of a run in which nothing was sent or answered after the cut.
+/// Judges it as the end of a run in which nothing was answered after the cut. Only the site's own instances could still
+/// write to its disks.
 fn check_fork(record: &Record, fork: &Backup, findings: &mut Findings) {
+    let episode = record.episodes.iter().rfind(|it| it.began <= fork.began);
+    let may_have_arrived = |exchange: &Exchange| {
+        let is_own = episode.is_some_and(|it| {
+            it.victims.contains(&exchange.instance) && exchange.sent < it.repaired
+        });
+        exchange.sent <= fork.ended || is_own && exchange.outcome == Outcome::Unknown
+    };
     let as_at_the_cut = |exchange: &Exchange| {
         let work = match &exchange.work {
             _ if exchange.answered < fork.began => return Some(exchange.clone()),
-            _ if exchange.sent > fork.ended || exchange.outcome == Outcome::Abandoned => {
+            _ if !may_have_arrived(exchange) || exchange.outcome == Outcome::Abandoned => {
                 return None;
             }
             Work::Lists(steps) => {
