@@ -50,3 +50,4 @@ Now a batch is a third of the pool's target. 0.4.0 waited for `space` in many se
 
 - **A flush goes on at a tree's old home** until its two slices are trimmed, and takes their leaves back. At a million a second a flush lasts 20 to 30 s, so later moves were again taken for fights. That is by reading; it was not traced.
 - Payments waited for `space` for 2 s when the first flushes began, and for shorter times afterwards. Merged leaves are freed through the same space page, which is the suspect.
+- With 6,144 pipelines of tenants, a new home's first second passed for a fight. With 3,072 it did not. Asking for a chain's leaves at once may add to that: 0.4.0 was not tried with so many.
