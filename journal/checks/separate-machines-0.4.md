@@ -5,9 +5,9 @@ Nothing since 20d960c had run on more than one machine. In short, for 0.4.1:
 - **No acknowledged payment was lost** in three series of power cuts, nor in four on 0.4.0. A further one was not verified.
 - **The bounds on waiting are missed.** A hub's cut costs 1.5 s at best and 25 s at worst. Beside a starved host of disks, a log twice filled up and stopped all payments for half a minute or more.
 - Sixteen instances settle **a million a second** for 32 ledgers, for 20 s: **2.5 times** as much as four. Tenants settle 300,000: **1.6 times.** No rate kept 25 ms there.
-- The largest ledger was **286 GiB.**
+- The largest ledger was **286 GiB,** with a program that is no release.
 
-All this took 425 core-hours.
+All this took 430 core-hours.
 
 ## The questions
 
