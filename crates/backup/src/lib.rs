@@ -237,6 +237,11 @@ pub struct Settings {
     pub archive_period: Duration,
 }
 
+impl Settings {
+    /// For backups that read only a part of what they share.
+    pub const SOME_REREAD_BYTES: u64 = 4 << 20;
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -120,7 +120,7 @@ pub fn back_up(directory: &Directory, arguments: Arguments) -> Result<()> {
     let Arguments { place, reading, keep, read_all } = arguments;
     let mut settings = reading.settings()?;
     if !read_all {
-        settings.reread_bytes = 4 << 20;
+        settings.reread_bytes = Settings::SOME_REREAD_BYTES;
     }
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = reading.reach(runtime, directory).await?;

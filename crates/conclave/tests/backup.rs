@@ -156,6 +156,8 @@ fn a_backup_that_counts_is_sound_in_all_the_runs_that_it_shares() {
         cluster.succeed(["backup", path.to_str().unwrap(), "--keep=1"].into_iter().chain(flag));
         cluster.verify_backup(path).unwrap();
     }
+    cluster.succeed(["backup", path.to_str().unwrap(), "--read-all=false"]);
+    cluster.verify_backup(path).unwrap();
 }
 
 #[test]

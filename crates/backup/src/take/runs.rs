@@ -193,7 +193,7 @@ mod tests {
             let share = share_of(
                 number,
                 &pieces,
-                &Settings { reread_bytes: 4 << 20, ..Settings::default() },
+                &Settings { reread_bytes: Settings::SOME_REREAD_BYTES, ..Settings::default() },
             );
             assert!(share.iter().map(|(_, it)| it.end - it.start).sum::<u64>() < 40_000);
             read.extend(share.into_iter().flat_map(|(_, blocks)| blocks));
