@@ -7,3 +7,7 @@ Filling a new vote disk goes through the resync's code, which asks of any file w
 **Fix.** An online disk holds nothing foreign. Files on the vote disks also get no birth, since a control node of 0.4.0 would still panic.
 
 **Wrong guess:** a late errand of a finished resync. Ending such errands would have kept any new vote disk from being filled. The backtrace told otherwise.
+
+**A second effect, which an independent review found by reading.** 0.4.0 lists the moves of any file that has a growth. If a disk that such a run has moved to is then rolled back, a resync distrusts its blocks,
+and overwrites a sound one even where the mirror has rotted. 0.4.1 now never distrusts a run so. **That has no test,** and a resync by 0.4.0 itself still can, which is a known issue.
+Borrowing a field that an older release interprets was the mistake: births should have had a level of their own.

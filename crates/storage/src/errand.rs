@@ -128,7 +128,9 @@ impl Node {
         let Some(entry) = view.disks.get(&disk).filter(|it| it.since == since) else {
             return Ok(false);
         };
-        let is_foreign = access.map.tenure.may_be_foreign(patch.index, (disk, entry));
+        // Nothing passes for a run's block, whatever moves release 0.4.0 may have listed beside its birth.
+        let is_foreign = !access.map.options.format.is_write_once()
+            && access.map.tenure.may_be_foreign(patch.index, (disk, entry));
         let foreign_from = if is_foreign { 0 } else { u64::MAX };
         // Marks vouch for tables, and always take two groups.
         let liar = liar.filter(|_| sums::is_hidden(&access.map));
