@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use crate::Compactor;
 
-/// One byte in so many may have expired. Rows of all ages share a run, so this costs about eight writes of each.
-const BYTES_PER_EXPIRED: u64 = 16;
+/// One byte in so many may have expired. Rows of all ages share a run, so this costs about ten writes of each.
+const BYTES_PER_EXPIRED: u64 = 20;
 const BLOCKS_PER_SAMPLE: u64 = 32;
 /// Each block counts for as many ages, however long its rows are.
 const AGES_PER_BLOCK: usize = 8;
