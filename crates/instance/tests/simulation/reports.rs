@@ -445,25 +445,30 @@ fn the_last_row_of_a_growing_table_is_found() {
 }
 
 /// No parent shows the way, and the reader is slow, so the last leaf has split again each time that its lock arrives.
+async fn chase_the_last_leaf(world: World) {
+    let (cluster, mut connection) = start(&world, 20).await;
+    world.force_buggify(UNPOSTED, 1.0);
+    cluster.node(1).overload(3 * MILLISECOND);
+    let ask_until_outrun = async {
+        for _ in 0..10 {
+            let reply = ask(&mut connection, "SELECT max(id) FROM notes").await;
+            assert_eq!(reply.error, None);
+            assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
+            if world.probe_count("transaction: a leaf outran a reader") > 0 {
+                return;
+            }
+        }
+    };
+    beside_a_growing_table((&world, &cluster), ask_until_outrun).await;
+}
+
+/// A reader may also catch up by itself.
 #[test]
 fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
-    simulate(0..2, |world| async move {
-        let (cluster, mut connection) = start(&world, 20).await;
-        world.force_buggify(UNPOSTED, 1.0);
-        cluster.node(1).overload(3 * MILLISECOND);
-        let ask_until_outrun = async {
-            for _ in 0..10 {
-                let reply = ask(&mut connection, "SELECT max(id) FROM notes").await;
-                assert_eq!(reply.error, None);
-                assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
-                if world.probe_count("transaction: a leaf outran a reader") > 0 {
-                    return reply;
-                }
-            }
-            panic!("it was not outrun");
-        };
-        beside_a_growing_table((&world, &cluster), ask_until_outrun).await;
-    });
+    for seeds in [0..4, 4..8] {
+        simulate(seeds, chase_the_last_leaf)
+            .assert_reached(&["transaction: a leaf outran a reader"]);
+    }
 }
 
 async fn is_sound(cluster: &SimulatedCluster) -> bool {

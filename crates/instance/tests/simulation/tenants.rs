@@ -314,7 +314,7 @@ fn a_home_of_ranges_that_fails_holds_up_only_its_own_tenants() {
 #[test]
 #[should_panic(expected = "other homes' tenants waited")]
 fn known_issue_a_silent_home_holds_up_no_others_whose_logs_are_small() {
-    simulate(0..6, |world| a_home_of_ranges_fails(world, Failure::Pause, LOG_BYTES / 2));
+    simulate(0..6, |world| a_home_of_ranges_fails(world, Failure::Pause, LOG_BYTES / 4));
 }
 
 /// Other homes still hold passes of the old term then. Every other lock outlasts the time after which a domain is idle.
