@@ -57,6 +57,9 @@ with psycopg.connect(autocommit=True) as connection:
     assert [tuple(next(heard)) for _ in range(3)] == [("jobs", n, sender) for n in "123"]
     heard.close()
 
+    # libpq hands over an error that arrives between two queries as a notice.
+    told = []
+    connection.add_notice_handler(lambda notice: told.append(notice.message_primary))
     with connection.transaction(), psycopg.connect(autocommit=True) as other:
         for _ in range(6):
             other.execute("select pg_notify('jobs', n || repeat('x', 7000)) from generate_series(1, 500) n")
@@ -65,4 +68,4 @@ with psycopg.connect(autocommit=True) as connection:
             connection.execute("select 1")
         raise AssertionError("a busy listener has lost notifications, and goes on")
     except psycopg.OperationalError as error:
-        assert "bytes of notifications behind" in str(error), error
+        assert "bytes of notifications behind" in f"{told} {error}", error
