@@ -1,5 +1,7 @@
 //! Long reads on a snapshot must not cost a round of messages for each row.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use conclave_instance::Settings;
@@ -465,10 +467,13 @@ async fn chase_the_last_leaf(world: World) {
 /// A reader may also catch up by itself.
 #[test]
 fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
-    for seeds in [0..4, 4..8] {
-        simulate(seeds, chase_the_last_leaf)
-            .assert_reached(&["transaction: a leaf outran a reader"]);
-    }
+    let outrun = &AtomicU32::new(0);
+    simulate(0..8, |world| async move {
+        chase_the_last_leaf(world.clone()).await;
+        let was_outrun = world.probe_count("transaction: a leaf outran a reader") > 0;
+        outrun.fetch_add(was_outrun.into(), Relaxed);
+    });
+    assert!(outrun.load(Relaxed) >= 7, "too few were outrun");
 }
 
 async fn is_sound(cluster: &SimulatedCluster) -> bool {

@@ -310,6 +310,11 @@ fn a_home_of_ranges_that_fails_holds_up_only_its_own_tenants() {
     .assert_reached(&["placement: a division was inherited", "placement: another home drained"]);
 }
 
+#[test]
+fn a_silent_home_holds_up_no_others_with_logs_of_half_the_size() {
+    simulate(0..6, |world| a_home_of_ranges_fails(world, Failure::Pause, LOG_BYTES / 2));
+}
+
 /// No checkpoint ends while a member is silent, so no log is cut.
 #[test]
 #[should_panic(expected = "other homes' tenants waited")]
