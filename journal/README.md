@@ -278,6 +278,18 @@ Entries stay as they were written, and many use words that the code has since gi
 - [What a standby and an archive cost](decisions/521-what-a-standby-costs.md)
 - [Backups of terabytes](decisions/522-backups-of-terabytes.md)
 - [What real ledgers need](decisions/530-what-real-ledgers-need.md)
+- [The collapse: a flush that queued behind its own cause](decisions/540-the-collapse.md)
+- [The tail on a history: holes, and the pace of merges](decisions/541-runs-without-zeroing.md)
+- [The stream in the order of time](decisions/550-the-stream-in-the-order-of-time.md)
+- [Numbers that rise whatever the clocks say](decisions/551-numbers-that-rise-whatever-the-clocks-say.md)
+- [Four promises that 0.4.0 had loosened](decisions/552-promises-that-were-loosened.md)
+- [What serialised the hub](decisions/560-what-serialised-the-hub.md)
+- [Homes on a real network](decisions/570-homes-on-a-real-network.md)
+- [Old runs are spared while a site is away](decisions/580-old-runs-are-spared.md)
+- [A recovery fills the links](decisions/581-recovery-fills-the-links.md)
+- [A loader that is linear](decisions/595-a-loader-that-is-linear.md)
+- [What bounds the stream](decisions/596-what-bounds-the-stream.md)
+- [Optimising by a recorded profile](decisions/605-a-recorded-profile.md)
 
 ## Checks of 0.2.0
 
@@ -303,6 +315,15 @@ Entries stay as they were written, and many use words that the code has since gi
 - [An independent review of sites, minorities and shared resyncs](checks/review-of-sites.md)
 - [An independent review of the feed](checks/review-of-the-feed.md)
 - [An independent review of the standby cluster, the roll from 0.3.0, and large backups](checks/review-of-the-standby-and-the-roll.md)
+- [The audit of 0.4.1](checks/audit-of-0.4.1.md)
+- [The last changes to tests in 0.4.1](checks/changed-tests-0.4.1.md)
+- [The checks of 0.4.1](checks/checks-of-0.4.1.md)
+- [The figures of 0.4.1](checks/figures-of-0.4.1.md)
+- [Large data and the stream, on one machine](checks/large-data-and-the-stream.md)
+- [Review of the changes since 0.4.0](checks/review-of-0.4.1.md)
+- [Review of recovery and homes in 0.4.1](checks/review-of-recovery-and-homes-0.4.1.md)
+- [Release 0.4 on separate machines](checks/separate-machines-0.4.md)
+- [The waits through faults](checks/stalls-of-0.4.1.md)
 
 ## Bugs
 
@@ -691,3 +712,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A wait for the log passed for time on the processor](bugs/the-log-passed-for-the-processor.md)
 - [What 0.3.0 could not read during a roll](bugs/what-0.3.0-could-not-read.md)
 - [An archive's overtaken backup never started over](bugs/an-overtaken-backup-never-started-over.md)
+- [A file's birth stopped a vote's move](bugs/a-birth-stopped-a-votes-move.md)
+- [A slot was told the wrong cause of its loss](bugs/a-slot-was-told-the-wrong-cause.md)
+- [A sudden start on other ledgers](bugs/a-sudden-start-on-other-ledgers.md)
+- [A turn bred a convoy](bugs/a-turn-bred-a-convoy.md)
+- [Dropped checksums cost a part of a plain file, on three vote disks](bugs/dropped-checksums-on-three-vote-disks.md)
+- [Migrations of serial columns starved, or got 40P01](bugs/migrations-of-serial-columns-starved.md)
+- [Spared runs could stop a tree's flushes](bugs/spared-runs-stopped-flushes.md)

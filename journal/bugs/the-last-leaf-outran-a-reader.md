@@ -6,6 +6,6 @@
 
 **Fix.** A scan that has not written gives that chase up after a second and sixteen waves, counts as long, and runs again on a snapshot (`transaction/src/scan.rs`).
 
-**Test.** `reports::a_reader_that_the_last_leaf_outruns_takes_a_snapshot`. Both of its seeds fail without the fix.
+**Test.** `reports::a_reader_that_the_last_leaf_outruns_takes_a_snapshot`. Both of the seeds that it had then failed without the fix.
 
 **Cost.** Such a query takes over a second. A transaction that writes needs the lock, and still chases it for 8 s. No run has shown that one fails so.
