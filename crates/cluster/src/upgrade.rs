@@ -56,7 +56,7 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<L
             }
         }
     }
-    let view = seen.view.filter(|view| seen.formatted && view.level < Level::PREVIOUS);
+    let view = seen.view.filter(|view| seen.formatted && view.level < Level::OLDEST);
     let view = view.ok_or(Error::NothingToUpgrade)?;
     if let Some(disk) = view.disks_away().next().filter(|_| view.level == Level::LEGACY) {
         return Err(Error::DiskBehind(disk));

@@ -144,7 +144,7 @@ mod tests {
         };
         assert_eq!(set(&[1, 2], Level::V0_4), Err(Refusal::NoZone(DiskId(3))));
         assert_eq!(set(&[1, 1, 1], Level::V0_4), Err(Refusal::OneDataZone));
-        assert_eq!(set(&[1, 2, 3], Level::PREVIOUS), Err(Refusal::NotFinalized));
+        assert_eq!(set(&[1, 2, 3], Level::OLDEST), Err(Refusal::NotFinalized));
         assert_eq!(set(&[1, 2, 3], Level::V0_4), Ok(()));
     }
 }

@@ -51,7 +51,7 @@ impl Credentials {
     }
 
     fn of(cluster: ClusterId, keys: Keys) -> Self {
-        let (oldest_level, newest_level) = (Arc::new(Mutex::new(Level::PREVIOUS)), Level::CURRENT);
+        let (oldest_level, newest_level) = (Arc::new(Mutex::new(Level::OLDEST)), Level::CURRENT);
         Self { cluster, current: Arc::new(Mutex::new(keys.into())), oldest_level, newest_level }
     }
 

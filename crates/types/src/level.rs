@@ -13,12 +13,16 @@ impl Level {
     pub const LEGACY: Self = Self(1);
     /// That of release 0.2, whose stored formats this one reads, but whose messages it does not.
     pub const V0_2: Self = Self(2);
+    /// That of release 0.3.
+    pub const V0_3: Self = Self(3);
     /// What release 0.4 has added to the messages and formats is used only from this level on.
     pub const V0_4: Self = Self(4);
+    /// Likewise for release 0.5.
+    pub const V0_5: Self = Self(5);
     /// The oldest that this release can serve at, and so roll from.
-    pub const PREVIOUS: Self = Self(3);
+    pub const OLDEST: Self = Self::V0_3;
     /// That of this release.
-    pub const CURRENT: Self = Self::V0_4;
+    pub const CURRENT: Self = Self::V0_5;
 
     /// Names the release that brought it.
     pub fn release(self) -> String {

@@ -27,7 +27,7 @@ impl Agent {
             };
             evidence.ignores_zones = self.runtime.planted(Bug::SplitIgnoresZones);
             // Until all disks have had their time, this may be the record of one that missed the upgrade.
-            if base.view.level < Level::PREVIOUS
+            if base.view.level < Level::OLDEST
                 && self.know(|knowledge| knowledge.node) != FORMATTER
                 && evidence.disks.steady_for >= self.settings().disk_timeout
             {

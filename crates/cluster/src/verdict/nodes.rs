@@ -482,7 +482,7 @@ impl Court<'_> {
         let votes = self.base.view.vote_disks().filter(|&disk| report.disk(disk).prompt);
         // A finished format may be decided but on no disk, and then only a formatter can learn of it.
         let is_its_time = match member.node {
-            node if self.base.view.level < Level::PREVIOUS => node == FORMATTER,
+            node if self.base.view.level < Level::OLDEST => node == FORMATTER,
             FORMATTER => self.base.view.control.node == FORMATTER,
             _ => self.base.formatted,
         };

@@ -218,7 +218,7 @@ fn the_disks_of_0_2_are_refused_by_name_until_they_are_upgraded() {
     cluster.succeed(["upgrade"]);
     assert!(data_of(&cluster) == before, "something was converted");
     assert_opens_whole(&cluster, &fixture, "clean");
-    assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
+    assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
     cluster.succeed(["upgrade", "finalize"]);
 }
 
@@ -245,7 +245,7 @@ fn the_disks_of_0_3_open_as_they_are_and_keep_their_level_until_that_is_finalize
         assert_eq!(cluster.status().level, Some(conclave_types::Level(3)));
         cluster.succeed(["upgrade", "finalize"]);
         cluster.restart_everything();
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
         cluster.succeed(["bench", "--quiet", "--accounts=200", "--steps=verify"]);
         cluster.succeed(["check"]);
     }
@@ -264,7 +264,7 @@ fn the_disks_of_0_4_open_as_they_are() {
     for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
         let (fixture, cluster) = adopt_from("0.4.0", name);
         assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
     }
 }
 

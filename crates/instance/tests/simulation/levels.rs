@@ -15,7 +15,7 @@ use conclave_types::{DiskId, Level, NodeId, codec};
 use crate::drains::{Clients, ask, code, connect, start_on};
 use crate::run::{PATIENCE, SECOND};
 
-const OLD: Level = Level::PREVIOUS;
+const OLD: Level = Level::OLDEST;
 const NEW: Level = Level::CURRENT;
 const REFUSED: &str = "instance: refused as too old";
 
@@ -91,7 +91,7 @@ fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
         let mut old = cluster.deployment.clone();
         old.credentials = old.credentials.posing_as(OLD);
         let status = Status::collect(&world.runtime(), &old, &Default::default()).await.unwrap();
-        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.4 (level 4)");
+        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.5 (level 5)");
         assert!(status.disks.iter().all(|it| is_named(&it.other_release)));
         assert!(status.serving.is_none() && is_named(&status.instances[0].other_release));
 

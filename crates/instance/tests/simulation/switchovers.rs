@@ -560,8 +560,7 @@ fn a_standby_that_falls_too_far_behind_is_broken_and_stops_no_commit() {
 #[test]
 fn a_cluster_whose_upgrade_is_not_final_gets_no_standby() {
     simulate(0..1, async |world: World| {
-        let first =
-            drains::start_with(&world, 1, |it| it.cluster.first_level = Level::PREVIOUS).await;
+        let first = drains::start_with(&world, 1, |it| it.cluster.first_level = Level::V0_3).await;
         let (runtime, settings) = (world.runtime(), Settings::varied(&world, 128));
         let second = SimulatedCluster::second(&world, Layout::default(), settings.clone());
         let source = Arc::new(conclave_instance::backup::Cluster::new(&runtime, &first.deployment));

@@ -31,7 +31,7 @@ pub fn require_finalized(level: Level, what: &str) -> Result<()> {
 pub fn require_former_values(values: &[Value]) -> Result<()> {
     values.iter().try_for_each(|value| match value {
         Value::Numeric(it) if !it.is_finite() && !it.is_nan() => {
-            require_finalized(Level::PREVIOUS, "storing an infinite numeric")
+            require_finalized(Level::V0_3, "storing an infinite numeric")
         }
         _ => require_former_values(value.items().unwrap_or_default()),
     })

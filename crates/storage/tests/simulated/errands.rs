@@ -46,7 +46,7 @@ fn each_disk_has_its_own_rate_and_the_members_that_are_not_busy_share_the_copyin
         world.heal();
         let (mut shape, mut settings) =
             (Shape { vote_disks: 5, ..Shape::new(4, 6) }, testing::settings());
-        let level = [Level::V0_4, Level::PREVIOUS][world.seed() as usize % 2];
+        let level = [Level::V0_4, Level::V0_3][world.seed() as usize % 2];
         shape.settings.first_level = level;
         settings.resync_bytes_per_second = 8 * settings.extent_size;
         let cluster = Cluster::start(&world, shape, settings).await;

@@ -237,7 +237,7 @@ fn only_a_role_with_the_right_reads_the_feed() {
 fn nothing_of_the_feed_is_stored_before_the_upgrade_is_final() {
     simulate(0..1, async |world: World| {
         let cluster =
-            archive_rules::start(&world, 2, |it| it.cluster.first_level = Level::PREVIOUS).await;
+            archive_rules::start(&world, 2, |it| it.cluster.first_level = Level::V0_3).await;
         let mut connection = connect(&cluster, 1).await.unwrap();
         for sql in [
             "CREATE PUBLICATION f FOR ALL TABLES",
