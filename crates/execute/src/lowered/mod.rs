@@ -22,6 +22,7 @@
 //!   rights, path and snapshot that the call would have had. So does an error, for the call's handlers.
 //! - **L3. What was decided ahead still holds.** Nothing is lowered that is seen to change the schema or the session.
 //!   If an interpreted instruction does so all the same, the transaction runs again in the plain way.
+//! - **L4. A statement borrows a variable's register only until its end,** and no variable is written before that.
 
 mod change;
 mod code;

@@ -421,7 +421,8 @@ impl Lowering<'_, '_> {
         into: Option<&Targets>,
         is_strict: bool,
     ) -> Lowers<()> {
-        let rows = self.plan(plan, rows_wanted(into.is_some(), is_strict))?;
+        let mut rows = self.plan(plan, rows_wanted(into.is_some(), is_strict))?;
+        rows.iter_mut().filter(|_| into.is_some()).for_each(|row| self.end_loans(&mut row.values));
         if !matches!(plan.body, Body::Call(_)) {
             let mut flags =
                 Vec::from_iter(rows.iter().map(|it| Expression::slot(it.flag, Type::Bool)));
@@ -479,14 +480,20 @@ impl Lowering<'_, '_> {
         self.store(targets, vec![null; width])
     }
 
-    fn store(&mut self, targets: &Targets, mut row: Vec<Register>) -> Lowers<()> {
-        let places =
-            Vec::from_iter(targets.iter().map(|it| self.scope.variables[&it.slot].clone()));
-        for value in &mut row {
-            if places.iter().flat_map(Place::registers).any(|it| it == *value) {
+    /// A statement's row may have borrowed the registers of variables. Once the statement has ended, any of those
+    /// may be written, so the row gets copies.
+    fn end_loans(&mut self, row: &mut [Register]) {
+        for value in row {
+            if self.scope.variables.values().flat_map(Place::registers).any(|it| it == *value) {
                 *value = self.set_aside(*value);
             }
         }
+    }
+
+    /// The row has [borrowed](Self::end_loans) nothing.
+    fn store(&mut self, targets: &Targets, row: Vec<Register>) -> Lowers<()> {
+        let places =
+            Vec::from_iter(targets.iter().map(|it| self.scope.variables[&it.slot].clone()));
         self.statement.slots = row.into_iter().enumerate().collect();
         for (Target { field, value, .. }, place) in targets.iter().zip(&places) {
             require(!value.has_task())?;

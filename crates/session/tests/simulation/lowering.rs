@@ -127,6 +127,10 @@ const STEPS: &[&str] = &[
     "x := #;",
     "p := #;",
     "SELECT y, x INTO x, y;",
+    "PERFORM FROM a WHERE id = # + 3; SELECT FOUND INTO was; x := was::int;",
+    "SELECT FOUND AS hit, x AS n INTO r FROM a WHERE id = #; x := r.hit::int; y := r.n;",
+    "UPDATE a SET n = # WHERE id = # RETURNING FOUND, was::int INTO was, y;",
+    "SELECT was, FOUND INTO FOUND, was; y := was::int;",
     "@ INTO x, y;",
     "@ INTO x, y; IF NOT FOUND THEN ~ END IF;",
     "@ INTO STRICT y, x;",
@@ -163,7 +167,9 @@ impl Writer<'_> {
         let pick = |patterns: &[&str]| self.fill(self.world.choose::<&str>(patterns), depth + 1);
         let part = |symbol| match symbol {
             '#' if self.world.chance(0.22) => format!("({})", pick(VALUES)),
-            '#' if self.is_in_routine && self.world.chance(0.6) => pick(&["p", "q", "x", "y"]),
+            '#' if self.is_in_routine && self.world.chance(0.6) => {
+                pick(&["p", "q", "x", "y", "FOUND::int"])
+            }
             '#' => self.world.random_in(0..6).to_string(),
             '?' => format!("({})", pick(CONDITIONS)),
             '@' => pick(STATEMENTS),
@@ -176,13 +182,14 @@ impl Writer<'_> {
     }
 
     fn routine(&self, head: &str, declarations: &str, end: &str) -> String {
-        let options = self.world.choose(&[
+        let options = *self.world.choose(&[
             "",
             "",
             "SECURITY DEFINER",
+            if head.starts_with("FUNCTION") { "STRICT" } else { "" },
             "SECURITY DEFINER SET search_path = public",
         ]);
-        let variables = "x int := 1; y int := 2; whole a; r record;";
+        let variables = "x int := 1; y int := 2; was bool; whole a; r record;";
         let body = format!("DECLARE {declarations} {variables} BEGIN ~ {end} END");
         self.fill(&format!("CREATE {head} LANGUAGE plpgsql {options} AS $$ {body} $$"), 0)
     }

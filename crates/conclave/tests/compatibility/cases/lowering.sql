@@ -46,3 +46,20 @@ CREATE TABLE coded (id int PRIMARY KEY, n int, code int GENERATED ALWAYS AS (n *
 UPDATE coded SET n = n + 1 WHERE id = 1
 CREATE TABLE uses_code (code int REFERENCES coded (code)); INSERT INTO uses_code VALUES (2)
 UPDATE coded SET n = n + 1 WHERE id = 1
+
+-- A row keeps the FOUND of the statement before its own.
+create table purses (id int primary key, balance int); insert into purses values (1, 100), (2, 0)
+create procedure hand_over(payer int, payee int, amount int) language plpgsql as $$ declare debited bool; begin
+  update purses set balance = balance - amount where id = payer and balance >= amount; select found into debited;
+  if debited then update purses set balance = balance + amount where id = payee; end if; end $$
+call hand_over(1, 2, 500)
+select * from purses order by id
+create function found_before() returns text language plpgsql as $$ declare a bool; b bool; n int; r record; begin
+  perform from purses where id = 9; select balance, found into n, a from purses where id = 1;
+  perform from purses where id = 9; update purses set balance = 1 where id = 1 returning found into b;
+  perform from purses where id = 9; select found as hit into r; return concat(a, b, r.hit); end $$
+select found_before()
+create function strictly() returns trigger strict language plpgsql as $$ begin new.balance := new.balance + 1; return new; end $$
+create trigger strictly before insert or update on purses for each row execute function strictly()
+insert into purses values (3, 3) returning *
+update purses set balance = 7 where id = 3 returning *
