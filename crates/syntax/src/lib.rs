@@ -103,6 +103,11 @@ pub fn rewrite_at(
     Parser::whole(text, |parser| parser.rewrite(replace))
 }
 
+/// The text of an expression, with its parts at these positions cast to these types.
+pub fn add_casts(text: &str, types: &std::collections::BTreeMap<u32, String>) -> Result<String> {
+    Parser::whole(text, |parser| parser.add_casts(types))
+}
+
 /// All that [`rewrite`] would offer to replace.
 pub fn references(text: &str) -> Result<Vec<(Referent, String)>> {
     let all = std::cell::RefCell::new(Vec::new());

@@ -1,17 +1,20 @@
 //! A quoted literal takes its type, and a time its zone, from where it is read. PostgreSQL reads it
 //! once. Here it is kept as text, so what it meant is written into that text before it could change.
+//! So are the casts that PostgreSQL adds to a check or an index.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use conclave_plan::bind::{Literal, trace_default, trace_formula};
-use conclave_plan::catalog::{Catalog, ColumnDefault, Table, quote_literal, spell_fully};
+use conclave_plan::bind::{Literal, Operand, operands_of, trace_default, trace_formula};
+use conclave_plan::catalog::{
+    Catalog, Column, ColumnDefault, Formula, Table, quote_literal, spell_fully,
+};
 use conclave_plan::stop::unsupported;
 use conclave_syntax::Referent;
 use conclave_value::{Context, Result, Type, Value};
 
-/// Has the defaults, checks and indexes of `new` read their literals as those of `old` did.
-pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Result<()> {
+/// Has the defaults, checks and indexes of `new` read their literals and cast their operands as those of `old` did.
+pub(super) fn keep_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Result<()> {
     let columns = new.columns.clone();
     let parts =
         new.indexes.iter_mut().flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
@@ -24,8 +27,17 @@ pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table
         if formula.columns.iter().any(is_padded) && before.iter().any(|it| it.text.ends_with(' ')) {
             unsupported!("a change to char of a column that is compared with trailing spaces");
         }
-        let after = trace_formula(&columns, formula).map(|it| it.literals).unwrap_or_default();
-        formula.text = pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
+        // Each cast that is written may change the types around it.
+        loop {
+            let literals = |columns| trace_formula(columns, formula).map(|it| it.literals);
+            let (before, after) = (literals(&old.columns)?, literals(&columns).unwrap_or_default());
+            formula.text =
+                pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
+            match lost_casts(&old.columns, &columns, formula)? {
+                casts if casts.is_empty() => break,
+                casts => formula.text = conclave_syntax::add_casts(&formula.text, &casts)?,
+            }
+        }
     }
     for (was, column) in old.columns.iter().zip(&mut new.columns) {
         if let Some(ColumnDefault::Text(text)) = &mut column.default
@@ -38,6 +50,32 @@ pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table
         }
     }
     Ok(())
+}
+
+/// The implicit casts that the formula has over the `old` columns and not over the `new`, by their positions.
+fn lost_casts(old: &[Column], new: &[Column], formula: &Formula) -> Result<BTreeMap<u32, String>> {
+    let by_position = |operands: Vec<Operand>| {
+        let mut uses = BTreeMap::<_, Vec<_>>::new();
+        operands.into_iter().for_each(|it| uses.entry(it.position).or_default().push(it));
+        uses
+    };
+    let types = |uses: &Vec<Operand>| Vec::from_iter(uses.iter().map(|it| it.used_as));
+    let after = by_position(operands_of(new, formula).unwrap_or_default());
+    let mut lost = BTreeMap::new();
+    for (position, before) in by_position(operands_of(old, formula)?) {
+        let now = after.get(&position).map(types).unwrap_or_default();
+        let mut uses = before.iter().enumerate();
+        if uses.all(|(at, it)| !it.is_cast || now.get(at) == Some(&it.used_as)) {
+            continue;
+        } else if before.iter().any(|it| it.used_as != before[0].used_as) {
+            unsupported!(
+                "keeping the meaning of {}, which uses a part as two types,",
+                formula.text
+            );
+        }
+        lost.insert(position, type_name(before[0].used_as));
+    }
+    Ok(lost)
 }
 
 /// The text, with the type of each literal that `is_loose` and the value that it has in `context`.

@@ -11,7 +11,7 @@ use conclave_syntax::{Referent, ast};
 use conclave_value::{Cast, Coercion, Context, DeclaredType, Modifier, Result, Type, Value};
 
 use super::Definer;
-use super::literals::keep_literal_types;
+use super::literals::keep_types;
 use super::table::{require_akin, require_indexable, validate_default};
 use crate::large::draft::Filler;
 
@@ -68,12 +68,6 @@ fn is_same_integer(value: &Expression, slot: usize) -> bool {
         }
 }
 
-/// PostgreSQL does not keep a `DEFAULT NULL` that changes nothing, so that cannot overrule a later domain's.
-fn has_idle_default(column: &Column) -> bool {
-    column.declared.without_collation().modifier.is_none()
-        && matches!(&column.default, Some(ColumnDefault::Text(it)) if it.eq_ignore_ascii_case("null"))
-}
-
 /// How the rows of the old definition become those of the new.
 struct Conversion {
     filler: Filler,
@@ -88,7 +82,7 @@ impl Definer<'_, '_> {
         let mut new = Table::clone(old);
         let Conversion { filler, keeps_rows, altered } = self.convert(old, &mut new, retypes)?;
         let columns = Vec::from_iter(filler.values.iter().map(|(column, _)| *column));
-        keep_literal_types(self.catalog(), old, &mut new)?;
+        keep_types(self.catalog(), old, &mut new)?;
         require_sound(self.catalog(), &mut new, &columns, &self.executor.work.context)?;
         let keys = self.keys_on(old, &new, &altered)?;
         for &column in &columns {
@@ -131,7 +125,7 @@ impl Definer<'_, '_> {
             }
             let declared = self.column_type(name, retype.declared)?;
             new.columns[at].declared = declared;
-            if has_idle_default(&old.columns[at]) && declared.domain().is_some() {
+            if old.columns[at].has_idle_default() && declared.domain().is_some() {
                 new.columns[at].default = None;
             }
             let value = binder.value_of_row(&retype.source())?;

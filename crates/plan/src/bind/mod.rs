@@ -11,6 +11,7 @@ mod grouping_sets;
 mod inline;
 mod locks;
 mod modify;
+mod operands;
 mod parts;
 mod query;
 mod scalar;
@@ -27,8 +28,11 @@ use conclave_types::HashSet;
 use conclave_value::fuel::Ration;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fuel};
 
+#[cfg(test)]
+pub(crate) use self::call::BUILTINS;
 pub use self::call::is_built_in;
 use self::locks::Locks;
+pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 pub use self::trace::*;

@@ -20,8 +20,8 @@ use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &Expr) -> Result<Expression> {
-        let bound = self.descend(1, |binder| binder.expression_kind(&expr.kind));
-        bound.map(|it| self.trace_literal(it, expr)).map_err(|error| error.at(expr.position))
+        let bound = self.trace_position(expr, |binder| binder.expression_kind(&expr.kind));
+        bound.map_err(|error| error.at(expr.position))
     }
 
     pub(super) fn expressions(&mut self, exprs: &[Expr]) -> Result<Vec<Expression>> {
@@ -328,6 +328,7 @@ impl Binder<'_> {
 
     /// Converts to a type that a resolution has chosen. A modifier is kept if the type is.
     pub(super) fn widen(&mut self, value: Expression, target: Type) -> Result<Expression> {
+        self.trace(|trace| trace.note_use(&value, target));
         if value.base() == target && self.is_from_client(&value) {
             Ok(self.check_fields(value))
         } else if value.base() == target {

@@ -8,6 +8,7 @@ use conclave_syntax::{ast, quote_identifier as quote};
 use conclave_value::{DeclaredType, Modifier, Result, Type, Value};
 
 use super::Binder;
+use super::operands::{Operand, Operands};
 use super::scope::{Name, Names, Relation, Scope};
 use crate::catalog::{Catalog, Column, Formula, Object, Oid, Table, View};
 use crate::plan::{Expression, Grouping, Node};
@@ -23,6 +24,8 @@ pub struct Trace {
     pub grouped_by_key: Vec<String>,
     /// The names by which the user's functions are called with arguments of other types than their own.
     pub inexact_calls: Vec<String>,
+    /// Present only if they are asked for.
+    operands: Option<Operands>,
 }
 
 /// Both lists are in the order in which they were bound.
@@ -98,6 +101,10 @@ impl Trace {
         }
     }
 
+    pub(super) fn note_use(&mut self, value: &Expression, base: Type) {
+        self.operands.iter_mut().for_each(|it| it.note_use(value, base));
+    }
+
     pub(super) fn note_grouping(&mut self, names: &Names, grouping: &Grouping) {
         let is_key = |slot| grouping.keys.iter().any(|(_, key)| key.as_slot() == Some(slot));
         let determined = grouping.carried.iter().filter(|&&slot| !is_key(slot));
@@ -117,13 +124,24 @@ impl Binder<'_> {
     /// A literal is converted far from where it is met, so it takes its position along. It has no type
     /// yet, and so no use for a length.
     #[inline]
-    pub(super) fn trace_literal(&self, mut bound: Expression, expr: &ast::Expr) -> Expression {
-        if self.trace.is_some()
-            && matches!(expr.kind, ast::ExprKind::Literal(Value::Text(_), Type::Unknown))
-        {
+    pub(super) fn trace_position(
+        &mut self,
+        expr: &ast::Expr,
+        bind: impl FnOnce(&mut Self) -> Result<Expression>,
+    ) -> Result<Expression> {
+        let first = self
+            .trace
+            .as_ref()
+            .and_then(|it| it.operands.as_ref())
+            .map_or(0, |it| it.pending.len());
+        let mut bound = self.descend(1, bind)?;
+        let Some(trace) = &mut self.trace else { return Ok(bound) };
+        if let Some(operands) = &mut trace.operands {
+            operands.note_bound(expr, first, &mut bound);
+        } else if matches!(expr.kind, ast::ExprKind::Literal(Value::Text(_), Type::Unknown)) {
             bound.declared.modifier = Some(Modifier::Length(expr.position));
         }
-        bound
+        Ok(bound)
     }
 
     pub(super) fn trace_read(&mut self, column: &Name) {
@@ -202,6 +220,16 @@ pub fn trace_formula(columns: &[Column], formula: &Formula) -> Result<Trace> {
     let (catalog, expr) =
         (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
     Binder::of_formula(&catalog, columns, &formula.columns).traced(|it| it.expression(&expr))
+}
+
+pub fn operands_of(columns: &[Column], formula: &Formula) -> Result<Vec<Operand>> {
+    let (catalog, expr) =
+        (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
+    let trace = Binder::of_formula(&catalog, columns, &formula.columns).traced(|binder| {
+        binder.trace(|trace| trace.operands = Some(Operands::default()));
+        binder.expression(&expr)
+    })?;
+    Ok(trace.operands.unwrap_or_default().all)
 }
 
 pub fn trace_default(catalog: &Catalog, text: &str, base: Type) -> Result<Trace> {

@@ -1,7 +1,7 @@
 //! Definitions as SQL, for the `pg_get_…` functions. Expressions and queries are as they were
 //! written, but for names, which are spelt as they are now and as the search path needs.
 
-use conclave_syntax::ast::{Deferral, ExprKind, ReferentialAction, unqualified};
+use conclave_syntax::ast::{Deferral, ExprKind, ReferentialAction, TypeName, unqualified};
 use conclave_syntax::{Referent, quote_identifier as quote};
 use conclave_value::{Context, DeclaredType, Result, Type, Value};
 
@@ -33,13 +33,26 @@ pub(super) fn bare(text: &str) -> &str {
     inner.filter(|it| conclave_syntax::parse_expression(it).is_ok()).map_or(text, bare)
 }
 
-/// A default that is just a literal, as PostgreSQL shows it. Tools take that form apart.
-fn normal_literal(text: &str, base: Type) -> Option<String> {
-    let (value, own) = match conclave_syntax::parse_expression(text).ok()?.kind {
+/// The type of a constant.
+fn type_name(base: Type) -> String {
+    let brackets = base.element().map_or("", |_| "[]");
+    match base.user() {
+        Some(user) => spell_fully(&user.name) + brackets,
+        None if base.element().unwrap_or(base) == Type::Char => format!("bpchar{brackets}"),
+        None => base.to_string(),
+    }
+}
+
+/// A default that is just a literal, with any casts, as PostgreSQL shows it. Tools take that form apart, and
+/// would take any other for a value.
+fn normal_literal(kind: &ExprKind, base: Type) -> Option<String> {
+    let (value, own) = match kind {
+        ExprKind::Literal(Value::Null, _) => return Some(format!("NULL::{}", type_name(base))),
         ExprKind::Literal(Value::Text(text), Type::Unknown) => {
-            (Value::from_text(base, &text, &Context::default()).ok()?, base)
+            (Value::from_text(base, text, &Context::default()).ok()?, base)
         }
-        ExprKind::Literal(value, own) if !value.is_null() => (value, own),
+        ExprKind::Literal(value, own) => (value.clone(), *own),
+        ExprKind::Cast(inner, target) => return normal_cast(&inner.kind, target),
         _ => return None,
     };
     let shown = value.to_text(&Context::default());
@@ -47,17 +60,43 @@ fn normal_literal(text: &str, base: Type) -> Option<String> {
         Type::Bool => value.is_true().to_string(),
         Type::Int4 if !shown.starts_with('-') => shown,
         Type::Numeric if shown.contains('.') && !shown.starts_with('-') => shown,
-        Type::Char => format!("{}::bpchar", literal(&shown)),
-        _ if let Some(user) = own.user() => {
-            format!(
-                "{}::{}{}",
-                literal(&shown),
-                spell_fully(&user.name),
-                own.element().map_or("", |_| "[]")
-            )
-        }
-        _ => format!("{}::{own}", literal(&shown)),
+        _ => format!("{}::{}", literal(&shown), type_name(own)),
     })
+}
+
+fn normal_cast(inner: &ExprKind, target: &TypeName) -> Option<String> {
+    let (name, plain) = match target {
+        TypeName::BuiltIn(it) if it.base.is_reference() => return None,
+        TypeName::BuiltIn(it) if it.modifier.is_none() => (type_name(it.base), Some(it.base)),
+        TypeName::BuiltIn(it) => (it.to_string(), None),
+        TypeName::Named { name, is_array } => {
+            (spell_fully(name) + if *is_array { "[]" } else { "" }, None)
+        }
+    };
+    match (inner, plain) {
+        (ExprKind::Literal(_, own), Some(base)) if [Type::Unknown, base].contains(own) => {
+            normal_literal(inner, base)
+        }
+        (ExprKind::Literal(Value::Null, _), _) => Some(format!("NULL::{name}")),
+        (ExprKind::Literal(Value::Text(text), _), _) => Some(format!("{}::{name}", literal(text))),
+        _ => Some(format!("({})::{name}", normal_literal(inner, Type::Text)?)),
+    }
+}
+
+impl Column {
+    /// PostgreSQL does not keep a `DEFAULT NULL` that changes nothing. So that is not shown, and cannot overrule
+    /// a later domain's.
+    pub fn has_idle_default(&self) -> bool {
+        let Some(ColumnDefault::Text(text)) = &self.default else { return false };
+        let base = self.declared.base;
+        self.declared.without_collation().modifier.is_none()
+            && normal_default(text, base) == format!("NULL::{}", type_name(base))
+    }
+}
+
+fn normal_default(text: &str, base: Type) -> String {
+    let tree = conclave_syntax::parse_expression(text).ok();
+    tree.and_then(|it| normal_literal(&it.kind, base)).unwrap_or_else(|| enclosed(text))
 }
 
 /// The same for `column IN ('a', 'b')`, which is how many tools make an enum.
@@ -87,9 +126,8 @@ pub fn default(table: &Table, column: &Column) -> Result<Option<String>> {
     let Some(default) = &column.default else { return Ok(None) };
     Ok(match default {
         ColumnDefault::Generated(it) => Some(format!("({})", formula(table, it)?)),
-        ColumnDefault::Text(text) => {
-            normal_literal(text, column.declared.base).or_else(|| Some(enclosed(text)))
-        }
+        ColumnDefault::Text(_) if column.has_idle_default() => None,
+        ColumnDefault::Text(text) => Some(normal_default(text, column.declared.base)),
         ColumnDefault::Serial { sequence } => {
             Some(format!("nextval({}::regclass)", literal(&spell_fully(sequence))))
         }

@@ -434,7 +434,7 @@ impl Describer<'_> {
                     attname: format!("........pg.dropped.{}........", at + 1), attstorage: "p", attalign: "i");
                 continue;
             }
-            let default = column.default.as_ref();
+            let default = column.default.as_ref().filter(|_| !column.has_idle_default());
             self.attribute(
                 (table.oid, at),
                 &column.name,

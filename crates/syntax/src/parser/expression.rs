@@ -73,8 +73,9 @@ impl Parser<'_> {
     /// Takes only the operators that bind more tightly than `floor`.
     pub(super) fn expression_above(&mut self, floor: Precedence) -> Result<Expr> {
         self.nested(|parser| {
-            let size_before = parser.size();
+            let (first, size_before) = (parser.next, parser.size());
             let mut expr = parser.prefixed()?;
+            parser.note_span(first, expr.position);
             while let Some(precedence) =
                 parser.next_precedence().filter(|&precedence| precedence > floor)
             {
@@ -82,6 +83,7 @@ impl Parser<'_> {
                 let left =
                     Left { expr, start: size_before, size: parser.size() - size_before, position };
                 expr = Expr { kind: parser.continuation(left, precedence)?, position };
+                parser.note_span(first, position);
             }
             Ok(expr)
         })

@@ -16,6 +16,7 @@ mod statement;
 mod types;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use conclave_value::{Result, SqlError};
 pub(crate) use operand::{expansion, number_literal};
@@ -43,6 +44,8 @@ pub(crate) struct Parser<'a> {
     enclosing: Vec<procedural::Enclosing>,
     /// The names met so far, by where they start, if anyone wants them.
     references: Option<BTreeMap<usize, Reference>>,
+    /// The bytes of each expression met so far, by its position, if anyone wants them.
+    spans: Option<BTreeMap<u32, Range<usize>>>,
     /// The entries of `WITH` that are in sight, which hide relations.
     common_tables: Vec<String>,
     /// The entries of `WITH` whose statements have not ended, and how often each has been named.
@@ -87,6 +90,34 @@ impl<'a> Parser<'a> {
         Ok(text)
     }
 
+    /// See [`crate::add_casts`].
+    pub fn add_casts(&mut self, types: &BTreeMap<u32, String>) -> Result<String> {
+        self.spans = Some(BTreeMap::new());
+        self.expression()?;
+        let (spans, mut insertions) = (self.spans.take().unwrap_or_default(), Vec::new());
+        for (position, name) in types {
+            let span =
+                spans.get(position).ok_or_else(|| self.unsupported("a cast of this part"))?;
+            insertions.push((span.start, usize::MAX, "(".to_owned()));
+            // A word may follow at once, and must not become a part of the type's name.
+            let is_joined = self.source[span.end..].starts_with(char::is_alphanumeric);
+            let gap = if is_joined { " " } else { "" };
+            insertions.push((span.end, span.len(), format!(")::{name}{gap}")));
+        }
+        insertions.sort();
+        let mut text = self.source.to_owned();
+        insertions.iter().rev().for_each(|(at, _, part)| text.insert_str(*at, part));
+        Ok(text)
+    }
+
+    /// Notes that the tokens from `first` up to here are the expression at `position`.
+    fn note_span(&mut self, first: usize, position: u32) {
+        if let Some(spans) = &mut self.spans {
+            let (start, end) = (self.tokens[first].start, self.tokens[self.next - 1].end);
+            spans.insert(position, start as usize..end as usize);
+        }
+    }
+
     /// Notes that the tokens from `first` up to here name something.
     fn note(&mut self, referent: Referent, first: usize, name: &str) {
         let Token { start, position, .. } = self.tokens[first];
@@ -129,6 +160,7 @@ impl<'a> Parser<'a> {
             copied: 0,
             enclosing: Vec::new(),
             references: None,
+            spans: None,
             common_tables: Vec::new(),
             mentions: Vec::new(),
             ascii_collation: None,

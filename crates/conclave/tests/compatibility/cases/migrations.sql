@@ -103,3 +103,27 @@ SELECT conname, contype FROM pg_constraint WHERE conrelid = 'twice'::regclass OR
 ALTER TABLE twice DROP CONSTRAINT twice_pkey, ADD PRIMARY KEY (id, part)
 INSERT INTO twice VALUES (1, 1), (1, 2) ON CONFLICT DO NOTHING
 DROP TABLE twice
+
+-- Checks and indexes go on computing in the types that they had.
+create table capped (amount bigint, fee numeric(12), check (fee / amount <= 0.05), check (fee between 0 and 1e6))
+alter table capped alter fee type bigint
+insert into capped values (10000, 9000)
+insert into capped values (10000, 500) returning *
+create table lots (reference text, cents numeric(12) check(cents/100>(0)and(true)), used float8, cap int, check (used / cap <= 1))
+create unique index lots_hundreds on lots (reference, (cents / 100)); create unique index lots_small on lots (cap) where cents / 100 < 0.6
+alter table lots alter cents type bigint, alter used type int
+insert into lots values ('a', 101), ('a', 102), ('a', 50) on conflict do nothing returning cents
+insert into lots values ('b', 70, 1, 1), ('c', 70, 1, 1) returning cents
+insert into lots values ('d', 50, 1, 1), ('e', 50, 1, 1)
+insert into lots values ('f', 100, 199, 100)
+create table spans (low varchar(5), high varchar(5), check (low < high))
+alter table spans alter low type int using low::int, alter high type int using high::int
+insert into spans values (10, 9) returning *
+insert into spans values (9, 10)
+
+-- Tools take a default apart, and must not take a NULL for a value.
+create domain short_code as text
+create table blanks (a text default null, b varchar(4) default null, c char(3) default (null), d bool default null, e jsonb default null::jsonb, f interval default null, g numeric(5, 2) default null, h text default cast(null as text), i text default cast('EUR' as text), j varchar(3) default 'EUR'::text, k date default date '2020-01-01', l short_code default null, m bigint default null::int, n bigint default cast(1 as bigint), o text default ('x'), p varchar default null::text, q int default cast('7' as int), r char(3) default cast('EUR' as char(3)), s text default 'first')
+alter table blanks alter s set default null
+select attname, atthasdef, pg_get_expr(adbin, adrelid) from pg_attribute left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum) where attrelid = 'blanks'::regclass and attnum > 0 order by attnum
+select column_name, column_default::text from information_schema.columns where table_name = 'blanks' order by ordinal_position
