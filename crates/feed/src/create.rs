@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, read_version};
-use conclave_plan::replication::NewSlot;
+use conclave_plan::replication::{NewSlot, Relation};
 use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
 use conclave_runtime::Bug;
 use conclave_stream::{Break, Kind, Link, Order, Reach, Start};
@@ -98,7 +98,7 @@ async fn relations_in(feed: &Feed, snapshot: &ExportedSnapshot) -> Flow<Relation
     transaction.use_snapshot().await?;
     let version = read_version(&mut transaction).await?;
     let catalog = Catalog::default().catch_up(&mut transaction, version).await?;
-    Ok(Arc::new(
-        catalog.tables().filter_map(|table| Some((table.oid, table.relation()?.into()))).collect(),
-    ))
+    let tables = catalog.tables().filter_map(|table| table.relation());
+    let all = tables.chain(Relation::roster(&catalog, transaction.level()));
+    Ok(Arc::new(all.map(|it| (it.oid, it.into())).collect()))
 }

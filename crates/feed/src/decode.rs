@@ -11,10 +11,11 @@ use conclave_runtime::Runtime;
 use conclave_stream::{Break, Commit, Flaw};
 use conclave_transaction::{Attachment, ChangePart, TreeId};
 use conclave_types::{HashMap, codec};
-use conclave_value::{Lsn, Result, timestamp_of};
+use conclave_value::{Lsn, Result, SqlState, timestamp_of};
 use tokio::sync::mpsc;
 
 use crate::pgoutput::{Output, commit_position};
+use crate::selection::{Selection, did_not_exist};
 use crate::slot::Relations;
 use crate::source::{Placed, Source};
 
@@ -24,12 +25,17 @@ pub(crate) struct Decoder {
     runtime: Runtime,
     options: FeedOptions,
     pub relations: Relations,
+    selection: Selection,
+    /// The relations have changed since the selection, and what the tables want, were worked out.
+    is_selection_stale: bool,
     tables: HashMap<Oid, Table>,
     trees: HashMap<TreeId, Oid>,
     /// Those that the transaction has unpublished. A table that is renamed or moved between publications comes back.
     removed: HashMap<Oid, Table>,
     transaction: Transaction,
     output: Output,
+    /// How much of that precedes the commit that is being read.
+    whole_bytes: usize,
     chunks: mpsc::Sender<Result<Chunk>>,
     /// The end of the last commit that was read, and what the last chunk said of that.
     through: Lsn,
@@ -41,6 +47,8 @@ struct Table {
     /// For each of [`Action::ALL`].
     is_wanted: [bool; 4],
     is_described: bool,
+    /// The start of the last transaction that has logged rows of it, and how many keys those can have had.
+    logged: (Lsn, usize),
 }
 
 #[derive(Default)]
@@ -52,6 +60,8 @@ struct Transaction {
     /// The client has had it before.
     is_repeated: bool,
     has_begun: bool,
+    /// The name of a publication that did not exist during some of it.
+    missing: Option<String>,
 }
 
 impl Transaction {
@@ -64,15 +74,15 @@ impl Transaction {
 
     /// Whether this change is to be sent. If so, all that must precede it has been.
     #[inline]
-    fn admits(&mut self, table: &mut Table, action: Action, output: &mut Output) -> bool {
+    fn admits(&mut self, table: &mut Table, action: Action, output: &mut Output) -> Result<bool> {
         if self.is_repeated || !table.is_wanted[action as usize] {
-            return false;
+            return Ok(false);
         }
         self.begin(output);
         if !std::mem::replace(&mut table.is_described, true) {
-            output.relation(&table.relation);
+            output.relation(&table.relation)?;
         }
-        true
+        Ok(true)
     }
 }
 
@@ -89,11 +99,14 @@ impl Decoder {
             runtime,
             options,
             relations: relations.clone(),
+            selection: Selection::default(),
+            is_selection_stale: true,
             tables,
             trees,
             removed,
             transaction,
             output,
+            whole_bytes: 0,
             chunks,
             through,
             told: None,
@@ -103,15 +116,26 @@ impl Decoder {
     }
 
     fn enter(&mut self, relation: Arc<Relation>) {
-        let asked = || {
-            relation.publications.iter().filter(|it| self.options.publications.contains(&it.name))
-        };
-        let is_wanted = Action::ALL.map(|action| asked().any(|it| it.actions.contains(&action)));
-        self.trees.insert(relation.tree, relation.oid);
-        self.tables.insert(relation.oid, Table { relation, is_wanted, is_described: false });
+        if relation.oid != Relation::ROSTER {
+            let logged = self.removed.get(&relation.oid).map(|it| it.logged).unwrap_or_default();
+            self.trees.insert(relation.tree, relation.oid);
+            let table = Table { relation, is_wanted: [false; 4], is_described: false, logged };
+            self.tables.insert(table.relation.oid, table);
+        }
+    }
+
+    #[inline]
+    fn select(&mut self) {
+        if std::mem::take(&mut self.is_selection_stale) {
+            self.selection.follow(&self.options, &self.relations);
+            for table in self.tables.values_mut() {
+                table.is_wanted = self.selection.wants(&table.relation);
+            }
+        }
     }
 
     fn remove(&mut self, table: Oid) {
+        self.is_selection_stale = true;
         Arc::make_mut(&mut self.relations).remove(&table);
         if let Some(old) = self.tables.remove(&table) {
             self.trees.remove(&old.relation.tree);
@@ -119,20 +143,38 @@ impl Decoder {
         }
     }
 
-    pub async fn take_commit(
+    /// If that fails, the client is still sent all the transactions before it.
+    pub async fn take_commit(&mut self, source: &Source<'_>, commit: &Placed<'_>) -> Result<()> {
+        self.whole_bytes = self.output.bytes.len();
+        let outcome = self.decode(source, commit).await;
+        if outcome.is_err() {
+            self.output.bytes.truncate(self.whole_bytes);
+            self.flush().await?;
+        }
+        outcome
+    }
+
+    async fn decode(
         &mut self,
         source: &Source<'_>,
         (positions, commit): &Placed<'_>,
     ) -> Result<()> {
+        self.select();
         if positions.is_empty() {
-            return self.require_unpublished(source, commit);
+            self.require_unpublished(source, commit)?;
+            return match positions.start < self.options.from {
+                true => Ok(()),
+                false => self.require_publications(source, commit, positions.start),
+            };
         }
+        let before = self.relations.clone();
         self.transaction = Transaction {
             positions: positions.clone(),
             time: timestamp_of(SystemTime::UNIX_EPOCH + Duration::from_micros(commit.time().0)),
             position: Lsn(positions.start.0 + 2),
             is_repeated: commit_position(positions) < self.options.from,
             has_begun: false,
+            missing: self.selection.missing.clone(),
         };
         for part in commit.change_log() {
             let left = match part.map_err(|flaw| source.damaged(flaw))? {
@@ -149,6 +191,16 @@ impl Decoder {
                 return Err(source.damaged(Flaw::Malformed));
             }
         }
+        if let Some(name) =
+            self.transaction.missing.take().filter(|_| !self.transaction.is_repeated)
+        {
+            self.select();
+            if self.has_unlogged_rows(source, commit, &before)? {
+                return Err(did_not_exist(&name, positions.start));
+            } else if Arc::ptr_eq(&before, &self.relations) {
+                self.require_publications(source, commit, positions.start)?;
+            }
+        }
         if self.transaction.has_begun {
             self.output.commit(positions, self.transaction.time);
         }
@@ -159,16 +211,43 @@ impl Decoder {
 
     /// Invariant 5, for a commit that has no change log.
     fn require_unpublished(&self, source: &Source, commit: &Commit) -> Result<()> {
-        let rows = commit.rows().map_err(|flaw| source.damaged(flaw))?;
-        let attached = commit.attachments.iter().map(|Attachment::Runs { tree, .. }| *tree);
-        match rows.iter().map(|row| row.tree).chain(attached).find_map(|tree| self.trees.get(&tree))
-        {
+        match written_trees(source, commit)?.find_map(|tree| self.trees.get(&tree)) {
             Some(oid) => Err(source.damaged(format_args!(
                 "changes table \"{}\" without telling how",
                 self.relations[oid].name
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Invariant 5, for a commit that changes no publication.
+    fn require_publications(&self, source: &Source, commit: &Commit, position: Lsn) -> Result<()> {
+        match &self.selection.missing {
+            Some(name) if written_trees(source, commit)?.any(|it| it != TreeId::ROOT) => {
+                Err(did_not_exist(name, position))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the transaction wrote a table that is wanted at its start or its end while that was not published.
+    fn has_unlogged_rows(
+        &self,
+        source: &Source,
+        commit: &Commit,
+        before: &Relations,
+    ) -> Result<bool> {
+        let mut written = HashMap::<TreeId, usize>::default();
+        written_trees(source, commit)?.for_each(|tree| *written.entry(tree).or_default() += 1);
+        let lacks_rows = |Table { relation, logged, is_wanted, .. }: &Table| {
+            let logged = if logged.0 == self.transaction.positions.start { logged.1 } else { 0 };
+            // The rows of a table that is written anew are not logged.
+            is_wanted.contains(&true)
+                && before.get(&relation.oid).is_some_and(|it| it.tree == relation.tree)
+                && written.get(&relation.tree).is_some_and(|&count| count > logged)
+        };
+        let gone = self.removed.iter().filter(|(oid, _)| !self.tables.contains_key(oid));
+        Ok(self.tables.values().chain(gone.map(|it| it.1)).any(lacks_rows))
     }
 
     /// Returns how many of its bytes were missing, or no whole record.
@@ -197,7 +276,7 @@ impl Decoder {
         while !log.is_empty()
             && let Ok((record, rest)) = codec::decode_prefix(log)
         {
-            self.take_record(record).ok_or_else(|| source.damaged(Flaw::Malformed))?;
+            self.take_record(source, record)?;
             self.transaction.position.0 += (log.len() - rest.len()) as u64;
             log = rest;
             if self.output.bytes.len() >= CHUNK_BYTES {
@@ -207,22 +286,39 @@ impl Decoder {
         Ok(log.len())
     }
 
-    fn take_record(&mut self, record: Record) -> Option<()> {
+    fn take_record(&mut self, source: &Source, record: Record) -> Result<()> {
+        if matches!(record, Record::Row { .. } | Record::Truncate { .. }) {
+            self.select();
+            if let (Some(name), false) = (&self.selection.missing, self.transaction.is_repeated) {
+                return Err(did_not_exist(name, self.transaction.position));
+            }
+        }
         let Self { transaction, output, .. } = self;
+        let malformed = || source.damaged(Flaw::Malformed);
         match record {
             Record::Row { table, action, old, new } => {
-                let table = self.tables.get_mut(&table)?;
-                if transaction.admits(table, action, output) {
-                    output.row(transaction.position, &table.relation, action, [old, new]).ok()?;
+                let table = self.tables.get_mut(&table).ok_or_else(malformed)?;
+                if table.logged.0 != transaction.positions.start {
+                    table.logged = (transaction.positions.start, 0);
+                }
+                table.logged.1 += 1 + usize::from(action == Action::Update && !old.is_empty());
+                if transaction.admits(table, action, output)? {
+                    let sent =
+                        output.row(transaction.position, &table.relation, action, [old, new]);
+                    sent.map_err(|error| match error.state {
+                        SqlState::UNTRANSLATABLE_CHARACTER | SqlState::FEATURE_NOT_SUPPORTED => {
+                            error
+                        }
+                        _ => malformed(),
+                    })?;
                 }
             }
             Record::Truncate { tables, cascades, restarts_identity } => {
                 let mut wanted = Vec::new();
                 for oid in tables {
+                    let table = self.tables.get_mut(&oid).ok_or_else(malformed)?;
                     wanted.extend(
-                        transaction
-                            .admits(self.tables.get_mut(&oid)?, Action::Truncate, output)
-                            .then_some(oid),
+                        transaction.admits(table, Action::Truncate, output)?.then_some(oid),
                     );
                 }
                 if !wanted.is_empty() {
@@ -232,23 +328,28 @@ impl Decoder {
             Record::Relation(relation) => self.redefine(&relation),
             Record::Unpublished(table) => self.remove(table),
         }
-        Some(())
+        Ok(())
     }
 
     fn redefine(&mut self, new: &Arc<Relation>) {
         self.remove(new.oid);
         self.enter(new.clone());
         Arc::make_mut(&mut self.relations).insert(new.oid, new.clone());
-        let is_wanted = self.options.wants_messages
+        let has_risen = |old: &Table| old.relation.retained_from != new.retained_from;
+        if new.oid == Relation::ROSTER {
+            self.select();
+            let missing = &mut self.transaction.missing;
+            *missing = missing.take().or(self.selection.missing.clone());
+        } else if let Some(horizon) = &new.retained_from
+            && self.removed.get(&new.oid).is_some_and(has_risen)
+            && self.options.wants_messages
             && !self.transaction.is_repeated
-            && self.tables[&new.oid].is_wanted.contains(&true);
-        let has_risen = self
-            .removed
-            .get(&new.oid)
-            .is_some_and(|old| old.relation.retained_from != new.retained_from);
-        if let Some(horizon) = new.retained_from.as_ref().filter(|_| is_wanted && has_risen) {
-            self.transaction.begin(&mut self.output);
-            self.output.horizon(self.transaction.position, new, horizon);
+        {
+            self.select();
+            if self.tables[&new.oid].is_wanted.contains(&true) {
+                self.transaction.begin(&mut self.output);
+                self.output.horizon(self.transaction.position, new, horizon);
+            }
         }
     }
 
@@ -260,9 +361,17 @@ impl Decoder {
                 bytes: std::mem::replace(&mut self.output.bytes, next),
                 through: self.through,
             };
+            self.whole_bytes = 0;
             self.chunks.send(Ok(chunk)).await.map_err(|_| not_serving())?;
         }
         self.output.now = timestamp_of(self.runtime.wall_clock());
         Ok(())
     }
+}
+
+/// One for each row, and for each set of runs.
+fn written_trees(source: &Source, commit: &Commit) -> Result<impl Iterator<Item = TreeId>> {
+    let rows = commit.rows().map_err(|flaw| source.damaged(flaw))?;
+    let attached = commit.attachments.iter().map(|Attachment::Runs { tree, .. }| *tree);
+    Ok(rows.into_iter().map(|row| row.tree).chain(attached))
 }

@@ -9,6 +9,7 @@
 //! | `source` | the stream's commits, each at its position |
 //! | `create` | finding a position that is also a snapshot |
 //! | `decode`, `pgoutput` | from change logs to messages |
+//! | `selection` | which publications a client's names mean at each position |
 //! | `send` | reading a slot, and moving it on |
 //! | `positions`, `identifiers` | numbers that must go on rising in another history, or after all members have died |
 //!
@@ -21,7 +22,8 @@
 //!    the tables' definitions at the very place from which it would be read again. (`send`)
 //! 4. **One session uses a slot at a time.** Its row names that session, and each change of the row checks so. (`tenure`)
 //! 5. **Nothing is passed over in silence.** A slot that the stream has broken or does not know is *lost* for good. Damage,
-//!    or a commit that wrote a published table and logged nothing, is an error that names its place. (`source`, `decode`)
+//!    or a commit that wrote a published table and logged nothing, is an error that names its place. So is a change from a time
+//!    when a publication that is asked for did not exist. (`source`, `decode`, `selection`)
 //! 6. **Memory is bounded** by a few segments and the largest row, however large a transaction is.
 //! 7. **A copy's slots begin above the positions of the database that it was copied from,** whatever the clocks say. (`positions`)
 //! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`)
@@ -33,6 +35,7 @@ mod decode;
 mod identifiers;
 mod pgoutput;
 mod positions;
+mod selection;
 mod send;
 mod slot;
 mod source;

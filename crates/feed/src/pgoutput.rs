@@ -6,7 +6,7 @@ use bytes::BufMut;
 use conclave_plan::catalog::{Oid, schema_name};
 use conclave_plan::replication::{Action, Attribute, FeedOptions, Relation};
 use conclave_syntax::ast::unqualified;
-use conclave_value::{Context, Lsn, Result, Value, row};
+use conclave_value::{Context, Encoding, Lsn, Result, Value, row};
 
 pub(crate) struct Output {
     pub bytes: Vec<u8>,
@@ -18,9 +18,9 @@ pub(crate) struct Output {
     value: Value,
 }
 
-fn put_string(text: &str, bytes: &mut Vec<u8>) {
+fn put_string(text: &str, encoding: Encoding, bytes: &mut Vec<u8>) -> Result<()> {
     bytes.extend_from_slice(text.as_bytes());
-    bytes.push(0);
+    encoding.convert_from(bytes.len() - text.len(), bytes).map(|()| bytes.push(0))
 }
 
 /// Sets the length that stands at `place` to that of the bytes after it, and `more`.
@@ -78,31 +78,33 @@ impl Output {
     }
 
     /// With the types of its columns that are not built in. For a domain, that is the type beneath it.
-    pub fn relation(&mut self, relation: &Relation) {
+    pub fn relation(&mut self, relation: &Relation) -> Result<()> {
+        let encoding = self.context.encoding;
         for declared in relation.attributes.iter().map(|it| it.declared) {
             let (base, name) = (declared.base, declared.base.internal_name());
             if base.user().is_some() || declared.domain().is_some() {
                 self.message(b'Y', Lsn(0), |Self { bytes, .. }| {
                     bytes.put_u32(declared.oid());
-                    put_string(base.user().map_or("", |_| schema_name(name)), bytes);
+                    put_string(base.user().map_or("", |_| schema_name(name)), encoding, bytes)?;
                     bytes.extend(base.element().map(|_| b'_'));
-                    put_string(unqualified(name), bytes);
-                });
+                    put_string(unqualified(name), encoding, bytes)
+                })?;
             }
         }
         self.message(b'R', Lsn(0), |Self { bytes, .. }| {
             bytes.put_u32(relation.oid);
-            put_string(schema_name(&relation.name), bytes);
-            put_string(unqualified(&relation.name), bytes);
+            put_string(schema_name(&relation.name), encoding, bytes)?;
+            put_string(unqualified(&relation.name), encoding, bytes)?;
             bytes.put_u8(if relation.has_full_identity { b'f' } else { b'd' });
             bytes.put_u16(relation.attributes.len() as u16);
             for Attribute { name, declared, is_in_identity } in &relation.attributes {
                 bytes.put_u8((*is_in_identity).into());
-                put_string(name, bytes);
+                put_string(name, encoding, bytes)?;
                 bytes.put_u32(declared.oid());
                 bytes.put_i32(declared.wire_modifier());
             }
-        });
+            Ok(())
+        })
     }
 
     pub fn row(
@@ -145,9 +147,14 @@ impl Output {
             }
             let place = bytes.len() + 1;
             bytes.extend_from_slice(&[if self.is_binary { b'b' } else { b't' }, 0, 0, 0, 0]);
-            match self.is_binary {
-                true => value.write_binary(attribute.declared.base, bytes),
-                false => value.write_text(&self.context, bytes),
+            let (base, encoding) = (attribute.declared.base, self.context.encoding);
+            let start = bytes.len();
+            if self.is_binary {
+                value.write_binary(base, bytes);
+                encoding.of_binary(base)?.convert_from(start, bytes)?;
+            } else {
+                value.write_text(&self.context, bytes);
+                encoding.convert_from(start, bytes)?;
             }
             set_length(bytes, place, 0);
         }
@@ -181,7 +188,7 @@ impl Output {
             // It is part of its transaction.
             bytes.put_u8(1);
             bytes.put_u64(position.0);
-            put_string("conclave.retain_from", bytes);
+            bytes.extend_from_slice(b"conclave.retain_from\0");
             bytes.put_u32(content.len() as u32);
             bytes.extend_from_slice(content.as_bytes());
         });

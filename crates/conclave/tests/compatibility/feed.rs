@@ -304,12 +304,86 @@ fn next_transaction(peer: &mut Peer) -> Vec<String> {
 
 #[test]
 fn the_messages_are_those_of_postgresql() {
-    compare_messages(false);
-    compare_messages(true);
+    compare_messages(false, "UTF8");
+    compare_messages(true, "UTF8");
 }
 
-fn compare_messages(binary: bool) {
-    const REPLICATING: &str = "\0replication\0database";
+#[test]
+fn the_messages_are_in_the_clients_encoding() {
+    compare_messages(false, "LATIN1");
+    compare_messages(true, "WIN1252");
+}
+
+/// The last byte of each row that a slot gives, up to a `9` or an error's code.
+fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
+    let [user, database, password] =
+        ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(cluster, name));
+    let (mut reader, mut seen) = (connect(cluster, 2), String::new());
+    reader.start(
+        &user,
+        &(database + "\0replication\0database\0client_encoding\0LATIN1"),
+        &password,
+    );
+    reader.send(&query(&format!(
+        "START_REPLICATION SLOT {slot} LOGICAL 0/0 (proto_version '1', publication_names '{publication}')"
+    )));
+    while !seen.ends_with('9') {
+        match reader.receive().unwrap() {
+            (b'E', body) => {
+                let code = body.split(|&it| it == 0).find_map(|it| it.strip_prefix(b"C"));
+                return format!("{seen} {}", code.unwrap().escape_ascii());
+            }
+            (_, body) if body[0] == b'w' && body[25] == b'I' => {
+                seen.push(body[body.len() - 1].into())
+            }
+            _ => {}
+        }
+    }
+    seen
+}
+
+#[test]
+fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
+    const INSERT: &str = "INSERT INTO t# VALUES (2)";
+    const DROP: &str = "DROP PUBLICATION p#";
+    const CREATE: &str = "CREATE PUBLICATION p# FOR TABLE t#";
+    let cluster = &start_cluster(false);
+    let cases: [(&[&str], _, _); 9] = [
+        (&["ALTER PUBLICATION p# RENAME TO q#", INSERT], "q#", "129"),
+        (&[DROP, CREATE, INSERT], "p#", "129"),
+        (&[&[DROP, CREATE, INSERT].join(";")], "p#", "129"),
+        (&[DROP, INSERT, CREATE], "p#", "1 42704"),
+        (&[&[DROP, INSERT, CREATE].join(";")], "p#", "1 42704"),
+        (&[&[DROP, INSERT].join(";"), CREATE], "p#", "1 42704"),
+        (&[DROP, "CREATE PUBLICATION q# FOR TABLE t#"], "q#", " 42704"),
+        (
+            &["ALTER PUBLICATION p# DROP TABLE t#", INSERT, "ALTER PUBLICATION p# ADD TABLE t#"],
+            "p#",
+            "19",
+        ),
+        (&["INSERT INTO t# VALUES (chr(8364))"], "p#", "1 22P05"),
+    ];
+    for (number, (statements, asked, expected)) in cases.into_iter().enumerate() {
+        let numbered = |text: &str| text.replace('#', &number.to_string());
+        let before = [
+            "CREATE TABLE t# (id text PRIMARY KEY)",
+            CREATE,
+            "SELECT pg_create_logical_replication_slot('s#', 'pgoutput')",
+            "INSERT INTO t# VALUES (1)",
+        ];
+        for sql in [&before, statements, &["INSERT INTO t# VALUES (9)"]].concat() {
+            ask(cluster, &numbered(sql));
+        }
+        assert_eq!(
+            read_slot(cluster, &numbered("s#"), &numbered(asked)),
+            expected,
+            "{statements:?}"
+        );
+    }
+}
+
+fn compare_messages(binary: bool, encoding: &str) {
+    let replicating = format!("\0replication\0database\0client_encoding\0{encoding}");
     let (cluster, oracle) = (start_cluster(false), Oracle::start());
     let [user, database, password] =
         ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(&cluster, name));
@@ -317,14 +391,14 @@ fn compare_messages(binary: bool) {
         format!("{}/.s.PGSQL.5432", &oracle.address().split(' ').next().unwrap()["host=".len()..]);
     let (mut ours, mut theirs) =
         (connect(&cluster, 2), Peer::over(UnixStream::connect(socket).unwrap()));
-    ours.start(&user, &(database + REPLICATING), &password);
-    theirs.start("oracle", &format!("postgres{REPLICATING}"), "");
+    ours.start(&user, &(database + &replicating), &password);
+    theirs.start("oracle", &format!("postgres{replicating}"), "");
     let [ours, theirs] = [(ours, Peer::log_in(&cluster, 1)), (theirs, oracle.connect())].map(|(mut reader, mut writer)| {
         let mut lines = writer.query(
             "CREATE TABLE t (note text, id numeric(5, 2), c char(3), at timestamptz, day date, span interval, f float8, b bytea,
                 j jsonb, list int[], u uuid, ok bool, twice int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (c, id));
             CREATE TABLE whole (n int, m int); ALTER TABLE whole REPLICA IDENTITY FULL; CREATE TABLE other (n int);
-            CREATE TABLE added (n int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t, whole;
+            CREATE TABLE added (n int PRIMARY KEY, größe int); CREATE PUBLICATION p FOR TABLE t, whole;
             CREATE PUBLICATION q FOR TABLE added WITH (publish = 'insert')",
         ).lines;
         assert!(!reader.query("CREATE_REPLICATION_SLOT s TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT").is_error());

@@ -1,7 +1,7 @@
 //! Logs the changes of published tables, for the feed (invariant 16).
 
 use conclave_plan::catalog::{Object, Table};
-use conclave_plan::replication::Record;
+use conclave_plan::replication::{Record, Relation};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
 use conclave_transaction::{ChangeSpiller, SpilledChanges};
@@ -67,6 +67,12 @@ impl Work {
             tables if tables.is_empty() => Ok(()),
             tables => self.log_record(&Record::Truncate { tables, cascades, restarts_identity }),
         }
+    }
+
+    /// Must follow each statement that changes a publication.
+    pub(crate) fn publish_roster(&mut self) -> Flow<()> {
+        let roster = Relation::roster(&self.attempt.catalog, self.transaction.level());
+        roster.map_or(Ok(()), |it| self.log_record(&Record::Relation(it.into())))
     }
 
     /// Must follow each change of the catalog.

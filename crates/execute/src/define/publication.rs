@@ -40,6 +40,11 @@ impl Definer<'_, '_> {
         &mut self,
         statement: &PublicationStatement,
     ) -> Flow<&'static str> {
+        let tag = self.edit_publications(statement).await?;
+        self.executor.work.publish_roster().map(|()| tag)
+    }
+
+    async fn edit_publications(&mut self, statement: &PublicationStatement) -> Flow<&'static str> {
         match statement {
             PublicationStatement::Create { name, tables, options } => {
                 let mut new = Publication {

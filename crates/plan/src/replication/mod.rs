@@ -75,6 +75,8 @@ pub struct FeedOptions {
     /// Transactions that commit before this are not sent.
     pub from: Lsn,
     pub publications: Vec<String>,
+    /// All that there are when the client asks.
+    pub present_publications: Vec<std::sync::Arc<crate::catalog::Publication>>,
     pub is_binary: bool,
     pub wants_messages: bool,
     pub context: Context,

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use conclave_transaction::TreeId;
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use conclave_value::{Context, DeclaredType, Value, row};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Column, Oid, Publication, Table};
+use crate::catalog::{Catalog, Column, Oid, Publication, Table};
 use crate::protocol::as_bytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,26 @@ pub struct Attribute {
     pub name: String,
     pub declared: DeclaredType,
     pub is_in_identity: bool,
+}
+
+impl Relation {
+    /// No table has this oid.
+    pub const ROSTER: Oid = 0;
+
+    /// The *roster* stands for the catalog itself, and is in every publication. It is logged and stored like any
+    /// other, and so tells which publications there are at each position, even if they have no table.
+    /// Earlier releases would not keep it up to date.
+    pub fn roster(catalog: &Catalog, level: Level) -> Option<Self> {
+        (level >= Level::V0_5).then(|| Self {
+            oid: Self::ROSTER,
+            name: String::new(),
+            tree: TreeId::ROOT,
+            has_full_identity: false,
+            attributes: Vec::new(),
+            publications: catalog.publications().cloned().collect(),
+            retained_from: None,
+        })
+    }
 }
 
 impl Table {
@@ -158,6 +178,14 @@ mod tests {
         ];
         assert_eq!(codec::encode(&records), LOG);
         assert_eq!(codec::decode(LOG), Ok(records));
+    }
+
+    #[test]
+    fn golden_bytes_of_the_roster() {
+        let [former, own] =
+            [Level::V0_4, Level::V0_5].map(|it| Relation::roster(&Catalog::default(), it));
+        assert_eq!(former, None);
+        assert_eq!(codec::encode(&own.unwrap()), b"\0\0\x03\0\0\0\0\0");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The commands that only a replication connection knows. They have a small grammar of their own.
 
 use conclave_session::replication::{FeedOptions, require_plugin};
-use conclave_value::{Lsn, Result, SqlError, SqlState, parse_bool};
+use conclave_value::{Encoding, Lsn, Result, SqlError, SqlState, parse_bool};
 
 /// A longer text is left to SQL.
 const BYTES_MAX: usize = 16 << 10;
@@ -22,8 +22,9 @@ pub(super) enum SnapshotUse {
 
 impl Command {
     /// `None` for SQL.
-    pub fn parse(text: &[u8]) -> Option<Result<Self>> {
-        let mut words = Words(str::from_utf8(Some(text).filter(|it| it.len() <= BYTES_MAX)?).ok()?);
+    pub fn parse(text: &[u8], encoding: Encoding) -> Option<Result<Self>> {
+        let text = encoding.decode(Some(text).filter(|it| it.len() <= BYTES_MAX)?).ok()?;
+        let mut words = Words(&text);
         let command = match words.word().ok()?.as_str() {
             "identify_system" => Ok(Self::IdentifySystem),
             "create_replication_slot" => words.create_slot(),
@@ -185,14 +186,15 @@ mod tests {
 
     #[test]
     fn names_are_folded_unless_quoted() {
-        let Some(Ok(Command::Start { name, options })) = Command::parse(START) else {
+        let Some(Ok(Command::Start { name, options })) = Command::parse(START, Encoding::Utf8)
+        else {
             panic!("it is sound")
         };
         assert_eq!((&*name, options.from, options.is_binary), ("s", Lsn(0xA_0000_001F), true));
         assert_eq!(options.publications, ["it's \"B\"", "c"]);
         assert!(
-            Command::parse(b"SELECT 1").is_none()
-                && Command::parse(b"identify_system now").unwrap().is_err()
+            Command::parse(b"SELECT 1", Encoding::Utf8).is_none()
+                && Command::parse(b"identify_system now", Encoding::Utf8).unwrap().is_err()
         );
     }
 
@@ -200,7 +202,7 @@ mod tests {
     fn fuzz_commands() {
         let create = b"CREATE_REPLICATION_SLOT s TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')";
         conclave_simulator::fuzz("replication commands", &[START, create], |input| {
-            Command::parse(input)?.ok().map(|_| input.to_vec())
+            Command::parse(input, Encoding::Utf8)?.ok().map(|_| input.to_vec())
         });
     }
 }

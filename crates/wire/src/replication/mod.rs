@@ -59,7 +59,9 @@ impl Connection {
     /// Answers the batch and empties it, if it is a command.
     pub(crate) async fn answer_replication_command(&mut self) -> Result<(), End> {
         let [Request::Query(text)] = &self.batch[..] else { return Ok(()) };
-        let Some(command) = Command::parse(text) else { return Ok(()) };
+        let Some(command) = Command::parse(text, self.session.context().encoding) else {
+            return Ok(());
+        };
         self.batch.clear();
         self.replication().exported = None;
         self.session.canceller().reset();
@@ -116,16 +118,19 @@ impl Connection {
         }
     }
 
-    fn send_row(&mut self, columns: [(&str, Type, Option<&str>); 4]) {
+    fn send_row(&mut self, columns: [(&str, Type, Option<&str>); 4]) -> Result<()> {
         let fields =
             columns.map(|(name, base, _)| Field { name: name.into(), declared: base.into() });
         self.socket.send(Response::RowDescription(fields.into(), Default::default()));
         let mut row = Vec::from((columns.len() as u16).to_be_bytes());
         for (.., text) in columns {
-            row.put_i32(text.map_or(-1, |it| it.len() as i32));
-            row.extend(text.unwrap_or_default().bytes());
+            let mut bytes = Vec::from(text.unwrap_or_default());
+            self.session.context().encoding.convert_from(0, &mut bytes)?;
+            row.put_i32(text.map_or(-1, |_| bytes.len() as i32));
+            row.extend(bytes);
         }
         self.socket.send(Response::Row(&row));
+        Ok(())
     }
 
     async fn identify_system(&mut self, engine: &Engine) -> Result<()> {
@@ -139,8 +144,7 @@ impl Connection {
             ("timeline", Type::Int4, Some("1")),
             ("xlogpos", Type::Text, Some(&position.to_string())),
             ("dbname", Type::Text, Some(&database)),
-        ]);
-        Ok(())
+        ])
     }
 
     async fn create_slot(
@@ -185,8 +189,7 @@ impl Connection {
             ("consistent_point", Type::Text, Some(&start.to_string())),
             ("snapshot_name", Type::Text, is_exported.then_some(&snapshot_name)),
             ("output_plugin", Type::Text, Some(PLUGIN)),
-        ]);
-        Ok(())
+        ])
     }
 
     async fn drop_slot(&mut self, engine: &Engine, name: &str, waits: bool) -> Result<()> {

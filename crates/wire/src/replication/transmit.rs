@@ -32,9 +32,10 @@ impl Connection {
         options: FeedOptions,
     ) -> Result<Result<()>, End> {
         let (publications, pid) = (options.publications.clone(), self.session.list_in(engine).0);
-        let options = FeedOptions { context: self.session.context(), ..options };
+        let mut options = FeedOptions { context: self.session.context(), ..options };
         let start = async {
             engine.admit_to_feed(&publications).await?;
+            options.present_publications.extend(engine.latest_catalog().publications().cloned());
             engine.slots()?.start(name, pid, options).await
         };
         let mut transmission = match self.unless_interrupted(engine, start).await {
