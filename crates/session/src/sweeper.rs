@@ -1,9 +1,10 @@
 //! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the drafts of
-//! dead instances have announced.
+//! dead instances have announced. After an upgrade it also stores the vintages of routines.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_execute::define::store_vintages;
 use conclave_execute::executor::{Tenancies, is_abandoned};
 use conclave_execute::large::newcomers::remove_void_announcements;
 use conclave_execute::{Engine, WeakEngine};
@@ -23,6 +24,7 @@ pub(crate) async fn sweep_temporary_schemas(
     tenancies: Arc<Tenancies>,
     engine: WeakEngine,
 ) {
+    let mut has_stored_vintages = false;
     loop {
         let has_ended = runtime.timeout(INTERVAL, tenancies.has_ended.notified()).await.is_ok();
         let Some(engine) = engine.upgrade() else { return };
@@ -33,6 +35,7 @@ pub(crate) async fn sweep_temporary_schemas(
             _ = engine.current_catalog().await;
         }
         remove_void_announcements(&engine).await;
+        has_stored_vintages = has_stored_vintages || store_vintages(&engine).await;
         let catalog = engine.latest_catalog();
         let abandoned =
             catalog.relations_from(TEMPORARY_PREFIX).filter_map(|object| match object {

@@ -46,7 +46,8 @@ pub use encoding::Encoding;
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};
 pub use functions::{
-    Comparison, Function, has_function, is_built_in, resolve_function, resolve_operator,
+    Comparison, Function, function_count, has_function, is_built_in, resolve_function,
+    resolve_operator,
 };
 pub use inet::Inet;
 pub use lsn::Lsn;

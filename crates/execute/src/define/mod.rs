@@ -31,6 +31,7 @@ use conclave_value::SqlError;
 
 use self::meanings::Fate;
 pub use self::names::{TextKind, resolve_text};
+pub use self::objects::store_vintages;
 use crate::change::Changer;
 use crate::executor::{Executor, Frame};
 use crate::notify;

@@ -8,9 +8,23 @@ use conclave_plan::routine::Source;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{Language, ParameterMode, Privilege};
+use conclave_types::Level;
 use conclave_value::{Context, Type};
 
 use super::Definer;
+use crate::Engine;
+use crate::locks::hold::change_holds;
+
+/// Stores what this instance has seen of routines before the upgrade was final. Returns whether that is done for good.
+pub async fn store_vintages(engine: &Engine) -> bool {
+    if engine.database().membership().view().level < Level::V0_5 {
+        // One that has no client would otherwise never see them.
+        _ = engine.current_catalog().await;
+        return false;
+    }
+    engine.latest_catalog().storing_of_vintages().is_empty()
+        || change_holds(engine, Catalog::storing_of_vintages).await.is_ok()
+}
 
 impl Definer<'_, '_> {
     pub(super) async fn create_sequence(
@@ -180,7 +194,8 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
-        let mut routine = routine_of(self.catalog(), create)?;
+        let mut routine =
+            routine_of(self.catalog(), create, self.executor.work.transaction.level())?;
         if let Some(options) = &create.aggregate {
             make_aggregate(self.catalog(), &mut routine, options)?;
         }
@@ -227,6 +242,7 @@ impl Definer<'_, '_> {
             }
             require_same_calls(old, &routine)?;
             (routine.oid, routine.id, routine.grants) = (old.oid, old.id, old.grants.clone());
+            routine.vintage = old.vintage;
         }
         for Parameter { default, base, .. } in &routine.parameters {
             let mut binder = Binder::new(self.catalog(), Vec::new());
@@ -327,7 +343,7 @@ fn require_same_calls(old: &Routine, new: &Routine) -> Flow<()> {
     Ok(())
 }
 
-fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
+fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine, level: Level) -> Flow<Routine> {
     let (mut parameters, mut domains) = (Vec::new(), std::collections::BTreeMap::new());
     for ast::RoutineParameter { name, mode, declared, default } in &create.parameters {
         let declared = catalog.declared(declared)?;
@@ -372,6 +388,7 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
         returns: returned.map(|it| it.base),
         domains,
         aggregate: None,
+        vintage: Vintage::Seen(level),
         returns_set: create.returns_set,
         is_sql: create.language == Language::Sql,
         body: create.body.clone(),

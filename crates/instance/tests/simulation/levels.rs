@@ -112,6 +112,42 @@ fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
     });
 }
 
+/// Only the user's `hashtext` gives 7.
+#[test]
+fn a_function_keeps_its_calls_from_a_built_in_one_that_comes_later() {
+    const CREATE: &str = "
+        CREATE OR REPLACE FUNCTION hashtext(text) RETURNS int LANGUAGE sql AS 'SELECT 7';
+        CREATE OR REPLACE FUNCTION bucket() RETURNS int LANGUAGE plpgsql
+            AS $$ BEGIN RETURN hashtext('a'); END $$";
+    async fn run(cluster: &SimulatedCluster, instance: u16, sql: &str) -> Vec<Vec<i64>> {
+        let mut reply = ask(&mut connect(cluster, instance).await.unwrap(), sql).await;
+        assert_eq!(code(&reply), None, "{sql}");
+        reply.results.pop().unwrap_or_default()
+    }
+    async fn assert_kept(cluster: &SimulatedCluster) {
+        for instance in 1..=3 {
+            assert_eq!(run(cluster, instance, "SELECT hashtext('a'), bucket()").await, [[7, 7]]);
+        }
+    }
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        run(&cluster, 1, CREATE).await;
+        assert_kept(&cluster).await;
+        roll(&cluster, &processes(&cluster), NEW).await;
+        assert_eq!(finalize(&cluster).await, Ok(NEW));
+        assert_kept(&cluster).await;
+        world.sleep(3 * SECOND).await;
+        cluster.nodes().iter().for_each(|it| drop(it.restart()));
+        settle(&cluster).await;
+        assert_kept(&cluster).await;
+        run(&cluster, 2, CREATE).await;
+        assert_kept(&cluster).await;
+        let later = "CREATE FUNCTION hashint4(int) RETURNS int LANGUAGE sql AS 'SELECT 7';
+            SELECT hashint4(1) - pg_catalog.hashint4(1)";
+        assert_eq!(run(&cluster, 3, later).await, [[0]]);
+    });
+}
+
 async fn finalize_too_soon(world: World) {
     let cluster = start(&world).await;
     let (last, name) = match world.seed() % 2 {

@@ -11,7 +11,7 @@ use conclave_value::{
 use super::scalar::types_of;
 use super::scope::Scope;
 use super::{Binder, parts};
-use crate::catalog::{Object, Routine, parse_name};
+use crate::catalog::{Object, Routine, Seniority, parse_name, spell_fully};
 use crate::plan::{
     Builtin, Call, Expression, ListSource, LockRequest, Node, Operation, Series, Task,
 };
@@ -19,7 +19,7 @@ use crate::protocol::Field;
 use crate::stop::{error, fail, unsupported};
 use crate::system;
 
-const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
+pub(crate) const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
     use Type::*;
     &[
         ("random", &[], Float8, Builtin::Random),
@@ -243,6 +243,32 @@ impl Binder<'_> {
 
     /// Whether a call that both fit means the user's routine, and not the built-in function.
     fn prefers(
+        &self,
+        call: &FunctionCall,
+        candidate: &Candidate,
+        built_in: Option<&Resolved<&'static Function>>,
+        types: &[Type],
+    ) -> Result<bool> {
+        let (routine, name) = (&candidate.routine, &call.name);
+        let fits_better = || self.fits_better(call, candidate, built_in, types);
+        let is_first = || !self.catalog.comes_after_built_in(routine, name);
+        match routine.seniority(name, types) {
+            Seniority::Older => Ok(true),
+            Seniority::Younger => fits_better(),
+            Seniority::Unknown if is_first() && fits_better()? => Ok(true),
+            Seniority::Unknown => Err(error!(AMBIGUOUS_FUNCTION, "function {name} is not unique")
+                .with_detail(format!(
+                    "Up to release 0.3 this call meant {}, and in 0.4 the built-in function.",
+                    spell_fully(&routine.name)
+                ))
+                .with_hint(
+                    "To keep yours, end the search path with pg_catalog. Otherwise drop it, or write the schema in the call.",
+                )),
+        }
+    }
+
+    /// The same by PostgreSQL's rules alone.
+    fn fits_better(
         &self,
         call: &FunctionCall,
         candidate: &Candidate,

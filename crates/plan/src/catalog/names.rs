@@ -11,7 +11,7 @@ use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualifie
 use conclave_syntax::{NAME_LENGTH_MAX, Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
-use super::{Catalog, Column, Object, Routine, Schema};
+use super::{Catalog, Column, Object, Routine, Schema, Seniority};
 use crate::stop::{error, fail, unsupported};
 
 pub const PUBLIC: &str = "public";
@@ -225,6 +225,12 @@ impl Catalog {
 
     /// Whether a call by this name means a built-in function that has the routine's parameters.
     pub fn is_hidden(&self, routine: &Routine, name: &str) -> bool {
+        self.comes_after_built_in(routine, name)
+            && routine.seniority(name, &routine.input_types()) == Seniority::Younger
+    }
+
+    /// The same by PostgreSQL's rule alone, whichever of the two is older.
+    pub(crate) fn comes_after_built_in(&self, routine: &Routine, name: &str) -> bool {
         let place = |schema| self.path.as_deref()?.iter().position(|it| it == schema);
         schema_of(name).is_none()
             && place(SYSTEM) <= place(schema_name(&routine.name))

@@ -523,6 +523,9 @@ pub struct Routine {
     /// If it is an aggregate, it has this in place of a body. It is stored after all the rest (`store`).
     #[serde(skip)]
     pub aggregate: Option<AggregateDefinition>,
+    /// It is stored likewise.
+    #[serde(skip)]
+    pub vintage: super::Vintage,
 }
 
 /// A function's name has a schema unless it is built in.

@@ -19,11 +19,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeId};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 
 use super::{
     Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention,
-    SchemaVersion, Versions,
+    SchemaVersion, Versions, Vintage,
 };
 use crate::stop::{Flow, Stop, error, fail};
 
@@ -67,6 +67,7 @@ enum Extension {
     Aggregate(super::AggregateDefinition),
     /// For each index.
     Included(Vec<Vec<usize>>),
+    Vintage(Level),
 }
 
 fn encode_object(object: &Object) -> Vec<u8> {
@@ -83,7 +84,8 @@ fn encode_object(object: &Object) -> Vec<u8> {
         }
         Object::Role(role) => vec![role.can_replicate.then_some(Extension::CanReplicate)],
         Object::Routine(routine) => {
-            vec![routine.aggregate.clone().map(Extension::Aggregate)]
+            let level = if let Vintage::Stored(it) = routine.vintage { Some(it) } else { None };
+            vec![routine.aggregate.clone().map(Extension::Aggregate), level.map(Extension::Vintage)]
         }
         _ => Vec::new(),
     };
@@ -119,10 +121,20 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
             (Object::Routine(routine), Extension::Aggregate(it)) => {
                 Arc::make_mut(routine).aggregate = Some(it)
             }
+            (Object::Routine(routine), Extension::Vintage(it)) => {
+                Arc::make_mut(routine).vintage = Vintage::Stored(it)
+            }
             _ => return Err(bad_entry("it is too long")),
         }
     }
     prepare(&mut object).map(|()| object)
+}
+
+/// As a cluster at this level knows it.
+fn load_object(bytes: &[u8], level: Level) -> Flow<Object> {
+    let mut object = decode_object(bytes)?;
+    object.note_level(level);
+    Ok(object)
 }
 
 pub async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
@@ -167,7 +179,7 @@ impl Catalog {
         let contents = Arc::make_mut(&mut catalog.contents);
         for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
             let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
-            objects.try_for_each(|(key, value)| add_row(contents, key, value))?;
+            objects.try_for_each(|(key, value)| add_row(contents, key, value, Level::CURRENT))?;
         }
         contents.last_oid = decode_last_oid(head);
         Ok(catalog)
@@ -217,10 +229,10 @@ impl Catalog {
         let (mut changed, mut contents) = (BTreeSet::new(), Contents::clone(&self.contents));
         scan(transaction, cursor, |_, value| decode(value).map(|key| _ = changed.insert(key)))
             .await?;
-        let mut changes = Vec::new();
+        let (mut changes, level) = (Vec::new(), transaction.level());
         for key in changed {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
-            changes.push((key, value.map(decode_object).transpose()?));
+            changes.push((key, value.map(|it| load_object(it, level)).transpose()?));
         }
         contents.advance(version, changes);
         Ok(contents)
@@ -228,18 +240,18 @@ impl Catalog {
 }
 
 async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
-    let mut contents = Contents::default();
+    let (mut contents, level) = (Contents::default(), transaction.level());
     for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
         let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
-        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value)).await?;
+        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, level)).await?;
     }
     Ok(contents)
 }
 
-fn add_row(contents: &mut Contents, key: &[u8], value: &[u8]) -> Flow<()> {
+fn add_row(contents: &mut Contents, key: &[u8], value: &[u8], level: Level) -> Flow<()> {
     match key.starts_with(VOID_HOLDS) {
         true => Ok(()),
-        false => decode_object(value).map(|it| contents.set(it.key(), Some(it))),
+        false => load_object(value, level).map(|it| contents.set(it.key(), Some(it))),
     }
 }
 
@@ -273,11 +285,12 @@ pub async fn write_change(
             super::require_feed_at(transaction.level())?;
         }
         give_oids(catalog, object)?;
+        object.note_level(transaction.level());
         prepare(object)?;
     }
     catalog.admit(&edit)?;
     if let Edit::Put(object) = &edit
-        && transaction.level() < conclave_types::Level::V0_4
+        && transaction.level() < Level::V0_4
         && object.needs_release_0_4(catalog.object(&object.key()))
     {
         super::require_finalized(
@@ -397,6 +410,11 @@ mod tests {
             codec::encode(&aggregate),
             [b"\x04\x01f\0", &codec::encode(&state)[..], b"\x01\x01t"].concat()
         );
+    }
+
+    #[test]
+    fn golden_bytes_of_a_vintage() {
+        assert_eq!(codec::encode(&Extension::Vintage(Level::V0_3)), b"\x06\x03");
     }
 
     #[test]

@@ -258,6 +258,7 @@ impl Routine {
             returns: None,
             domains: Default::default(),
             aggregate: None,
+            vintage: Default::default(),
             returns_set: false,
             is_sql: false,
             body: String::new(),

@@ -401,6 +401,12 @@ pub fn function(name: &str, arguments: &[Type]) -> Result<Option<&'static System
     }
 }
 
+/// Of all forms under all their names.
+#[cfg(test)]
+pub(crate) fn function_count() -> usize {
+    FUNCTIONS.iter().map(|it| it.names.len()).sum()
+}
+
 /// Converts a name or an oid to one of the `reg…` types.
 pub fn cast_to(target: Type) -> &'static SystemFunction {
     FUNCTIONS.iter().find(|it| it.names == [target.internal_name()]).expect("each has a cast")

@@ -20,6 +20,8 @@ use conclave_value::{Context, Type, Value};
 pub use self::conclave::view;
 pub use self::deparse::{default as default_text, formula as formula_text};
 use self::describe::Describer;
+#[cfg(test)]
+pub(crate) use self::functions::function_count;
 pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub use self::parts::constraints;
 pub use self::sizes::Size;

@@ -392,6 +392,11 @@ pub fn has_function(name: &str, parameters: &[Type]) -> bool {
     })
 }
 
+/// Of all forms under all their names.
+pub fn function_count() -> usize {
+    all().filter(|it| !matches!(it.body, Body::Missing)).map(|it| it.names.len()).sum()
+}
+
 /// Tells a feature that we lack (0A000) from a misspelling (42883).
 fn is_absent(name: &str) -> bool {
     !all().chain(&COMPARISONS).any(|function| function.names.contains(&name)) && is_built_in(name)

@@ -1,0 +1,96 @@
+//! Keeps a built-in function that a release adds from taking the calls of a user's function of that name.
+//!
+//! In PostgreSQL the built-in one comes first. Here it does only if it was there when the user's was made. So each
+//! routine has a *vintage*: the level whose built-in functions come before it. Below level 5 that is the cluster's
+//! own, since earlier releases serve beside this one. From then on it is stored.
+
+use std::sync::Arc;
+
+use conclave_types::Level;
+use conclave_value::Type;
+
+use super::{Catalog, Edit, Object, Routine};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Vintage {
+    /// It is below level 5, and was first seen after that: as in a backup, which does not name its release.
+    #[default]
+    Unknown,
+    /// It was seen at this level, which has yet to be stored.
+    Seen(Level),
+    Stored(Level),
+}
+
+/// Of a user's function, beside the built-in one that fits the same call.
+#[derive(PartialEq)]
+pub(crate) enum Seniority {
+    Older,
+    Younger,
+    Unknown,
+}
+
+/// The level that brought the built-in function for this call, unless all have had it.
+fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
+    const AT_4: &str = "digest has_column_privilege hashint4 hashint8 hashtext hashtextextended hmac \
+        pg_get_publication_tables pg_get_replica_identity_index pg_last_wal_receive_lsn pg_last_wal_replay_lsn \
+        pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
+    let is_at_4 = match name {
+        "pg_size_pretty" => arguments != [Type::Int8],
+        "pg_has_role" => arguments.len() == 3,
+        _ => AT_4.split_ascii_whitespace().any(|it| it == name),
+    };
+    is_at_4.then_some(Level::V0_4)
+}
+
+impl Routine {
+    pub(crate) fn seniority(&self, name: &str, arguments: &[Type]) -> Seniority {
+        match (added_at(name, arguments), self.vintage) {
+            (None, _) => Seniority::Younger,
+            (Some(added), Vintage::Unknown) if added < Level::V0_5 => Seniority::Unknown,
+            (Some(added), Vintage::Seen(own) | Vintage::Stored(own)) if added <= own => {
+                Seniority::Younger
+            }
+            _ => Seniority::Older,
+        }
+    }
+}
+
+impl Object {
+    /// For one that has been read or is to be written while the cluster has this level.
+    pub(super) fn note_level(&mut self, level: Level) {
+        let Self::Routine(routine) = self else { return };
+        Arc::make_mut(routine).vintage = match routine.vintage {
+            Vintage::Unknown | Vintage::Seen(_) if level < Level::V0_5 => Vintage::Seen(level),
+            Vintage::Seen(seen) => Vintage::Stored(seen),
+            _ => return,
+        };
+    }
+}
+
+impl Catalog {
+    /// What stores the vintages on which the meaning of a call depends, once the level allows that.
+    pub fn storing_of_vintages(&self) -> Vec<Edit> {
+        let is_due = |it: &&Arc<Routine>| {
+            let name = conclave_syntax::ast::unqualified(&it.name);
+            matches!(it.vintage, Vintage::Seen(_)) && added_at(name, &it.input_types()).is_some()
+        };
+        self.routines().filter(is_due).map(|it| Edit::Put(Object::Routine(it.clone()))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_built_in_function_is_added_without_its_level() {
+        let counts = [
+            conclave_value::function_count(),
+            crate::system::function_count(),
+            crate::bind::BUILTINS.len(),
+        ];
+        assert_eq!(
+            counts,
+            [400, 101, 25],
+            "`added_at` must have each new function and each new form"
+        );
+    }
+}
