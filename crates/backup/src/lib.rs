@@ -164,6 +164,12 @@ pub enum Error {
     BeyondArchive { base: u64, reach: Time },
     #[error("that is too early: the first moment that can be restored is {0}")]
     BeforeBackups(Time),
+    #[error(
+        "the cluster's clocks stepped or disagreed around that moment, so it is not known which commits came before it; \
+         the nearest that can be restored: {}",
+        .0.iter().map(|time| format!("{time}, ")).collect::<String>() + "latest"
+    )]
+    Undated(Vec<Time>),
     #[error("the archive cannot be applied: {0}")]
     Applying(#[from] conclave_transaction::Error),
     #[error(transparent)]

@@ -291,7 +291,7 @@ impl Service {
             return Ok(Survey { has_gap: true, ..self.survey().await? });
         }
         let still = self.still_logs(&view, hold_limit).await;
-        let taken = self.pages.runtime().wall_clock();
+        let instant = self.pages.runtime().now();
         let durable = self.call_all(&view, Call::Release).await;
         self.pages.runtime().probe("backup: commits were released");
         let Some(Still { logs: live, runs, has_gap }) =
@@ -314,6 +314,11 @@ impl Service {
             self.pages.runtime().probe("backup: the members changed during an instant");
             return Err(Refusal::ForNow("its members keep changing".into()));
         }
+        let dating = self.stream.time_of_day_at(instant);
+        let time = self.pages.runtime().timeout(PEER_PATIENCE, dating).await;
+        let time =
+            time.map_err(|_| Refusal::ForNow("a member does not tell its time".into()))??;
+        let taken = SystemTime::UNIX_EPOCH + Duration::from_micros(time.0);
         Ok(Survey { taken, runs, has_gap, ..survey })
     }
 

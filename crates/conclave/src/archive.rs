@@ -69,9 +69,7 @@ async fn keep_archiving(
     };
     let ending = pin!(async {
         stop.await;
-        let now = Time::from(runtime.wall_clock());
-        let caught_up = archiver.standing.wait_until(|it| it.through >= now && it.has_base);
-        runtime.timeout(LAST_PATIENCE, caught_up).await
+        runtime.timeout(LAST_PATIENCE, archiver.catch_up()).await
     });
     tokio::select! {
         biased;

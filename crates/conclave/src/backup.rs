@@ -207,7 +207,7 @@ async fn route_onwards(backup: &Backup) -> Result<Option<Route>, Error> {
         return Ok(None);
     };
     let route = Route::plan(&**store, Some(manifest.number), Goal::Latest).await?;
-    Ok((route.time > manifest.instant.into()).then_some(route))
+    Ok((route.time > manifest.instant.into() || !route.is_empty()).then_some(route))
 }
 
 pub fn verify(choice: &Choice) -> Result<()> {

@@ -200,15 +200,20 @@ async fn switch_over(pair: &Pair, json: bool) -> Result<()> {
 
 async fn promote(runtime: &Runtime, cluster: &dyn Peer, accepts_loss: bool) -> Result<()> {
     let standing = conclave_standby::look(cluster, &Settings::default()).await?;
-    let loss = |progress: Option<conclave_standby::Progress>| match progress.map(|it| it.through) {
+    let loss = |progress: Option<conclave_standby::Progress>| {
+        match progress.map(|it| it.through) {
         _ if standing.role == Role::Demoted => {
             "It has all its own commits, and none that its successor may have made.".to_owned()
+        }
+        Some(through) if through.since(runtime.wall_clock().into()).as_secs() > 0 => {
+            "It may lack the old primary's last commits. Which is not known, since its time is ahead of this machine's clock.".to_owned()
         }
         Some(through) => format!(
             "It has every commit up to {through}, which is {} ago, and may lack any that the old primary made later.",
             age(through, runtime.wall_clock())
         ),
         None => "It may lack the old primary's last commits.".to_owned(),
+    }
     };
     if standing.role == Role::Primary {
         return print("The cluster is the primary already.\n");

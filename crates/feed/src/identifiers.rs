@@ -63,8 +63,9 @@ impl Feed {
         match missed.filter(|_| !runtime.planted(Bug::IdentifiersIgnoreCeiling)) {
             None => Ok(Time(0)),
             Some(Ceiling { time, .. }) => {
-                // Commits take their times from the same source, which must not run ahead of a clock that is right.
-                runtime.sleep(time.since(runtime.wall_clock().into()).min(LEAD)).await;
+                // No moment beside a leap of the steady time can be restored, so a short one is waited out.
+                let now = Time(self.database.forest().pages().clock().steady_time());
+                runtime.sleep(time.since(now).min(LEAD)).await;
                 Ok(time)
             }
         }

@@ -7,24 +7,31 @@
 //! member's locks before adopting a generation without it, and by then it is fenced: nothing that it does in that
 //! generation becomes durable. So generation and timestamp together order conflicts through any failure.
 //!
-//! A reading also has the latest time of day that any commit was given. So while nobody dies, the later of two
-//! conflicting commits never has the earlier time, however wrong the machines' clocks are.
+//! A reading also has the *steady time*. It begins as the time of day, runs with the machine's monotonic clock, and leaps
+//! to any later one that it hears of. So while nobody dies, the later of two conflicting commits never has the earlier
+//! time, and members that exchange readings agree to within a message's journey, however wrong their machines' clocks
+//! are. It only orders. The time of day differs from it by a lead, which the change stream measures.
 //!
 //! The change stream needs a little more. A record is in its log before any page that it had latched can leave,
 //! and the reading that goes with that page is taken later still. So it covers all earlier records of that log too.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
 
+use conclave_runtime::Runtime;
 use conclave_types::Epoch;
 use serde::{Deserialize, Serialize};
 
 /// Compare timestamps alone only if no member has left between them.
-#[derive(Debug, Default)]
 #[repr(align(64))] // Often written, so it gets a cache line of its own.
 pub struct Clock {
     generation: AtomicU64,
     timestamp: AtomicU64,
     unix_micros: AtomicU64,
+    /// The steady time at which the monotonic clock showed zero.
+    origin: AtomicU64,
+    ignores_time_of_day: AtomicBool,
+    runtime: Runtime,
 }
 
 /// What a message carries, so that work after its receipt is ordered after work before its sending.
@@ -33,6 +40,12 @@ pub struct Reading {
     generation: Epoch,
     timestamp: u64,
     unix_micros: u64,
+}
+
+impl Reading {
+    pub fn steady_time(self) -> u64 {
+        self.unix_micros
+    }
 }
 
 /// A commit's place among those of all logs. Of two that conflict, the later has the greater.
@@ -46,6 +59,12 @@ pub struct Position {
 }
 
 impl Clock {
+    pub(crate) fn new(runtime: &Runtime) -> Self {
+        let (generation, timestamp, unix_micros, ignores_time_of_day) = Default::default();
+        let (origin, runtime) = (origin_of_day(runtime).into(), runtime.clone());
+        Self { generation, timestamp, unix_micros, origin, ignores_time_of_day, runtime }
+    }
+
     pub fn now(&self) -> u64 {
         self.timestamp.load(Ordering::SeqCst)
     }
@@ -70,15 +89,37 @@ impl Clock {
         raise(&self.generation, generation.0);
     }
 
-    /// The time for a commit that is made when this machine's clock shows `unix_micros`.
-    pub(crate) fn date(&self, unix_micros: u64) -> u64 {
-        self.unix_micros.fetch_max(unix_micros, Ordering::SeqCst).max(unix_micros)
+    /// The steady time. It is no earlier than any that it has given or heard of.
+    pub fn steady_time(&self) -> u64 {
+        if !self.ignores_time_of_day.load(Ordering::Relaxed) {
+            self.leap_to(time_of_day(&self.runtime));
+        }
+        let now = self.origin.load(Ordering::SeqCst) + uptime(&self.runtime);
+        self.unix_micros.fetch_max(now, Ordering::SeqCst).max(now)
     }
 
-    /// The same, but later than any time that it has given or heard of.
-    pub fn date_uniquely(&self, unix_micros: u64) -> u64 {
-        self.date(unix_micros);
+    /// The same, but later than all those, and than `floor`.
+    pub fn unique_time(&self, floor: u64) -> u64 {
+        self.leap_to(floor);
+        self.steady_time();
         self.unix_micros.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
+    /// By how many microseconds the steady time is ahead of this machine's time of day.
+    pub fn lead(&self) -> i64 {
+        self.origin.load(Ordering::SeqCst).wrapping_sub(origin_of_day(&self.runtime)).cast_signed()
+    }
+
+    /// Until this is called, the steady time also leaps forward with the machine's time of day.
+    pub fn ignore_time_of_day(&self) {
+        self.ignores_time_of_day.store(true, Ordering::Relaxed);
+    }
+
+    fn leap_to(&self, time: u64) {
+        if self.unix_micros() < time {
+            raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
+            raise(&self.unix_micros, time);
+        }
     }
 
     /// The latest time that it has given or heard of.
@@ -91,11 +132,30 @@ impl Clock {
         Reading { generation: self.generation(), timestamp: self.now(), unix_micros }
     }
 
+    /// The same, with the steady time of this instant.
+    pub fn fresh_reading(&self) -> Reading {
+        let unix_micros = self.steady_time();
+        Reading { unix_micros, ..self.reading() }
+    }
+
     pub fn observe(&self, reading: Reading) {
         self.enter(reading.generation);
         self.advance(reading.timestamp);
-        raise(&self.unix_micros, reading.unix_micros);
+        self.leap_to(reading.unix_micros);
     }
+}
+
+pub(crate) fn time_of_day(runtime: &Runtime) -> u64 {
+    runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn uptime(runtime: &Runtime) -> u64 {
+    runtime.now().as_nanos() / 1000
+}
+
+/// The time of day at which the monotonic clock showed zero. A pause between the two readings only lowers it.
+fn origin_of_day(runtime: &Runtime) -> u64 {
+    (0..3).map(|_| time_of_day(runtime).saturating_sub(uptime(runtime))).fold(0, u64::max)
 }
 
 fn raise(number: &AtomicU64, least: u64) {

@@ -28,7 +28,8 @@ pub async fn take_base(
     let kept: Link = ask_stream(&*primary, Request::Order(order), own.request_patience).await?;
     let with_bookmark = |manifest: &Manifest| {
         let (cursors, start, proof) = manifest.place_in_stream()?;
-        let mut bookmark = Bookmark::after(standing.timeline.id, start, manifest.instant.into());
+        let through = manifest.instant.min(runtime.wall_clock()).into();
+        let mut bookmark = Bookmark::after(standing.timeline.id, start, through);
         bookmark.base = Some((cursors.clone(), proof));
         let is_kept = start.stream == kept.stream && start.number >= kept.number;
         is_kept.then(|| (manifest.clone(), bookmark))

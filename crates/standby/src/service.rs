@@ -328,7 +328,8 @@ impl Service {
         let view = self.membership().view();
         if view.role() == Role::Demoted && view.demotion.is_some_and(|it| it.successor == successor)
         {
-            self.end_own_stream(reader, runtime.wall_clock().into()).await?;
+            let now = self.0.stream.time_of_day_at(runtime.now()).await?;
+            self.end_own_stream(reader, now).await?;
             runtime.probe("switchover: step ended the stream");
             Bookmark::after(successor, start, through)
                 .commit(&self.0.database, &Default::default())

@@ -107,6 +107,13 @@ impl Cursors {
         cursor.is_some_and(|it| (member.incarnation, end) <= (it.life, it.position))
     }
 
+    /// Whether they have passed all records that the `others` have.
+    pub fn cover_all_of(&self, others: &Self) -> bool {
+        others.0.iter().all(|(&node, &Cursor { life: incarnation, position, .. })| {
+            position == Lsn::default() || self.covers(Member { node, incarnation }, position)
+        })
+    }
+
     /// All that lies beyond the cursors, in an order in which they can advance. `None` if some is lost.
     pub fn ahead(&self, rings: &Rings, chunk_bytes: usize) -> Option<Vec<Chunk>> {
         Some(self.spans_ahead(rings)?.iter().flat_map(|span| span.chunks(chunk_bytes)).collect())

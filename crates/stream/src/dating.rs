@@ -1,22 +1,32 @@
 //! Giving commits times at which the stream can be cut (invariant 2).
 //!
+//! The logs have steady times (see [`conclave_pages::Clock`]). Each tick measures their *lead* over the time of day of
+//! most members, and takes that off. A *period* lasts while the lead stays the same. When it changes, nobody knows at
+//! which instant of the tick that was, or which time was right. So the next period begins at the end of that tick,
+//! perhaps earlier than the last one ended, and the moments between them belong to neither.
+//!
 //! The logs' times never fall from a commit to one that rests on it, unless the first one's member has died
 //! between them. So each new generation begins no earlier than the dead have ended. Times are also kept within
-//! their tick, by the clocks of most members, which bounds the harm of a wrong clock. Neither step changes their order.
+//! their tick. No step changes their order within a period.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use conclave_pages::CommitHeader;
-use conclave_types::{Epoch, Member};
+use conclave_types::{Epoch, Level, Member};
 use serde::{Deserialize, Serialize};
+
+use crate::Break;
 
 /// Microseconds since 1970. It is written and parsed as in RFC 3339.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
 impl Time {
+    /// When a period begins in which most clocks disagree.
+    pub const NEVER: Self = Self(u64::MAX);
+
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
@@ -45,6 +55,40 @@ impl std::str::FromStr for Time {
     }
 }
 
+/// A smaller change of the lead is taken for drift.
+const STEP_MIN: Duration = Duration::from_millis(10);
+
+/// Clocks that are closer than this agree.
+const SKEW_MAX: Duration = Duration::from_secs(1);
+
+/// A smaller lead is no more than the error of measuring it.
+const LEAD_MIN: Duration = Duration::from_micros(50);
+
+/// Below level 5 no second period can begin, and a larger step back breaks the stream.
+const UNRECORDED_STEP_MAX: Duration = Duration::from_secs(60);
+
+fn distance(one: i64, other: i64) -> Duration {
+    Duration::from_micros(one.abs_diff(other))
+}
+
+/// What a tick has seen of the clocks.
+pub(crate) struct Clocks {
+    /// In steady time.
+    pub began: u64,
+    pub ended: u64,
+    /// That of each member, in rising order.
+    pub leads: Vec<i64>,
+}
+
+/// The appendix of a segment or an opening.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Period {
+    /// Its first moment, which also names it. That of a stream's first is zero.
+    pub since: Time,
+    /// In microseconds.
+    lead: i64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Dating {
     closed: Time,
@@ -54,15 +98,55 @@ pub(crate) struct Dating {
     generation: Epoch,
     /// The latest time in each log, unless that is known to be below the floor.
     latest: BTreeMap<Member, Time>,
+    #[serde(skip)]
+    pub period: Period,
+    /// When the present tick began and ended.
+    #[serde(skip)]
+    tick: (Time, Time),
+    /// No commit of the present tick gets a later time.
+    #[serde(skip)]
+    ceiling: Time,
+    #[serde(skip)]
+    has_periods: bool,
 }
 
 impl Dating {
-    /// The time of the stream's next commit, which was made by `ceiling`.
+    /// Comes before the commits of each tick.
+    pub fn begin_tick(&mut self, clocks: &Clocks, level: Level) -> Result<(), Break> {
+        let (Clocks { leads, .. }, Period { since, lead: before }) = (clocks, self.period);
+        let middle = [leads.len() - 1, leads.len()].map(|count| leads[count / 2]);
+        let lead = std::cmp::min_by_key(middle[0], middle[1], |lead| lead.abs_diff(before));
+        let lead = if distance(lead, 0) < LEAD_MIN { 0 } else { lead };
+        let [began, ended] =
+            [clocks.began, clocks.ended].map(|time| Time(time.saturating_sub_signed(lead)));
+        (self.tick, self.has_periods) = ((began, ended), level >= Level::V0_5);
+        if self.has_periods {
+            let agreeing = leads.iter().filter(|&&other| distance(other, lead) < SKEW_MAX).count();
+            let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
+            match 2 * agreeing > leads.len() {
+                true if has_stepped || since == Time::NEVER => self.period.since = ended,
+                // A clock that goes on as most did before needs no other to agree.
+                false if has_stepped || self.closed == Time(0) => self.period.since = Time::NEVER,
+                _ => {}
+            }
+            if has_stepped {
+                (self.closed, self.floor) = (self.closed.min(began), self.floor.min(began));
+                self.latest.clear();
+            }
+            self.period.lead = lead;
+        } else if self.closed.since(began) > UNRECORDED_STEP_MAX {
+            return Err(Break::ClockWentBack);
+        }
+        // It must not fall below a time that has been given.
+        self.ceiling = self.latest.values().copied().fold(ended, Time::max);
+        Ok(())
+    }
+
+    /// The time of the stream's next commit.
     pub fn date(
         &mut self,
         member: Member,
         header: &CommitHeader,
-        ceiling: Time,
         is_evicted: impl Fn(Member) -> bool,
     ) -> Time {
         if header.position.generation > self.generation {
@@ -70,20 +154,20 @@ impl Dating {
             let dead = self.latest.extract_if(.., |&member, _| is_evicted(member));
             self.floor = dead.map(|(_, time)| time).fold(self.floor, Time::max);
         }
-        let time = Time(header.unix_micros).min(ceiling).max(self.floor);
+        let own = Time(header.unix_micros.saturating_sub_signed(self.period.lead));
+        if self.has_periods && own.since(self.ceiling) >= STEP_MIN {
+            // Its member has died with a lead that no tick has measured.
+            self.period.since = self.period.since.max(self.tick.1);
+        }
+        let time = own.min(self.ceiling).max(self.floor);
         let latest = self.latest.entry(member).or_default();
         *latest = time.max(*latest);
         time
     }
 
-    /// A tick's ceiling must not fall below a time that has been given.
-    pub fn ceiling_from(&self, now: Time) -> Time {
-        self.latest.values().copied().fold(now, Time::max)
-    }
-
-    /// Promises that all further commits are later than `time`.
-    pub fn close(&mut self, time: Time) {
-        self.closed = self.closed.max(time);
+    /// Promises that all further commits are later than the start of this tick.
+    pub fn end_tick(&mut self) {
+        self.closed = self.closed.max(self.tick.0);
         self.floor = self.floor.max(Time(self.closed.0 + 1));
     }
 
@@ -102,16 +186,43 @@ mod tests {
     #[test]
     fn times_stay_within_their_tick_and_do_not_fall_below_those_of_the_dead() {
         let mut dating = Dating::default();
-        dating.close(Time(10));
+        dating.begin_tick(&Clocks { began: 10, ended: 90, leads: vec![0] }, Level::V0_5).unwrap();
+        dating.end_tick();
         let mut date = |node, generation, unix_micros| {
             let position = Position { generation: Epoch(generation), ..Position::default() };
             let header = CommitHeader { position, unix_micros, ..CommitHeader::default() };
             let member = Member { node: NodeId(node), incarnation: Incarnation(1) };
-            dating.date(member, &header, Time(90), |it| it.node == NodeId(2)).0
+            dating.date(member, &header, |it| it.node == NodeId(2)).0
         };
         let times =
             [date(1, 1, 5), date(2, 1, 50), date(3, 1, 999), date(1, 1, 20), date(1, 2, 30)];
         assert_eq!(times, [11, 50, 90, 20, 50]);
+    }
+
+    #[test]
+    fn a_period_ends_when_most_clocks_step_and_none_begins_while_they_disagree() {
+        let (mut dating, second) = (Dating::default(), 1_000_000);
+        for (now, leads, since, closed) in [
+            (100, &[0, 0, 0][..], 0, 100),
+            (101, &[-50, 0, 0], 0, 101),
+            (102, &[-50, 0], 0, 102),
+            (103, &[-50, -50, 0], 153 * second, 153),
+            (104, &[0, 0, 0], 104 * second, 104),
+            (105, &[5, 9], u64::MAX, 100),
+            (106, &[5, 5], 101 * second, 101),
+        ] {
+            let (now, leads) = (now * second, leads.iter().map(|it| it * second as i64).collect());
+            dating.begin_tick(&Clocks { began: now, ended: now, leads }, Level::V0_5).unwrap();
+            dating.end_tick();
+            assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));
+        }
+    }
+
+    #[test]
+    fn golden_bytes_of_a_period() {
+        let frame =
+            crate::frame::Frame::seal_with(&7_u8, &Period { since: Time(9), lead: -2 }, &[]);
+        assert_eq!(frame.bytes()[12..], [2, 7, 9, 3]);
     }
 
     #[test]

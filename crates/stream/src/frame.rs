@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The numbers are little-endian. The length and the hash, which is XXH3, are those of what follows them. The head
-//! is in the common encoding. The body, if there is one, is packed with zstd.
+//! is in the common encoding. The body, if there is one, is packed with zstd. In format 2 an *appendix* follows the head.
 
 use bytes::Bytes;
 use conclave_types::codec;
@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Flaw;
 
-pub(crate) const FORMAT: u8 = 1;
+const FORMAT: u8 = 1;
+pub(crate) const FORMAT_WITH_APPENDIX: u8 = 2;
 const PREFIX_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;
 
@@ -25,8 +26,20 @@ pub(crate) struct Frame(Bytes);
 
 impl Frame {
     pub fn seal(head: &impl Serialize, body: &[u8]) -> Self {
+        Self::seal_with(head, &(), body)
+    }
+
+    /// An `appendix` that has its default value is left out.
+    pub fn seal_with<Appendix: Serialize + Default + PartialEq>(
+        head: &impl Serialize,
+        appendix: &Appendix,
+        body: &[u8],
+    ) -> Self {
         let mut bytes = vec![0; PREFIX_BYTES];
-        codec::encode_into(&(FORMAT, head), &mut bytes);
+        match *appendix == Appendix::default() {
+            true => codec::encode_into(&(FORMAT, head), &mut bytes),
+            false => codec::encode_into(&(FORMAT_WITH_APPENDIX, head, appendix), &mut bytes),
+        }
         if !body.is_empty() {
             bytes.extend(zstd::bulk::compress(body, ZSTD_LEVEL).expect("any bytes can be packed"));
         }
@@ -58,13 +71,21 @@ impl Frame {
     }
 
     pub fn open<Head: DeserializeOwned>(&self) -> Result<(Head, Packed), Flaw> {
-        match self.0[PREFIX_BYTES..].split_first().ok_or(Flaw::Malformed)? {
+        self.open_with().map(|(head, (), body)| (head, body))
+    }
+
+    pub fn open_with<Head: DeserializeOwned, Appendix: DeserializeOwned + Default>(
+        &self,
+    ) -> Result<(Head, Appendix, Packed), Flaw> {
+        let decoded = match self.0[PREFIX_BYTES..].split_first().ok_or(Flaw::Malformed)? {
             (&FORMAT, rest) => {
-                let (head, body) = codec::decode_prefix(rest).map_err(|_| Flaw::Malformed)?;
-                Ok((head, Packed(self.0.slice_ref(body))))
+                codec::decode_prefix(rest).map(|(head, body)| ((head, Appendix::default()), body))
             }
-            (&format, _) => Err(Flaw::UnknownFormat(format)),
-        }
+            (&FORMAT_WITH_APPENDIX, rest) => codec::decode_prefix(rest),
+            (&format, _) => return Err(Flaw::UnknownFormat(format)),
+        };
+        let ((head, appendix), body) = decoded.map_err(|_| Flaw::Malformed)?;
+        Ok((head, appendix, Packed(self.0.slice_ref(body))))
     }
 
     /// With zeros up to the end of a block.

@@ -18,8 +18,9 @@
 //! 1. **Every prefix of the stream holds all that its commits rest on.** Each log keeps its order, and of the
 //!    logs' next records the one with the least rank comes first. As far as the machines' clocks agree, a prefix also holds
 //!    all that was acknowledged before any of its commits began. (`tick`, `rank`, `merge`)
-//! 2. **So does the part of it up to any time,** whatever the machines' clocks say. If they agree, it has all
-//!    commits that were acknowledged by then, and none that began later. (`dating`)
+//! 2. **So does the part of it up to any time,** whatever the machines' clocks say. By the clocks of most members, it has all
+//!    commits that were acknowledged by then, and none that began later. Where those step, a new *period* begins, and
+//!    times are compared only within one. (`dating`)
 //! 3. **Each durable commit since the stream began is in it once.** A segment says how far it has taken each
 //!    log, and the next goes on from there, whoever makes it. It is shown only once it is durable. (`spool`)
 //! 4. **Nothing is passed over in silence.** A segment has the hash of the one before. Whoever needs redo, a
@@ -105,7 +106,7 @@ fn for_now(cause: impl std::fmt::Display) -> Error {
 pub enum Flaw {
     #[error("fails its checksum")]
     Checksum,
-    #[error("is in format {0}, and this program knows only format {known}", known = frame::FORMAT)]
+    #[error("is in format {0}, and this program knows only those up to {known}", known = frame::FORMAT_WITH_APPENDIX)]
     UnknownFormat(u8),
     #[error("is malformed")]
     Malformed,

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::rank::{Rank, Ranking};
 use crate::segment::{Progress, SegmentBuilder, append_part};
 use crate::tick::Tick;
-use crate::{Break, Commit, Result, Time, for_now};
+use crate::{Break, Commit, Result, for_now};
 
 /// Of each log, so many chunks are read at a time.
 const CHUNKS_AT_ONCE: usize = 4;
@@ -111,7 +111,6 @@ pub(crate) struct Merge<'a> {
     /// Those that may have more.
     sources: Vec<Source>,
     boundary: Rank,
-    ceiling: Time,
     stretch: Stretch,
     ignores_positions: bool,
     /// Up to the end of what has been taken.
@@ -122,10 +121,11 @@ impl<'a> Merge<'a> {
     pub fn new(
         database: &Database,
         tick: &'a Tick,
-        progress: Progress,
+        mut progress: Progress,
         chunk_bytes: usize,
     ) -> Result<Self> {
         let pages = database.forest().pages();
+        progress.dating.begin_tick(&tick.clocks, tick.view.level)?;
         let ranking = Arc::new(Ranking::new(database, tick.view.clone()));
         let chunks = progress.cursors.ahead(&tick.rings, chunk_bytes).ok_or(Break::RedoLost)?;
         let source = |&node: &NodeId| {
@@ -147,7 +147,6 @@ impl<'a> Merge<'a> {
             sources: tick.rings.keys().map(source).collect(),
             boundary: ranking.rank(&tick.boundary),
             stretch: Stretch::default(),
-            ceiling: progress.dating.ceiling_from(tick.ended),
             ignores_positions: pages.runtime().planted(Bug::StreamIgnoresPositions),
             progress,
         })
@@ -160,7 +159,7 @@ impl<'a> Merge<'a> {
                 self.read_on(index).await?;
             }
             let Some(index) = self.next_source() else {
-                self.progress.dating.close(self.tick.began);
+                self.progress.dating.end_tick();
                 return Ok(false);
             };
             self.take_record(index, segment);
@@ -204,7 +203,7 @@ impl<'a> Merge<'a> {
         while let Some(commit) = extract.commits.pop_front_if(|commit| commit.end == end) {
             let Extracted { rank, mut header, attachments, rows, .. } = commit;
             let is_evicted = |member| self.tick.view.has_evicted(member);
-            header.unix_micros = dating.date(member, &header, self.ceiling, is_evicted).0;
+            header.unix_micros = dating.date(member, &header, is_evicted).0;
             header.position.generation = self.stretch.take(rank);
             segment.push(Commit { member, end, header, attachments, rows: &extract.rows[rows] });
         }

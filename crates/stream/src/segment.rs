@@ -200,7 +200,8 @@ impl SegmentBuilder {
     ) -> Segment {
         self.attached.sort_by_key(|(tree, _)| *tree == NO_TREE);
         let header = Header { previous, progress, latest_lives, attached: self.attached };
-        Segment::of(Frame::seal(&header, &self.body)).expect("it was just made")
+        let frame = Frame::seal_with(&header, &header.progress.dating.period, &self.body);
+        Segment::of(frame).expect("it was just made")
     }
 }
 
@@ -214,7 +215,8 @@ pub struct Segment {
 
 impl Segment {
     pub(crate) fn of(frame: Frame) -> Result<Self, Flaw> {
-        let (header, body): (Header, _) = frame.open()?;
+        let (mut header, period, body): (Header, _, _) = frame.open_with()?;
+        header.progress.dating.period = period;
         header.previous.number.checked_add(1).ok_or(Flaw::Malformed)?;
         Ok(Self { frame, header, body })
     }
@@ -237,7 +239,17 @@ impl Segment {
         follows.then(|| self.link()).ok_or(Flaw::Unlinked(previous.number))
     }
 
-    /// No later segment has a commit of this time, or an earlier one.
+    /// The first moment of its period. The times of other periods cannot be compared with its own.
+    pub fn since(&self) -> Time {
+        self.header.progress.dating.period.since
+    }
+
+    /// How far it has taken the logs.
+    pub fn cursors(&self) -> &Cursors {
+        &self.header.progress.cursors
+    }
+
+    /// No later segment of its period has a commit of this time, or an earlier one.
     pub fn closed(&self) -> Time {
         self.header.progress.dating.closed()
     }
@@ -288,12 +300,14 @@ pub(crate) mod tests {
 
     fn example() -> Segment {
         let (mut builder, mut progress) = (SegmentBuilder::default(), Progress::default());
+        let clocks = crate::dating::Clocks { began: 1008, ended: 2000, leads: vec![0] };
+        progress.dating.begin_tick(&clocks, conclave_types::Level::V0_5).unwrap();
         for commit in commits() {
             progress.cursors.raise(commit.member, commit.end, false);
-            progress.dating.date(commit.member, &commit.header, Time(2000), |_| false);
+            progress.dating.date(commit.member, &commit.header, |_| false);
             builder.push(commit);
         }
-        progress.dating.close(Time(1008));
+        progress.dating.end_tick();
         builder.finish(Link::start_of(77), progress, [(NodeId(1), Incarnation(3))].into())
     }
 

@@ -39,7 +39,7 @@ pub struct Delivery {
     /// For [`crate::Segment::take`]. There may be none.
     pub segments: Bytes,
     pub place: Option<Place>,
-    /// If they are the last so far: no later commit has this time, or an earlier one.
+    /// If they are the last so far: no later commit of their period has this time, or an earlier one.
     pub closed: Option<Time>,
 }
 
@@ -120,6 +120,11 @@ impl Stream {
     /// A time after `floor` and all that any member was given before the call, whatever their clocks say. It needs no reader.
     pub async fn next_time(&self, floor: Time) -> Result<Time> {
         tick::next_time(self.database.forest().pages(), floor).await
+    }
+
+    /// The time of day at an earlier `instant`, by the clocks of most members.
+    pub async fn time_of_day_at(&self, instant: conclave_runtime::Instant) -> Result<Time> {
+        tick::time_of_day_at(self.database.forest().pages(), instant).await
     }
 
     /// Gives an order to the collector, even if the cluster is not the primary.

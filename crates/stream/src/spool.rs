@@ -92,7 +92,8 @@ impl Opening {
     ) -> Result<Option<Self>> {
         let mut frames = Frames::open(group, Place { file, offset: 0 }).await?;
         let Some(frame) = frames.next().await? else { return Ok(None) };
-        let (mut opening, body) = frame.open::<Self>().map_err(|_| Break::Lost)?;
+        let (mut opening, period, body) = frame.open_with::<Self, _>().map_err(|_| Break::Lost)?;
+        opening.progress.dating.period = period;
         let body = body.unpack().map_err(|_| Break::Lost)?;
         opening.offset = body.first_chunk().map_or(1 << 32, |it| u64::from_le_bytes(*it));
         let mut last = (0, frame);
@@ -141,7 +142,11 @@ impl Appender {
         opening: &Opening,
         room: u64,
     ) -> Result<Self> {
-        let frame = Frame::seal(opening, &opening.offset.to_le_bytes());
+        let frame = Frame::seal_with(
+            opening,
+            &opening.progress.dating.period,
+            &opening.offset.to_le_bytes(),
+        );
         let size = (frame.padded_length() + room).next_multiple_of(group.extent_size());
         let place = Place {
             file: SpoolFile { spool, index, first: opening.link.number + 1, size },

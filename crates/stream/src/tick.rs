@@ -16,25 +16,21 @@ use conclave_cluster::View;
 use conclave_mesh::Channel;
 use conclave_pages::{CommitHeader, Pages, Position, Reading};
 use conclave_redo::LogSpan;
-use conclave_runtime::Bug;
-use conclave_types::{Member, codec};
+use conclave_runtime::{Bug, Instant};
+use conclave_types::{Level, Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use crate::dating::Clocks;
 use crate::service::Call;
-use crate::{Break, Result, Rings, Time, for_now, rings_of};
-
-/// A clock that has gone back further has no say. A smaller step only makes the commits of a while share one time.
-const CLOCK_STEP_MAX: Duration = Duration::from_secs(60);
+use crate::{Result, Rings, Time, for_now, rings_of};
 
 pub(crate) struct Tick {
     pub view: Arc<View>,
     /// As of a commit that follows all within the tick.
     pub boundary: CommitHeader,
     pub rings: Rings,
-    /// By the clocks of most members.
-    pub began: Time,
-    pub ended: Time,
+    pub clocks: Clocks,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,43 +45,54 @@ pub(crate) enum Round {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
     reading: Reading,
+    /// The time of day at the instant of that reading.
     now: Time,
     log: LogSpan,
 }
 
 /// A member's part.
 pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
+    let clock = pages.clock();
+    if matches!(round, Round::End) && pages.membership().view().level >= Level::V0_5 {
+        // From now on ticks measure the lead.
+        clock.ignore_time_of_day();
+    }
     match round {
         Round::Tell => {}
-        Round::Raise(boundary) => pages.clock().observe(boundary),
+        Round::Raise(boundary) => clock.observe(boundary),
         Round::OutwaitWriters => pages.outwait_writers().await,
         Round::End => pages.durable(pages.log_end()).await.map_err(for_now)?,
     }
-    let now = pages.runtime().wall_clock().into();
-    Ok(Answer { reading: pages.clock().reading(), now, log: pages.logs().span() })
+    let reading = clock.fresh_reading();
+    let now = Time(reading.steady_time().saturating_sub_signed(clock.lead()));
+    Ok(Answer { reading, now, log: pages.logs().span() })
 }
 
 impl Tick {
-    /// The last tick has `closed` the stream up to that time.
-    pub async fn close(pages: &Pages, closed: Time) -> Result<Self> {
+    pub async fn close(pages: &Pages) -> Result<Self> {
         let (runtime, clock, view) = (pages.runtime(), pages.clock(), pages.membership().view());
         let start = runtime.now();
-        let told = ask_all(pages, &view, Round::Tell).await?;
-        let spent = (runtime.now() - start).as_micros() as u64 + 1;
-        let began = Time(median_time(&told, closed)?.0.saturating_sub(spent));
+        ask_all(pages, &view, Round::Tell).await?;
         clock.enter(view.duties_since);
-        told.iter().for_each(|answer| clock.observe(answer.reading));
         let (mut timestamp, mut unix_micros) = (clock.now(), clock.unix_micros());
         if runtime.planted(Bug::TickEndsRaggedly) {
             (timestamp, unix_micros) = (u64::MAX, u64::MAX);
         }
-        let raised = ask_all(pages, &view, Round::Raise(clock.reading())).await?;
-        raised.iter().for_each(|answer| clock.observe(answer.reading));
+        ask_all(pages, &view, Round::Raise(clock.fresh_reading())).await?;
         let generation = clock.generation();
         if generation > view.duties_since {
             return Err(for_now("the members are changing"));
         }
         let ends = ask_all(pages, &view, Round::End).await?;
+        let ended = clock.steady_time();
+        let began = ended.saturating_sub((runtime.now() - start).as_micros() as u64 + 1);
+        let lead = |Answer { reading, now, .. }: &Answer| {
+            // The time in an earlier release's reading stands still between commits.
+            let steady = if view.level >= Level::V0_5 { reading.steady_time() } else { ended };
+            steady.wrapping_sub(now.0).cast_signed()
+        };
+        let mut leads = Vec::from_iter(ends.iter().map(lead));
+        leads.sort_unstable();
         let lives = pages.logs().lives().await.map_err(for_now)?;
         assert!(
             lives.iter().all(|it| it.end.is_some() || !view.has_evicted(it.member)),
@@ -96,19 +103,30 @@ impl Tick {
         let (rings, _) = rings_of(&view, lives, &Vec::from_iter(ends.iter().map(|it| it.log)));
         let position = Position { generation, timestamp, index: u32::MAX };
         let boundary = CommitHeader { position, unix_micros, ..CommitHeader::default() };
-        Ok(Self { view, boundary, rings, began, ended: median_time(&ends, closed)? })
+        Ok(Self { view, boundary, rings, clocks: Clocks { began, ended, leads } })
     }
 }
 
 /// The first two rounds of a tick. Afterwards every member knows of the time, so it outlasts any of them.
 pub(crate) async fn next_time(pages: &Pages, floor: Time) -> Result<Time> {
     let (clock, view) = (pages.clock(), pages.membership().view());
-    let told = ask_all(pages, &view, Round::Tell).await?;
-    told.iter().for_each(|answer| clock.observe(answer.reading));
-    let time = Time(clock.date_uniquely(floor.max(pages.runtime().wall_clock().into()).0));
+    ask_all(pages, &view, Round::Tell).await?;
+    let time = Time(clock.unique_time(floor.0));
     ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
 }
 
+/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good, it takes the later.
+pub(crate) async fn time_of_day_at(pages: &Pages, instant: Instant) -> Result<Time> {
+    let (runtime, asked) = (pages.runtime(), pages.runtime().now());
+    let answers = ask_all(pages, &pages.membership().view(), Round::Tell).await?;
+    let mut times = Vec::from_iter(answers.iter().map(|answer| answer.now));
+    let median = *times.select_nth_unstable(answers.len() / 2).1;
+    let (answered, own) = (runtime.now(), Time::from(runtime.wall_clock()));
+    let back = |time: Time, at: Instant| time.0.saturating_sub((at - instant).as_micros() as u64);
+    Ok(Time(back(own, answered).clamp(back(median, answered), back(median, asked))))
+}
+
+/// This member's clock hears of each answer.
 pub(crate) async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<Vec<Answer>> {
     let (runtime, call) = (pages.runtime(), &codec::encode(&Call::Tick(round)));
     let ask = |member: Member| async move {
@@ -116,14 +134,8 @@ pub(crate) async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<
             runtime.sleep(Duration::from_millis(runtime.random_in(0..30))).await;
         }
         let reply = pages.membership().mesh().call(member, Channel::Stream, call).await;
-        codec::decode::<Result<_>>(&reply.map_err(for_now)?).expect("members speak one protocol")
+        let answer = codec::decode::<Result<Answer>>(&reply.map_err(for_now)?);
+        answer.expect("members speak one protocol").inspect(|it| pages.clock().observe(it.reading))
     };
     try_join_all(view.members.iter().copied().map(ask)).await
-}
-
-fn median_time(answers: &[Answer], closed: Time) -> Result<Time, Break> {
-    let mut times = Vec::from_iter(answers.iter().map(|answer| answer.now));
-    times.retain(|&time| closed.since(time) <= CLOCK_STEP_MAX);
-    let last = times.len().checked_sub(1).ok_or(Break::ClockWentBack)?;
-    Ok(*times.select_nth_unstable(last / 2).1)
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! stream/STREAM-FIRST-LAST-CLOSED      a volume: the segments with these numbers, one after the other
+//! stream/…-CLOSED-SINCE                the same, of a later period than the stream's first
 //! stream/STREAM-SEGMENT-run-RUN-INDEX  a slice of a run that this segment attaches
 //! end-of-stream                        names the last volume, so that the loss of the last ones shows
 //! ```
@@ -32,8 +33,11 @@ pub(super) struct Volume {
     pub stream: u64,
     pub first: u64,
     pub last: u64,
-    /// No later segment has a commit of this time, or an earlier one.
+    /// See [`Segment::closed`].
     pub closed: Time,
+    /// See [`Segment::since`]. It is the same for all of them.
+    #[serde(skip)]
+    pub since: Time,
 }
 
 impl Description for Volume {
@@ -59,14 +63,17 @@ impl Volume {
     }
 
     pub fn name(self) -> String {
-        let Self { stream, first, last, closed: Time(closed) } = self;
-        format!("{FOLDER}{stream:016x}-{first:012}-{last:012}-{closed}")
+        let Self { stream, first, last, closed: Time(closed), since: Time(since) } = self;
+        let name = format!("{FOLDER}{stream:016x}-{first:012}-{last:012}-{closed}");
+        if since == 0 { name } else { format!("{name}-{since}") }
     }
 
     fn of(name: &str) -> Option<Self> {
         let ((stream, first), mut rest) = (place_of(name)?, name.split('-').skip(2));
         let (last, closed) = (rest.next()?.parse().ok()?, Time(rest.next()?.parse().ok()?));
-        Some(Self { stream, first, last, closed }).filter(|it| it.name() == name && last < u64::MAX)
+        let since = Time(rest.next().map_or(Ok(0), str::parse).ok()?);
+        Some(Self { stream, first, last, closed, since })
+            .filter(|it| it.name() == name && last < u64::MAX)
     }
 
     /// Such a one says only that nothing has happened.
@@ -184,10 +191,15 @@ mod tests {
 
     #[test]
     fn golden_names_of_the_archive() {
-        let volume = Volume { stream: 77, first: 3, last: 12, closed: Time(1008) };
+        let volume = Volume { stream: 77, first: 3, last: 12, closed: Time(1008), since: Time(0) };
         assert_eq!(volume.name(), "stream/000000000000004d-000000000003-000000000012-1008");
         assert_eq!(Volume::of(&volume.name()), Some(volume));
         assert_eq!(Volume::of(&(volume.name() + ".new")), None);
+        let later = Volume { since: Time(900), ..volume };
+        assert_eq!(
+            (later.name(), Volume::of(&later.name())),
+            (volume.name() + "-900", Some(later))
+        );
         let slice =
             slice_name(Link::start_of(77), conclave_types::codec::decode(&[2, 3, 4]).unwrap(), 5);
         assert_eq!(slice, "stream/000000000000004d-000000000000-run-2.3.0000000000000004-5");
@@ -196,7 +208,13 @@ mod tests {
 
     #[test]
     fn golden_bytes_of_the_end() {
-        let end = manifest::encode(&Volume { stream: 77, first: 3, last: 12, closed: Time(1008) });
+        let end = manifest::encode(&Volume {
+            stream: 77,
+            first: 3,
+            last: 12,
+            closed: Time(1008),
+            since: Time(0),
+        });
         assert_eq!(end[..end.len() - 4], *b"CONCLAVE BACKUP\n\x06\0\0\0\x4d\x03\x0c\xf0\x07");
     }
 
@@ -207,7 +225,8 @@ mod tests {
 
     #[test]
     fn volumes_may_overlap_and_a_gap_ends_them() {
-        let volume = |(first, last)| Volume { stream: 7, first, last, closed: Time(last) };
+        let volume =
+            |(first, last)| Volume { stream: 7, first, last, closed: Time(last), since: Time(0) };
         let volumes = [(1, 4), (2, 3), (3, 6), (7, 6), (9, 8)].map(volume).into();
         let (chain, gap) = Shelf { volumes, ..Shelf::default() }.chain(Link::start_of(7));
         assert_eq!((chain, gap), ([(1, 4), (3, 6), (7, 6)].map(volume).into(), Some(7)));

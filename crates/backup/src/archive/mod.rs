@@ -4,6 +4,7 @@
 //! rows of its attachments, are durable. So it may be killed at any point.
 
 mod files;
+mod moments;
 mod replay;
 mod route;
 
@@ -36,6 +37,8 @@ pub struct Standing {
     pub trouble: Option<String>,
     /// The archive has this stream, after the segment with this number, without a gap.
     since: Option<(u64, u64)>,
+    /// The last segment that is durable.
+    saved: Link,
 }
 
 /// Cheap to clone.
@@ -68,6 +71,20 @@ impl Archiver {
             biased;
             outcome = self.keep_copying() => outcome,
             never = self.keep_a_base(back_up) => Ok(never),
+        }
+    }
+
+    /// Returns once a running archiver has a backup, and all that was committed before the call.
+    pub async fn catch_up(&self) -> Standing {
+        let Job { runtime, settings, .. } = &self.job;
+        loop {
+            if let Ok(Some::<Link>(mark)) = self.job.ask_stream(Request::Order(Order::Mark)).await {
+                let has_it = |it: &Standing| {
+                    it.has_base && it.saved.stream == mark.stream && it.saved.number >= mark.number
+                };
+                return self.standing.wait_until(has_it).await;
+            }
+            runtime.sleep(settings.archive_period).await;
         }
     }
 
@@ -131,20 +148,18 @@ impl Archiver {
     async fn follow(&self, mut link: Link, shelf: &Shelf) -> Result<Infallible> {
         let Job { runtime, settings, .. } = &self.job;
         let (mut place, mut saving, mut recent) = (None, Behind::default(), VecDeque::new());
+        let mut since = shelf.last_of(link.stream).map_or(Time(0), |volume| volume.since);
         loop {
             let (due, first) = (runtime.now() + settings.archive_period, link.number + 1);
             let read = Request::Read { reader: self.name.clone(), after: link, place };
-            let delivery: Delivery = self.job.ask_stream(read).await?;
-            let (mut rest, mut closed) =
-                (delivery.segments.clone(), delivery.closed.unwrap_or_default());
-            while !rest.is_empty() {
-                let garbled = |flaw| Error::Unavailable(format!("a segment that it sent {flaw}"));
-                let segment = Segment::take(&mut rest).map_err(garbled)?;
-                (link, closed) =
-                    (segment.link_after(link).map_err(garbled)?, closed.max(segment.closed()));
+            let mut delivery: Delivery = self.job.ask_stream(read).await?;
+            let mut closed = Time(0);
+            for segment in first_period_of(&mut delivery, link)? {
+                (link, closed, since) = (segment.link(), segment.closed(), segment.since());
                 self.copy_attachments(&segment, shelf).await?;
             }
-            let volume = Volume { stream: link.stream, first, last: link.number, closed };
+            let closed = delivery.closed.unwrap_or(closed);
+            let volume = Volume { stream: link.stream, first, last: link.number, closed, since };
             if recent.back() != Some(&volume) {
                 recent.push_back(volume);
                 // Whoever lists the files meanwhile may miss the newest.
@@ -176,7 +191,7 @@ impl Archiver {
             self.job.ask_stream::<()>(confirm.clone()).await?;
         }
         volume.save(&*self.job.store, bytes).await?;
-        self.standing.update(|it| (it.through, it.trouble) = (through, None));
+        self.standing.update(|it| (it.through, it.saved, it.trouble) = (through, link, None));
         self.job.ask_stream::<()>(confirm).await?;
         if let Some(volume) = outdated {
             // One that stays goes with the backups of its time.
@@ -251,6 +266,24 @@ impl Archiver {
             }
         }
     }
+}
+
+/// Cuts a `delivery` short where another period begins, and returns the segments that are left.
+fn first_period_of(delivery: &mut Delivery, mut link: Link) -> Result<Vec<Segment>> {
+    let garbled = |flaw| Error::Unavailable(format!("a segment that it sent {flaw}"));
+    let (mut rest, mut segments) = (delivery.segments.clone(), Vec::<Segment>::new());
+    while !rest.is_empty() {
+        let start = delivery.segments.len() - rest.len();
+        let segment = Segment::take(&mut rest).map_err(garbled)?;
+        link = segment.link_after(link).map_err(garbled)?;
+        if segments.first().is_some_and(|first| first.since() != segment.since()) {
+            delivery.segments.truncate(start);
+            (delivery.place, delivery.closed) = (None, None);
+            break;
+        }
+        segments.push(segment);
+    }
+    Ok(segments)
 }
 
 /// That of the last segment in `volume`, unless it is damaged.

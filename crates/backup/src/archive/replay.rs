@@ -102,7 +102,7 @@ impl Replay<'_, '_> {
     }
 
     async fn take(&mut self, segment: &Segment, body: &[u8]) -> Result<()> {
-        let Route { limit, cursors, anchor: (_, through), base, .. } = self.route;
+        let Route { limit, since, cursors, anchor: (_, through), base, .. } = self.route;
         let (link, damaged) = (segment.link(), damaged(segment.link()));
         if !self.runtime.planted(Bug::ReaderIgnoresLinks) {
             segment.link_after(self.passed).map_err(damaged)?;
@@ -115,7 +115,8 @@ impl Replay<'_, '_> {
         }
         for commit in Commit::all_of(body) {
             let commit = commit.map_err(damaged)?;
-            if commit.time() <= *limit && !cursors.covers(commit.member, commit.end) {
+            let is_due = segment.since() != *since || commit.time() <= *limit;
+            if is_due && !cursors.covers(commit.member, commit.end) {
                 for Attachment::Runs { runs, .. } in &commit.attachments {
                     for run in runs {
                         self.take_run(link, run.id).await?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use conclave_stream::{Cursors, Link, Time};
 
 use super::files::{Shelf, Volume};
+use super::moments::{Moments, Span, spans_of};
 use crate::{Error, Manifest, Result, Series, Store};
 
 /// The moment that is to be restored.
@@ -31,6 +32,8 @@ pub struct Route {
     pub time: Time,
     /// It has none after this one.
     pub(super) limit: Time,
+    /// Names the period of that time. Those before it are taken whole.
+    pub(super) since: Time,
     /// The backup has the commits before these.
     pub(super) cursors: Cursors,
     /// See [`Manifest::anchor`].
@@ -44,28 +47,63 @@ pub struct Route {
 struct Reach<'a> {
     base: &'a Manifest,
     volumes: Vec<Volume>,
+    /// The volumes from this one on show that the stream is of the backup's history.
+    first_proven: usize,
+    spans: Vec<Span>,
     time: Time,
     /// The stream and the first missing segment, if more lies beyond.
     gap: Option<(u64, u64)>,
 }
 
 impl<'a> Reach<'a> {
-    fn of(base: &'a Manifest, shelf: &Shelf) -> Self {
-        let mut reach = Self { base, volumes: Vec::new(), time: base.instant.into(), gap: None };
-        if let Some((after, through)) = base.anchor() {
-            let (volumes, gap) = shelf.chain(after);
-            let proven = volumes.iter().filter(|volume| volume.last >= through.number);
-            reach.time = proven.map(|volume| volume.closed).fold(reach.time, Time::max);
-            (reach.volumes, reach.gap) = (volumes, gap.map(|number| (after.stream, number)));
-        }
-        reach
+    fn of(base: &'a Manifest, series: &Series, shelf: &Shelf) -> Self {
+        let (after, through) = base.anchor().unwrap_or_default();
+        let (volumes, gap) = base.anchor().map(|_| shelf.chain(after)).unwrap_or_default();
+        let first_proven = volumes.partition_point(|volume| volume.last < through.number);
+        let is_in_another_stream = |later: &&Manifest| {
+            let (Link { stream, .. }, _) = later.anchor().unwrap_or_default();
+            let has_stream = stream != later.id || shelf.last_of(stream).is_some();
+            later.number > base.number && stream != after.stream && has_stream
+        };
+        let restarts = series.backups().filter(is_in_another_stream).map(|it| it.instant.into());
+        let (instant, proven) = (base.instant.into(), &volumes[first_proven..]);
+        let spans = spans_of((base.number, instant), proven, &Vec::from_iter(restarts));
+        let closed = proven.last().map(|volume| volume.closed).filter(|&it| it > Time(0));
+        let time = spans.last().map_or(instant, |span| *span.times.end());
+        let (time, gap) = (time.min(closed.unwrap_or(time)), gap.map(|it| (after.stream, it)));
+        Self { base, volumes, first_proven, spans, time, gap }
     }
 
-    /// Whichever leads further. A later backup does, unless the archive does not lead on from it.
-    fn or_later(self, later: Self) -> Self {
-        let (_, through) = later.base.anchor().unwrap_or_default();
-        let leads_on = later.volumes.iter().any(|volume| volume.last >= through.number);
-        if !leads_on && self.time > later.time { self } else { later }
+    fn leads_on(&self) -> bool {
+        self.first_proven < self.volumes.len()
+    }
+
+    /// Whichever leads furthest. That is the latest backup, unless the archive has passed it and does not lead on from it.
+    async fn furthest(mut all: Vec<Self>, store: &dyn Store, shelf: &Shelf) -> Result<Self> {
+        let latest = all.pop().expect("there is one");
+        let Some(earlier) = all.into_iter().rfind(|it| it.leads_on() && !latest.leads_on()) else {
+            return Ok(latest);
+        };
+        let last = earlier.volumes.iter().rfind(|volume| !volume.is_empty()).copied();
+        let has_passed = latest.is_passed_by(last, store, shelf).await?;
+        Ok(if has_passed.unwrap_or(earlier.time > latest.time) { earlier } else { latest })
+    }
+
+    /// Whether the stream has gone beyond the backup by the end of `volume`, if that can be read. No clock has a say in it.
+    async fn is_passed_by(
+        &self,
+        volume: Option<Volume>,
+        store: &dyn Store,
+        shelf: &Shelf,
+    ) -> Result<Option<bool>> {
+        let Some((volume, cut)) = volume.zip(self.base.cut.as_ref()) else { return Ok(None) };
+        match shelf.segments(store, volume).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            segments => Ok(segments?.last().map(|last| {
+                last.cursors().cover_all_of(&cut.cursors)
+                    && !cut.cursors.cover_all_of(last.cursors())
+            })),
+        }
     }
 
     /// Fails unless it has all of its stream that was ever archived.
@@ -83,9 +121,18 @@ impl<'a> Reach<'a> {
     }
 
     /// Whether the archive has gone on after a break, where it cannot follow.
-    fn is_cut_off_from(&self, end: Volume) -> bool {
-        let (after, _) = self.base.anchor().unwrap_or_default();
-        end.stream != after.stream && end.closed > self.time
+    async fn is_cut_off_from(
+        &self,
+        end: Volume,
+        (series, shelf): (&Series, &Shelf),
+        store: &dyn Store,
+    ) -> Result<bool> {
+        if series.backups().filter_map(Manifest::anchor).any(|(it, _)| it.stream == end.stream) {
+            return Ok(false);
+        }
+        // The end is what was archived last, and so comes after all volumes of other streams.
+        let has_passed = self.is_passed_by(shelf.last_of(end.stream), store, shelf);
+        Ok(self.leads_on() || has_passed.await?.unwrap_or(end.closed > self.time))
     }
 
     fn shortfall(&self) -> Error {
@@ -95,23 +142,27 @@ impl<'a> Reach<'a> {
         }
     }
 
-    fn route_to(mut self, goal: Goal, shelf: Shelf) -> Route {
-        let anchor @ (after, through) = self.base.anchor().unwrap_or_default();
+    /// `goal` is a time and its period, or else the end.
+    fn route_to(mut self, goal: Option<(Time, Time)>, shelf: Shelf) -> Route {
+        let anchor @ (after, _) = self.base.anchor().unwrap_or_default();
         // Whole segments are as sound a place to end as any time, and no clock has a say in it.
-        let (time, limit) = match goal {
-            Goal::At(time) => (time, time),
-            Goal::Latest => (self.time, Time(u64::MAX)),
-        };
-        let is_proven = |volume: &Volume| volume.last >= through.number;
-        let last = self.volumes.iter().position(|it| is_proven(it) && it.closed >= limit);
-        let last = last.or(self.volumes.iter().rposition(is_proven));
-        self.volumes.truncate(last.map_or(0, |last| last + 1));
+        let (limit, since) = goal.unwrap_or((Time::NEVER, Time(0)));
+        let (time, mut count) = (goal.map_or(self.time, |it| it.0), self.volumes.len());
+        if goal.is_some() {
+            let has_it = |volume: &Volume| volume.since == since && volume.closed >= limit;
+            count = self.volumes.iter().rposition(has_it).map_or(0, |last| last + 1);
+            while count > self.first_proven + 1 && has_it(&self.volumes[count - 2]) {
+                count -= 1;
+            }
+        }
+        self.volumes.truncate(if count > self.first_proven { count } else { 0 });
         self.volumes.retain(|volume| !volume.is_empty() && volume.last > after.number);
         let cursors = self.base.cut.as_ref().map(|cut| cut.cursors.clone()).unwrap_or_default();
         Route {
             base: self.base.number,
             time,
             limit,
+            since,
             cursors,
             anchor,
             volumes: self.volumes,
@@ -130,26 +181,51 @@ impl Route {
         };
         let (series, shelf) = (Series::read(store).await?, Shelf::list_steadily(store).await?);
         let bases = series.backups().filter(|it| number.is_none_or(|number| it.number == number));
-        let mut reaches = Vec::from_iter(bases.map(|base| Reach::of(base, &shelf)));
-        let Some(first) = reaches.first() else {
+        let reaches = Vec::from_iter(bases.map(|base| Reach::of(base, &series, &shelf)));
+        if reaches.is_empty() {
             return Err(Manifest::open_number(store, number).await.err().unwrap_or(Error::Absent));
-        };
-        let earliest = Error::BeforeBackups(first.base.instant.into());
+        }
         let Goal::At(time) = goal else {
             // A damaged backup may have led further.
             Manifest::open_number(store, number).await?;
-            let furthest = reaches.into_iter().reduce(Reach::or_later).expect("there is one");
+            let furthest = Reach::furthest(reaches, store, &shelf).await?;
             furthest.require_whole(end)?;
-            return match number.is_none() && end.is_some_and(|end| furthest.is_cut_off_from(end)) {
-                true => Err(Error::Baseless(furthest.time)),
-                false => Ok(furthest.route_to(goal, shelf)),
-            };
+            if let Some(end) = end.filter(|_| number.is_none())
+                && furthest.is_cut_off_from(end, (&series, &shelf), store).await?
+            {
+                return Err(Error::Baseless(furthest.time));
+            }
+            return Ok(furthest.route_to(None, shelf));
         };
-        reaches.retain(|reach| Time::from(reach.base.instant) <= time);
-        match reaches.iter().rposition(|reach| reach.time >= time) {
-            Some(index) => Ok(reaches.swap_remove(index).route_to(goal, shelf)),
-            None => Err(reaches.last().map_or(earliest, Reach::shortfall)),
+        Self::to_moment(time, reaches, shelf)
+    }
+
+    fn to_moment(time: Time, mut reaches: Vec<Reach>, shelf: Shelf) -> Result<Self> {
+        let last_to_lead_on = reaches.iter().rposition(Reach::leads_on).unwrap_or(0);
+        let moments = Moments {
+            spans: reaches.iter().flat_map(|reach| reach.spans.clone()).collect(),
+            end: reaches[last_to_lead_on..].iter().map(|reach| reach.time).fold(Time(0), Time::max),
+        };
+        let instant = |reach: &Reach| Time::from(reach.base.instant);
+        if let Some(span) = moments.span_of(time) {
+            reaches.retain(|reach| reach.base.number == span.base);
+            return Ok(reaches.remove(0).route_to(Some((time, span.since)), shelf));
+        } else if let Some(index) = reaches.iter().rposition(|reach| instant(reach) == time) {
+            let alone = Reach { volumes: Vec::new(), time, ..reaches.swap_remove(index) };
+            return Ok(alone.route_to(None, shelf));
         }
+        let nearest = moments.nearest_to(time);
+        let is_given = |it: &Reach| it.time == instant(it) || moments.span_of(it.time).is_some();
+        let is_shown = moments.spans.iter().any(|span| span.times.contains(&time));
+        Err(match reaches.iter().rfind(|reach| instant(reach).min(reach.time) <= time) {
+            Some(reach) if reach.time < time && !is_shown && is_given(reach) => reach.shortfall(),
+            None if moments.spans.iter().all(|span| time < *span.times.start()) => {
+                Error::BeforeBackups(
+                    reaches.iter().map(instant).chain(nearest).fold(Time::NEVER, Time::min),
+                )
+            }
+            _ => Error::Undated(nearest),
+        })
     }
 
     /// Tells the routes from one backup apart.

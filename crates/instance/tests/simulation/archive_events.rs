@@ -28,7 +28,7 @@ async fn quiet_moment(world: &World) -> Goal {
 }
 
 /// What `sql` gives after a restore.
-async fn answer_at(world: &World, archive: &Archive, goal: Goal, sql: &str) -> Vec<i64> {
+pub async fn answer_at(world: &World, archive: &Archive, goal: Goal, sql: &str) -> Vec<i64> {
     let (route, files) =
         (Route::plan(&*archive.files, None, goal).await.unwrap(), archive.files.clone());
     elsewhere(world.runtime().random(), |world| async move {

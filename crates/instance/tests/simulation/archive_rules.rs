@@ -151,6 +151,9 @@ async fn numbers_are_drawn_before_they_are_used(world: World) {
             )
             .await;
             reader.read_on().await;
+            for other in (1..=3).filter(|&it| it != instance) {
+                cluster.node(other).jump_monotonic_clock(50 * MILLISECOND);
+            }
             run(cluster, instance, &format!("INSERT INTO t{instance} DEFAULT VALUES")).await;
             let bodies =
                 Vec::from_iter(reader.read_on().await.iter().map(|it| it.unpack().unwrap()));

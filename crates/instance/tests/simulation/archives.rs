@@ -67,7 +67,7 @@ impl Archive {
             for _ in 0..3 {
                 through = archiver
                     .standing
-                    .wait_until(|it| it.has_base && it.through > through)
+                    .wait_until(|it| it.has_base && it.through != through)
                     .await
                     .through;
             }
@@ -354,21 +354,15 @@ pub async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
 /// Demands a cause for each break of an archive.
 #[derive(Clone, Default)]
 pub struct Inquest {
-    /// Whether an instance has shown a time far below one that any had shown.
-    has_time_fallen: Watched<bool>,
     /// Whether half a ring has been written without a segment.
     was_outrun: Watched<bool>,
 }
 
 impl Inquest {
     pub async fn watch(self, run: Run) {
-        let (mut latest, mut rings) = (Time(0), BTreeMap::new());
+        let mut rings = BTreeMap::new();
         loop {
             for stack in run.instances().filter_map(|id| run.cluster.stack(id)) {
-                let now = Time::from(stack.database.runtime().wall_clock());
-                latest = latest.max(now);
-                self.has_time_fallen.update(|it| *it |= latest.since(now) > 59 * SECOND);
-
                 let (count, log) = (
                     run.world.probe_count("stream: a segment was written"),
                     stack.pages.statistics(),
@@ -394,8 +388,7 @@ impl Inquest {
             Break::Lost | Break::Forked => is_damaged,
             Break::NoRoom | Break::TooFarBehind => is_full,
             Break::RedoLost => is_damaged || self.was_outrun.get(),
-            Break::Demoted | Break::Copied => false,
-            Break::ClockWentBack => self.has_time_fallen.get(),
+            Break::Demoted | Break::Copied | Break::ClockWentBack => false,
         });
         assert!(has_cause, "the archive was broken without a cause: {why:?}");
     }
@@ -440,10 +433,15 @@ impl Keeper {
 
         let series = Series::read(&*archive.files).await.unwrap();
         let base = *run.world.choose(&Vec::from_iter(series.backups()));
-        let plan =
-            async |goal| Route::plan(&*archive.files, Some(base.number), goal).await.unwrap();
-        let times = Time::from(base.instant).0..plan(Goal::Latest).await.time.0 + 1;
-        let route = plan(Goal::At(Time(run.world.random_in(times)))).await;
+        let plan = async |goal| Route::plan(&*archive.files, Some(base.number), goal).await;
+        let ends = [Time::from(base.instant).0, plan(Goal::Latest).await.unwrap().time.0];
+        let time = Time(run.world.random_in(ends[0].min(ends[1])..ends[0].max(ends[1]) + 1));
+        let route = match plan(Goal::At(time)).await {
+            Err(error) if run.world.probe_count("stream: a period began") > 0 => {
+                plan(crate::wrong_clocks::offered_by(error)[0]).await.unwrap()
+            }
+            route => route.unwrap(),
+        };
         let files = archive.files.clone();
         let saw = elsewhere(run.runtime.random(), |world| async {
             look_at_books(&restore(world, files, route).await).await

@@ -66,6 +66,7 @@ mod tenants;
 mod tickets;
 mod upkeep;
 mod votes;
+mod wrong_clocks;
 
 use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug, catch_bug_by, simulate};

@@ -12,7 +12,6 @@ mod handover;
 mod impasse;
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use conclave_cluster::Membership;
 use conclave_redo::{Lsn, Redo, Reservation};
@@ -87,8 +86,10 @@ impl Instance {
     ) -> Self {
         let file = Arc::new(file);
         let cache = BufferCache::new(&context, frames, &redo, apply);
-        let post =
-            Arc::new(Post { mesh: context.membership.mesh().clone(), clock: Clock::default() });
+        let post = Arc::new(Post {
+            mesh: context.membership.mesh().clone(),
+            clock: Clock::new(&context.runtime),
+        });
         let standby = Standby::new(&context, &cache, &redo, &post, apply);
         let locks = Locks::start(&context, &cache, &redo, &post, standby.clone());
         let writer = PageWriter::start(&context, &cache, &redo, &file, &locks);
@@ -193,11 +194,10 @@ impl Pages {
         if self.runtime().planted(Bug::PositionIsTimestampAlone) {
             position = Position { timestamp, ..Position::default() };
         }
-        let time = self.runtime().wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut unix_micros = time.as_micros() as u64;
-        if !self.runtime().planted(Bug::CommitTimeIsLocal) {
-            unix_micros = self.clock().date(unix_micros);
-        }
+        let unix_micros = match self.runtime().planted(Bug::CommitTimeIsLocal) {
+            true => crate::clock::time_of_day(self.runtime()),
+            false => self.clock().steady_time(),
+        };
         CommitHeader { position, unix_micros, role: 0, origin: 0 }
     }
 

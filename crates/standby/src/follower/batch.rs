@@ -33,9 +33,9 @@ struct Application<'a> {
 
 impl Follower {
     pub(super) async fn apply(&mut self, segments: Vec<Segment>, first_slice: u64) -> Result<()> {
-        let Some((last, closed)) = segments.last().map(|it| (it.link(), it.closed())) else {
-            return Ok(());
-        };
+        let Some(segment) = segments.last() else { return Ok(()) };
+        let (last, closed) = (segment.link(), segment.closed());
+        self.periods.present = segment.since();
         let (runtime, mut passed) = (self.database.runtime().clone(), self.bookmark.applied);
         let mut done = self.bookmark.commits;
         self.watches.expire(runtime.now());
@@ -63,8 +63,7 @@ impl Follower {
             application.runtime.yield_now().await;
         }
         application.write_rows().await?;
-        let bookmark = &mut application.follower.bookmark;
-        bookmark.through = bookmark.through.max(closed);
+        application.follower.reach(closed, false);
         application.end_step(last, 0).await?;
         application.runtime.probe("standby: a batch was applied");
         drop(application);

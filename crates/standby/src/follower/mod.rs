@@ -3,6 +3,7 @@
 mod batch;
 mod bookmark;
 mod inbox;
+mod through;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::sync::RwLock;
 pub use self::bookmark::Bookmark;
 use self::bookmark::{BOOKMARK_KEY, read_root_row};
 use self::inbox::Inbox;
+use self::through::Periods;
 use crate::digest::Watches;
 use crate::{Error, Result, decode, for_now, refused};
 
@@ -45,6 +47,7 @@ pub(crate) struct Follower {
     writer: Writer,
     masters: Option<TreeId>,
     staged: Option<Staged>,
+    periods: Periods,
     pub watches: Watches,
 }
 
@@ -107,6 +110,7 @@ impl Follower {
             writer,
             masters: masters_tree(database).await?,
             staged: None,
+            periods: Periods::default(),
             watches: Watches::default(),
         })
     }
@@ -154,8 +158,8 @@ impl Follower {
             self.go_on_with(Staged { segments, wanted, from: Vec::new(), first_slice: end, end })
                 .await?;
         }
-        if self.bookmark.applied == last {
-            self.bookmark.through = self.bookmark.through.max(closed.unwrap_or_default());
+        if let Some(closed) = closed.filter(|_| self.bookmark.applied == last) {
+            self.reach(closed, true);
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ pub use self::orders::{Order, Start};
 pub use self::survey::{Reach, Survey};
 use crate::merge::Merge;
 use crate::register::Register;
-use crate::segment::SegmentBuilder;
+use crate::segment::{Progress, SegmentBuilder};
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
 use crate::{Break, Error, Link, Reader, Result, Segment, Settings, Status, Time, for_now};
@@ -233,26 +233,21 @@ impl Collector {
     async fn tick(&self, output: &mut Output, is_marked: bool) -> Result<()> {
         let Settings { chunk_bytes, segment_bytes, .. } = self.settings;
         self.leap_if_due(output).await?;
-        let (mut link, mut before) = self.with_live(|it| (it.tip.link, it.tip.progress.clone()));
-        let tick = Tick::close(&self.pages, before.dating.closed()).await?;
+        let mut before = self.with_live(|it| it.tip.progress.clone());
+        let tick = Tick::close(&self.pages).await?;
         let mut merge = Merge::new(&self.database, &tick, before.clone(), chunk_bytes)?;
         loop {
             let mut builder = SegmentBuilder::default();
             let has_more = merge.fill(&mut builder, segment_bytes).await?;
-            if merge.progress.cursors != before.cursors || is_marked {
+            let is_new_period = merge.progress.dating.period.since != before.dating.period.since;
+            if is_new_period {
+                // Idle ticks may have closed the last one further than any segment says.
+                self.emit(output, &tick, SegmentBuilder::default(), before.clone()).await?;
+                self.note_new_period(merge.progress.dating.period.since);
+            }
+            if merge.progress.cursors != before.cursors || is_marked || is_new_period {
                 before = merge.progress.clone();
-                let (lives, span) = (tick.view.latest_lives.clone(), builder.span);
-                let packing = async { builder.finish(link, before.clone(), lives) };
-                let segment = self.runtime().aside(packing).await;
-                self.append(output, &segment).await?;
-                self.runtime().probe("stream: a segment was written");
-                self.with_live(|live| live.tip.pass(&segment, span));
-                if self.runtime().planted(Bug::StreamForgetsSpills) {
-                    for (_, run) in &segment.header.attached[segment.attached().len()..] {
-                        self.with_live(|live| live.tip.attached.remove(&run.id));
-                    }
-                }
-                link = segment.link();
+                self.emit(output, &tick, builder, before.clone()).await?;
             }
             if !has_more {
                 self.with_live(|live| live.tip.progress = merge.progress);
@@ -260,6 +255,44 @@ impl Collector {
             }
             self.runtime().probe("stream: a tick had several segments");
         }
+    }
+
+    async fn emit(
+        &self,
+        output: &mut Output,
+        tick: &Tick,
+        builder: SegmentBuilder,
+        progress: Progress,
+    ) -> Result<()> {
+        let (link, span) = (self.with_live(|it| it.tip.link), builder.span);
+        let packing = async { builder.finish(link, progress, tick.view.latest_lives.clone()) };
+        let segment = self.runtime().aside(packing).await;
+        self.append(output, &segment).await?;
+        self.runtime().probe("stream: a segment was written");
+        self.with_live(|live| live.tip.pass(&segment, span));
+        if self.runtime().planted(Bug::StreamForgetsSpills) {
+            for (_, run) in &segment.header.attached[segment.attached().len()..] {
+                self.with_live(|live| live.tip.attached.remove(&run.id));
+            }
+        }
+        Ok(())
+    }
+
+    fn note_new_period(&self, since: Time) {
+        self.runtime().probe("stream: a period began");
+        match since {
+            Time::NEVER => {
+                tracing::warn!("the clocks disagree; no moment can be restored until most agree")
+            }
+            _ => {
+                tracing::warn!(%since, "the clocks have stepped; the moments just before cannot be restored")
+            }
+        }
+        // Or a reader that has stopped would not seem to lag.
+        self.state.update(|state| {
+            let readers = state.register.status.readers.values_mut();
+            readers.for_each(|reader| reader.through = reader.through.min(since));
+        });
     }
 
     /// Only a file's opening says where the feed's positions stand.

@@ -91,8 +91,9 @@ impl Collector {
                 self.state.update(|state| {
                     let known = state.reader_in(&reader, link.stream)?;
                     let link = std::cmp::max_by_key(known.link, link, |link| link.number);
-                    let news =
-                        Reader { link, through: through.max(known.through), has_base, ..known };
+                    let closed = state.live().map(|it| it.tip.progress.dating.closed());
+                    let through = through.min(closed.unwrap_or_default()).max(known.through);
+                    let news = Reader { link, through, has_base, ..known };
                     state.register.status.readers.insert(reader, news);
                     Ok(Vec::new())
                 })
@@ -173,7 +174,7 @@ impl Collector {
 
     /// Makes the first file of a new spool.
     async fn begin(&self, start: Start, offset: u64) -> Result<(u64, Link)> {
-        let (runtime, closing) = (self.runtime(), Tick::close(&self.pages, Time(0)));
+        let (runtime, closing) = (self.runtime(), Tick::close(&self.pages));
         let tick =
             runtime.timeout(self.settings.tick_patience, closing).await.map_err(for_now)??;
         let (stream, cursors) = match start.cut {

@@ -171,6 +171,7 @@ async fn a_session_commits_here_and_there(world: World) {
     cluster.node(hub).jump_wall_clock(30);
     let mut connection = connect(&cluster, hub % 3 + 1).await.unwrap();
     for _ in 0..20 {
+        cluster.node(hub).jump_monotonic_clock(20 * MILLISECOND);
         ask(&mut connection, &format!("{}; INSERT INTO there VALUES (1)", increment(1))).await;
         ask(&mut connection, "UPDATE here SET n = n + 1").await;
     }
@@ -188,13 +189,11 @@ fn a_sessions_commits_keep_their_order_whatever_the_clocks_say() {
     );
 }
 
-/// P197. Nothing but the clocks tells the second instance of the first one's commit.
 #[test]
-#[should_panic(expected = "the feed has swapped commits")]
-fn known_issue_unrelated_commits_keep_their_order_whatever_the_clocks_say() {
-    simulate(0..1, async |world: World| {
+fn unrelated_commits_keep_their_order_whatever_the_clocks_say() {
+    simulate(0..6, async |world: World| {
         let (cluster, mut follower) = start_apart(&world, 200 * MILLISECOND).await;
-        cluster.node(1).jump_wall_clock(1);
+        cluster.node(1).jump_wall_clock([1, -1, 86_400][world.seed() as usize % 3]);
         let mut series = Series::default();
         series.extend(&cluster, &[1, 2], SECOND).await;
         assert_eq!(
