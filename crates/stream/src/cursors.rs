@@ -104,7 +104,9 @@ impl Cursors {
     /// Whether they have passed the record that ends at `end` in the log of `member`.
     pub fn covers(&self, member: Member, end: Lsn) -> bool {
         let cursor = self.0.get(&member.node);
-        cursor.is_some_and(|it| (member.incarnation, end) <= (it.life, it.position))
+        cursor.is_some_and(|it| {
+            (member.incarnation, end) <= (it.life, if it.is_at_end { end } else { it.position })
+        })
     }
 
     /// Whether they have passed all records that the `others` have.
@@ -206,6 +208,13 @@ mod tests {
         assert_eq!(ends(&cursors, &ring(1, &[(2, [0, 0, 3])])), Some(vec![(2, 3)]));
         assert_eq!(ends(&cursors, &ring(2, &[])), None, "a life has come and gone");
         assert_eq!(ends(&cursors, &ring(2, &[(3, [0, 0, 3])])), None, "with a ring of its own");
+    }
+
+    #[test]
+    fn the_end_of_a_removed_node_covers_all_of_its_last_life() {
+        let cursors = Cursors::at_end(&ring(2, &[]));
+        let member = |life| Member { node: NodeId(1), incarnation: Incarnation(life) };
+        assert_eq!([1, 2, 3].map(|life| cursors.covers(member(life), Lsn(9))), [true, true, false]);
     }
 
     #[test]
