@@ -163,6 +163,12 @@ impl Membership {
         rounds.outcome(rounds.request())
     }
 
+    /// Whether the eviction of `member` is known to be decided, even if no view shows it yet. Once a
+    /// [`Self::confirm`] has succeeded, every eviction is known that had been published anywhere before it.
+    pub fn knows_evicted(&self, member: Member) -> bool {
+        self.agent().record.get().is_some_and(|record| record.view.has_evicted(member))
+    }
+
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
         if let Change::Resynced { .. } | Change::SeatResynced { .. } = change {

@@ -224,10 +224,11 @@ impl Registrar {
             Request::Check { node, repair } => reply(self.check(node, repair).await?),
             Request::Provide { node, capacity_bytes } => {
                 let _alone = self.shelf(node).await?;
+                self.require_member(from)?;
                 Ring::create(&self.group, node, capacity_bytes).await?;
                 reply(None::<LogSpan>)
             }
-            Request::Discard(node) => reply(self.discard(node).await?),
+            Request::Discard(node) => reply(self.discard(from, node).await?),
             Request::Retire(member) => {
                 self.tidy(member.node, Some(member)).await?;
                 reply(None::<LogSpan>)
@@ -250,6 +251,11 @@ impl Registrar {
             // Only an eviction fails a write.
             join_all(shelves.into_values().map(renew)).await;
         }
+    }
+
+    /// A request may have waited for its shelf until long after its asker's end.
+    fn require_member(&self, asker: Member) -> Result<(), Error> {
+        if self.membership.knows_evicted(asker) { Err(Error::Evicted) } else { Ok(()) }
     }
 
     async fn shelves(&self) -> Result<&parking_lot::Mutex<BTreeMap<NodeId, Shelf>>, Error> {
@@ -334,9 +340,10 @@ impl Registrar {
 
     /// The shelf's lock keeps the node from starting a log meanwhile. If it starts one later, that
     /// is in a new ring.
-    async fn discard(&self, node: NodeId) -> Reply<Member> {
+    async fn discard(&self, asker: Member, node: NodeId) -> Reply<Member> {
         self.tidy(node, None).await?;
         let mut shelf = self.shelf(node).await?;
+        self.require_member(asker)?;
         let lives = shelf.iter().flat_map(|kept| kept.directory.lives(node));
         let logs = Vec::from_iter(lives.filter(|it| it.kept_from.is_some()).map(|it| it.member));
         if logs.is_empty() {

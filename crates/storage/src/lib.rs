@@ -61,6 +61,8 @@
 //!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
 //! 14. **If there are zones, every new pair spans two.** Copies never leave a zone that is away as a whole. Its votes do,
 //!     and come back (`reshape::votes`).
+//! 15. **Nothing changes for a member that anybody has seen evicted.** Its request is dropped at the door of the log,
+//!     however long it has waited, and no answer overtakes a record that got in just before (`control::commit`).
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, but lacks a member's receipt (`mirror::receipts`), and the cluster starts cold.

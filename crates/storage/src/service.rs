@@ -45,7 +45,7 @@ async fn answer(service: Arc<Service>, from: Member, request: Bytes) -> Vec<u8> 
     match codec::decode(&request).expect("members speak one protocol") {
         Request::ToMember(request) => answer_as_member(&service.node, from, request).await,
         Request::ToControl(request) => match service.control_for(from).await {
-            Ok(control) => answer_as_control(&service.node, &control, request).await,
+            Ok(control) => answer_as_control(&control, from, request).await,
             Err(error) => reply::<()>(Err(error)),
         },
     }
@@ -94,34 +94,28 @@ async fn answer_as_member(node: &Arc<Node>, from: Member, request: MemberRequest
 }
 
 async fn answer_as_control(
-    node: &Node,
     control: &Arc<Control>,
+    from: Member,
     request: ControlRequest,
 ) -> Vec<u8> {
-    let answer = match request {
+    match request {
         // These answers rest on the log, not on this node's still being in control.
-        ControlRequest::BeginWrite(intent) => return reply(control.begin_write(intent).await),
-        ControlRequest::EndWrite(request) => return reply(control.end_write(request).await),
-        ControlRequest::Leave(estate) => return reply(control.leave_estate(estate).await),
-        ControlRequest::Miss(absence, blocks) => {
-            return reply(control.note_miss(absence, blocks).await);
-        }
+        ControlRequest::BeginWrite(intent) => reply(control.begin_write(intent).await),
+        ControlRequest::EndWrite(request) => reply(control.end_write(request).await),
+        ControlRequest::Leave(estate) => reply(control.leave_estate(estate).await),
+        ControlRequest::Miss(absence, blocks) => reply(control.note_miss(absence, blocks).await),
+        _ if let Err(error) = control.settle().await => reply::<()>(Err(error)),
         ControlRequest::Change { request, name, change } => {
             reply(control.change(request, &name, change).await)
         }
         ControlRequest::Label(file, blocks) => reply(control.label(file, blocks).await),
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
-        ControlRequest::Reshape(request) => reply(control.reshape(request).await),
+        ControlRequest::Reshape(request) => reply(control.reshape(from, request).await),
         ControlRequest::Names { prefix, after } => reply(Ok(control.names(&prefix, &after))),
         ControlRequest::List { after } => reply(Ok(control.list_after(&after))),
         ControlRequest::Status => reply(control.status()),
         ControlRequest::Check { repair } => reply(control.check(repair).await),
-    };
-    // A control node that has been replaced without knowing it would answer from an old catalog.
-    match node.membership.confirm().await {
-        Ok(()) => answer,
-        Err(evicted) => reply::<()>(Err(evicted.into())),
     }
 }
 

@@ -44,7 +44,7 @@ pub(crate) struct Agent {
     token: Token,
     knowledge: Mutex<Knowledge>,
     /// Copies of the fields of `knowledge` with the same names, for tasks to wait on.
-    record: Watched<Option<Arc<Record>>>,
+    pub record: Watched<Option<Arc<Record>>>,
     settled: Watched<Option<Arc<Record>>>,
     alarm: Watched<Alarm>,
     disks: Mutex<BTreeMap<DiskId, DiskLink>>,

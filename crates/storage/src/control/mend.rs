@@ -121,12 +121,12 @@ impl Control {
     pub(super) async fn mend_pairs(&self) -> Result<(), Error> {
         // What was decided before an order's turn would undo that order.
         let reshaping = self.reshaping.lock().await;
-        let view = &*self.node.disks.view()?;
+        let (view, me) = (&*self.node.disks.view()?, self.node.membership.me());
         let (unpaired, leaving) = (self.unpaired_disks(view), self.leaving());
         if let Some(&disk) = unpaired.iter().find(|disk| self.has_settled(view, **disk)) {
             self.node.runtime.probe("storage: a disk that had lost its copies was taken back");
             let keep = Reshape { keep: Some(disk), ..Reshape::default() };
-            return self.reshape_without(keep, &BTreeSet::new(), reshaping).await.map(drop);
+            return self.reshape_without((me, keep), &BTreeSet::new(), reshaping).await.map(drop);
         }
         let is_due = |disk: &DiskId| {
             view.disks[disk].holds_data
@@ -137,14 +137,14 @@ impl Control {
         };
         let overdue = BTreeSet::from_iter(view.disks.keys().copied().filter(is_due));
         if !overdue.is_empty() {
-            self.reshape_without(Reshape::default(), &overdue, reshaping).await?;
+            self.reshape_without((me, Reshape::default()), &overdue, reshaping).await?;
             self.node.runtime.probe("storage: copies began to leave an absent disk");
             tracing::warn!(?overdue, "the data of absent disks is being copied to the others");
         } else if self.goal().is_none()
             && has_a_pair_within_a_zone(view)
             && !self.node.runtime.planted(Bug::MirrorsIgnoreZones)
         {
-            self.reshape_without(Reshape::default(), &overdue, reshaping).await?;
+            self.reshape_without((me, Reshape::default()), &overdue, reshaping).await?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod allocate;
 mod changes;
+mod commit;
 mod intents;
 mod log;
 mod mend;
@@ -20,9 +21,10 @@ use std::sync::Arc;
 
 use conclave_cluster::Need;
 use conclave_runtime::{Instant, Watched};
-use conclave_types::{DiskId, codec};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use conclave_types::{DiskId, Member, codec};
+use tokio::sync::{Mutex, mpsc};
 
+use self::commit::{BATCH_RECORDS, Proposal};
 use self::log::End;
 pub(crate) use self::log::Log;
 use crate::headroom::{headroom_bytes, is_tight};
@@ -36,15 +38,14 @@ use crate::node::Node;
 use crate::protocol::{FileState, Piece};
 use crate::{DiskUsage, Error, FileMap, Obstacle, Placement, Problem, ResyncProgress, Status};
 
-/// The most records in one frame of the log.
-const BATCH_RECORDS: usize = 64;
-
 pub(crate) struct Control {
     node: Arc<Node>,
     catalog: Watched<Catalog>,
     /// Whoever holds this finds the catalog equal to the log.
     log: Mutex<Log>,
-    queue: mpsc::Sender<(Record, oneshot::Sender<()>)>,
+    queue: mpsc::Sender<Proposal>,
+    /// Those for whom a record is on its way into the log and the catalog.
+    askers_in_flight: Watched<Vec<Member>>,
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
     /// Members' changes wait here for `changing`, so that a move or a resync is behind one at most.
@@ -87,6 +88,7 @@ impl Control {
             catalog: Watched::new(catalog),
             log: Mutex::new(log),
             queue,
+            askers_in_flight: Watched::default(),
             changing: Mutex::new(()),
             next_change: Mutex::new(()),
             tidying: Mutex::new(()),
@@ -146,41 +148,6 @@ impl Control {
                 Err(error) => panic!("the control node cannot go on: {error}"),
             }
         });
-    }
-
-    /// Returns once `record` is durable and in the catalog.
-    async fn commit(&self, record: Record) -> Result<(), Error> {
-        let (done, committed) = oneshot::channel();
-        self.queue.send((record, done)).await.map_err(|_| Error::Evicted)?;
-        committed.await.map_err(|_| Error::Evicted)
-    }
-
-    async fn write_log(
-        self: Arc<Self>,
-        mut queued: mpsc::Receiver<(Record, oneshot::Sender<()>)>,
-    ) -> Result<(), Error> {
-        let mut batch = Vec::new();
-        while queued.recv_many(&mut batch, BATCH_RECORDS).await > 0 {
-            let (records, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-            let mut log = self.log.lock().await;
-            // This comes first, in case the last control node died with a checkpoint due.
-            if log.wants_checkpoint() || self.node.runtime.buggify("storage: checkpoint early") {
-                self.checkpoint(&mut log).await?;
-            }
-            let after = self.catalog.read(|catalog| catalog.contents().sequence);
-            log.append(after, &records).await?;
-            self.node.runtime.probe("storage: step logged");
-            // Whoever sees a larger size may commit to it at once, and a log cannot redo the growth.
-            if records.iter().any(|record| matches!(record, Record::Extend { .. })) {
-                self.node.stamps.raise().await?;
-            }
-            self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
-            self.node.runtime.observe(|| self.catalog.get());
-            for waiter in waiters {
-                waiter.send(()).ok();
-            }
-        }
-        Ok(())
     }
 
     async fn checkpoint(&self, log: &mut Log) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, Member};
 use tokio::sync::MutexGuard;
 
 use super::Control;
@@ -49,14 +49,14 @@ impl From<Obstacle> for Halt {
 
 impl Control {
     /// Sets the goal that `request` leads to, and returns about how many bytes are left to move.
-    pub async fn reshape(&self, request: Reshape) -> Result<u64, Error> {
-        self.reshape_without(request, &BTreeSet::new(), self.reshaping.lock().await).await
+    pub async fn reshape(&self, asker: Member, request: Reshape) -> Result<u64, Error> {
+        self.reshape_without((asker, request), &BTreeSet::new(), self.reshaping.lock().await).await
     }
 
     /// The same, and the data is to leave the disks that are `overdue`.
     pub(super) async fn reshape_without(
         &self,
-        request: Reshape,
+        (asker, request): (Member, Reshape),
         overdue: &BTreeSet<DiskId>,
         _reshaping: MutexGuard<'_, ()>,
     ) -> Result<u64, Error> {
@@ -85,6 +85,9 @@ impl Control {
         if let Some(NewDisk { id: disk, address, failure_group, holds_data, .. }) = request.add
             && !view.disks.contains_key(&disk)
         {
+            if node.membership.knows_evicted(asker) {
+                return Err(Error::Evicted);
+            }
             self.propose(Change::AddDisk { disk, address, failure_group, holds_data }).await?;
             node.runtime.probe("storage: step disk added");
         }
@@ -106,7 +109,7 @@ impl Control {
         let goal =
             Goal { leaving, given_up, pairs, bytes_per_second, moved_extents, total_extents };
         tracing::info!(?goal, "rebalancing");
-        self.commit(Record::Aim(Some(goal))).await?;
+        self.commit_for(asker, Record::Aim(Some(goal))).await?;
         *self.obstacle.lock() = None;
         Ok(to_move * extent_size)
     }

@@ -126,6 +126,19 @@ pub(crate) enum Record {
     },
 }
 
+impl Record {
+    /// The member whose request it carries out, if it names one.
+    pub fn asker(&self) -> Option<Member> {
+        match self {
+            Self::Create { request, .. }
+            | Self::Extend { request, .. }
+            | Self::Truncate { request, .. }
+            | Self::Delete { request, .. } => Some(request.member),
+            _ => None,
+        }
+    }
+}
+
 /// What a checkpoint holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Contents {

@@ -1,6 +1,7 @@
 //! The storage manager in the simulator, over real disk servers and a real cluster service.
 
 mod absences;
+mod askers;
 mod budget;
 mod errands;
 mod files;

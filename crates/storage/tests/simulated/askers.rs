@@ -1,0 +1,57 @@
+//! Changes that take long: what waits for them, and what becomes of them when their askers die.
+
+use conclave_simulator::{DeviceSpeed, simulate};
+use conclave_storage::Options;
+use futures::future::join_all;
+
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn slow_down(cluster: &Cluster, latency: Duration) {
+    for disk in 1..=cluster.shape.disks {
+        let latency = latency..2 * latency;
+        cluster.drive(disk).set_speed(DeviceSpeed { latency, ..DeviceSpeed::default() });
+    }
+}
+
+async fn sizes(group: &DiskGroup) -> [Option<u64>; 2] {
+    [map_of(group, "file").await, map_of(group, "new").await].map(|map| map.map(|it| it.size))
+}
+
+#[test]
+fn nothing_changes_for_a_member_once_another_has_seen_it_evicted() {
+    simulate(0..48, |world| async move {
+        let cluster = Cluster::small(&world, 3, 4).await;
+        let control = cluster.control().await;
+        let [asker, witness] = [control % 3 + 1, (control + 1) % 3 + 1];
+        let (asking, looking) = (cluster.next_life(asker).await, cluster.next_life(witness).await);
+        let (group, dead) = (looking.layers.clone(), asking.membership.me());
+        group.create("file", 8 * BLOCK, Options::plain()).await.unwrap();
+        slow_down(&cluster, SECOND / 50);
+        let ahead = if world.seed() < 8 { 60 } else { 0 };
+        let others = looking.runtime.spawn_owned(async move {
+            let create = async |number: u32| {
+                group.create(&number.to_string(), BLOCK, Options::plain()).await.unwrap();
+            };
+            join_all((0..ahead).map(create)).await;
+        });
+        world.sleep(SECOND / 10).await;
+        let (group, kind) = (asking.layers, world.seed() % 4);
+        asking.runtime.spawn(async move {
+            drop(match kind {
+                0 => group.truncate("file", 0).await,
+                1 => group.delete("file").await,
+                2 => group.extend("file", 16 * BLOCK).await,
+                _ => group.create("new", BLOCK, Options::plain()).await.map(drop),
+            });
+        });
+        world.sleep(world.random_duration(SECOND / 100..SECOND / 5)).await;
+        cluster.node(asker).kill();
+        world.until(PATIENCE, || !looking.membership.view().contains(dead)).await;
+        let seen = sizes(&looking.layers).await;
+        others.await.unwrap();
+        world.sleep(5 * SECOND).await;
+        assert_eq!(sizes(&looking.layers).await, seen, "a dead member has changed a file");
+    });
+}
