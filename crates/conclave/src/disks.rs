@@ -335,6 +335,7 @@ impl Operator<'_> {
             };
             let news = match progress {
                 Ok(None) => return,
+                Ok(Some(progress)) if !progress.has_begun() => return,
                 Ok(Some(progress)) if self.is_enough(request, &progress).await => {
                     return eprintln!("{}", describe(&progress));
                 }
@@ -393,6 +394,7 @@ pub fn describe(progress: &Rebalancing) -> String {
     let [moved, total, rate] = [moved_bytes, total_bytes, bytes_per_second].map(|it| ByteSize(*it));
     let emptying: String = leaving.iter().map(|disk| format!(", emptying disk {disk}")).collect();
     let outlook = match obstacle {
+        Some(obstacle) if !progress.has_begun() => return format!("Mending is stuck: {obstacle}."),
         Some(obstacle) => format!("Waiting: {obstacle}"),
         None => {
             format!("At most {rate:#}/s, so about {} s more", (total.0 - moved.0).div_ceil(rate.0))

@@ -56,6 +56,8 @@ pub(crate) struct Control {
     reshaping: Mutex<()>,
     /// What kept the rebalancing from its last step.
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
+    /// Why the copies of a disk that is overdue have not begun to leave it.
+    refused_mending: parking_lot::Mutex<Option<Obstacle>>,
     /// Extents whose last sound copy may be on an absent disk, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
     /// When the rebalancing last ended a rest.
@@ -94,6 +96,7 @@ impl Control {
             tidying: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
+            refused_mending: parking_lot::Mutex::default(),
             unvouched: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
             dead_turn: Watched::new(None),

@@ -29,7 +29,7 @@ use super::Control;
 use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
-use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Rows};
+use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
 use crate::mirror::{ChunkMask, Chunks, Span};
 use crate::node::Node;
 use crate::protocol::MemberRequest;
@@ -56,6 +56,23 @@ struct Piece {
     row: u32,
     chunks: ChunkMask,
     races: u32,
+    /// Whether an earlier attempt has met damage.
+    was_damaged: bool,
+}
+
+/// How some copying has gone, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Copied {
+    Intact,
+    /// Some block was damaged on every source.
+    WithDamage,
+    Not,
+}
+
+impl Copied {
+    fn worst(all: Vec<Result<Self, Error>>) -> Result<Self, Error> {
+        all.into_iter().try_fold(Self::Intact, |worst, one| Ok(worst.max(one?)))
+    }
 }
 
 impl Control {
@@ -74,8 +91,8 @@ impl Control {
         self.node.runtime.probe("storage: step move begun");
         let attempt = async {
             self.tell_of_map(file.id).await?;
-            let file = File::from_id(&self.node, file.id).await?;
-            let mover = Mover { control: self, view, file, planned: &planned, absent };
+            let (options, file) = (file.options, File::from_id(&self.node, file.id).await?);
+            let mover = Mover { control: self, view, file, options, planned: &planned, absent };
             Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
@@ -130,6 +147,7 @@ struct Mover<'a> {
     /// The view in which it was planned.
     view: &'a View,
     file: File,
+    options: Options,
     planned: &'a Move,
     absent: Option<DiskId>,
 }
@@ -137,20 +155,34 @@ struct Mover<'a> {
 impl Mover<'_> {
     /// It is asked once these `rows` have been copied, since their source can rot at any time before.
     async fn may_give_up_the_absent(&self, rows: Vec<u32>) -> Result<bool, Error> {
-        let (Self { control, .. }, Rows { first, step, .. }) = (self, self.planned.rows);
-        let Some(disk) = self.absent else { return Ok(true) };
-        for row in rows {
-            let (index, began) = (first + u64::from(row) * step, control.node.runtime.now());
+        let control = self.control;
+        for row in rows.into_iter().filter(|_| self.absent.is_some()) {
+            let began = control.node.runtime.now();
             if !self.may_go_on().await? {
                 return Ok(false);
             }
-            if !control.vouches_for(&self.file, index).await? {
-                control.unvouched.lock().insert((self.file.id(), index), (disk, began));
+            if !control.vouches_for(&self.file, self.planned.rows.index_of(row)).await? {
+                self.hold(row);
                 return Ok(false);
             }
             control.node.runtime.sleep(control.node.runtime.now() - began).await;
         }
         Ok(true)
+    }
+
+    /// Leaves `row` out of the next moves, so that the others get their turn.
+    fn hold(&self, row: u32) {
+        let (extent, now) =
+            ((self.file.id(), self.planned.rows.index_of(row)), self.control.node.runtime.now());
+        self.control.unvouched.lock().extend(self.absent.map(|disk| (extent, (disk, now))));
+    }
+
+    /// Whether a copy that was made of damage will do, although it may have been a failed read of a sound block.
+    fn bears_damage(&self, piece: Piece) -> bool {
+        // The checksums of a plain file can be ahead of its blocks for a moment, so those are judged only once.
+        self.absent.is_none() || self.options.kind == Kind::Plain
+    // It was there before and after its owner found all that counts whole, so it lies beyond that.
+    || self.options.format.is_write_once() && piece.was_damaged
     }
 
     /// A move can take minutes, so it gives way to the vote of a dead disk.
@@ -182,14 +214,23 @@ impl Mover<'_> {
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
                 let rows = window.iter().map(|piece| piece.row).collect();
-                if !self.may_give_up_the_absent(rows).await?
-                    || !copied?
-                    || !self.may_go_on().await?
-                {
+                if !self.may_give_up_the_absent(rows).await? || !self.may_go_on().await? {
+                    return Ok(false);
+                }
+                let copied = copied?;
+                if copied.contains(&Copied::Not) {
                     return Ok(false);
                 }
                 node.runtime.probe("storage: step move copied some");
-                for piece in &window {
+                for (piece, copied) in window.iter().zip(copied) {
+                    if copied == Copied::WithDamage && !self.bears_damage(*piece) {
+                        if piece.was_damaged {
+                            self.hold(piece.row);
+                            return Ok(false);
+                        }
+                        pieces.push_back(Piece { was_damaged: true, ..*piece });
+                        continue;
+                    }
                     let chunks = piece.chunks & written.of(target.extent + piece.row);
                     if chunks != 0 && !node.runtime.planted(Bug::MoveIgnoresRaces) {
                         node.runtime.probe("storage: a move raced with a write");
@@ -209,7 +250,7 @@ impl Mover<'_> {
         window: &[Piece],
         rate: u64,
         priority: Priority,
-    ) -> Result<bool, Error> {
+    ) -> Result<Vec<Copied>, Error> {
         let Node { runtime, disks, .. } = &*self.control.node;
         let slices = window.iter().flat_map(|piece| {
             disks.grain.slices(piece.chunks, SLICE_BYTES).map(|chunks| (piece.row, chunks))
@@ -224,8 +265,12 @@ impl Mover<'_> {
             runtime.sleep(gap * place).await;
             self.copy(target, row, chunks, priority).await
         };
-        let copies = join_all(slices.into_iter().zip(0..).map(copy)).await;
-        Ok(!copies.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
+        let copies = join_all(slices.clone().into_iter().zip(0..).map(copy)).await;
+        let outcome = |piece: &Piece| {
+            let own = slices.iter().zip(&copies).filter(|((row, _), _)| *row == piece.row);
+            Copied::worst(own.map(|(_, copied)| copied.clone()).collect())
+        };
+        window.iter().map(outcome).collect()
     }
 
     /// Rests until copying `bytes` has taken its time. The rate may be changed meanwhile.
@@ -253,7 +298,8 @@ impl Mover<'_> {
         let unless_hole = |row: u32| async move {
             let mut copies = self.sources(target, row);
             copies.push(target.plus(row));
-            let piece = Piece { row, chunks: disks.grain.whole_extent(), races: 0 };
+            let piece =
+                Piece { row, chunks: disks.grain.whole_extent(), races: 0, was_damaged: false };
             Ok::<_, Error>((!disks.is_hole(&copies).await?).then_some(piece))
         };
         for rows in Vec::from_iter(0..self.planned.rows.count).chunks(HOLES_AT_ONCE) {
@@ -293,28 +339,30 @@ impl Mover<'_> {
         pieces.iter().map(|piece| self.control.node.disks.grain.bytes_in(piece.chunks)).sum()
     }
 
-    /// Returns whether it could, and only once every write that it sent has ended.
+    /// Returns only once every write that it sent has ended.
     async fn copy(
         &self,
         target: Location,
         row: u32,
         chunks: ChunkMask,
         priority: Priority,
-    ) -> Result<bool, Error> {
+    ) -> Result<Copied, Error> {
         let disks = &self.control.node.disks;
         // Like any other I/O, this keeps the extents from going to another file.
         let Some(access) = self.file.access().await.filter(|it| self.is_move_of(&it.map)) else {
-            return Ok(false);
+            return Ok(Copied::Not);
         };
-        let index = self.planned.rows.first + u64::from(row) * self.planned.rows.step;
-        // The checksums of a plain file can be ahead of its blocks for a moment, so those are judged only once.
-        let needs_intact = self.absent.is_some() && self.file.kind() == Kind::Database;
+        let index = self.planned.rows.index_of(row);
         let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
-            disks.fill(target.plus(row), (&span, &verifier), needs_intact, priority).await
+            Ok(match disks.fill(target.plus(row), (&span, &verifier), priority).await? {
+                Some(true) => Copied::Intact,
+                Some(false) => Copied::WithDamage,
+                None => Copied::Not,
+            })
         });
-        Ok(!join_all(copies).await.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
+        Copied::worst(join_all(copies).await)
     }
 
     /// Not if a truncation has taken the extents away.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
-use conclave_types::{DiskId, Member};
+use conclave_types::{DiskId, Level, Member};
 use tokio::sync::MutexGuard;
 
 use super::Control;
@@ -25,6 +25,8 @@ use crate::{Error, Mistake, NewDisk, Obstacle, Placement, Rebalancing, Reshape};
 
 /// How long an order waits to see a disk either answer or go offline.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
+
+const REFUSED_MENDING: &str = "the data of an absent disk cannot be copied to the others";
 
 /// Why a step was not taken.
 pub(super) enum Halt {
@@ -78,7 +80,7 @@ impl Control {
                 Some(self.catalog.read(|it| headroom_bytes(it, &geometry)) + slack_bytes(&geometry))
             }
         };
-        let to_move = self.rehearse(geometry, spare_bytes).await?;
+        let to_move = self.rehearse(geometry, spare_bytes, overdue.is_empty()).await?;
         if request.dry_run {
             return Ok(to_move * extent_size);
         }
@@ -141,16 +143,26 @@ impl Control {
     }
 
     /// Makes every shift on paper, and returns how many copies of extents that took. With `spare_bytes`
-    /// all data must fit, and leave so much free.
-    async fn rehearse(&self, geometry: Geometry, spare_bytes: Option<u64>) -> Result<u64, Mistake> {
+    /// all data must fit, and leave so much free. That with three copies must only if it `counts_thirds`.
+    async fn rehearse(
+        &self,
+        geometry: Geometry,
+        spare_bytes: Option<u64>,
+        counts_thirds: bool,
+    ) -> Result<u64, Mistake> {
         let (mut distribution, mut copies) = (self.distribution(geometry), 0);
         while let Some(shift) = distribution.next(|_| true) {
             copies += u64::from(shift.extents) * shift.gainers().count() as u64;
             distribution.apply(&shift);
             self.node.runtime.yield_now().await;
         }
+        let strays = if counts_thirds {
+            distribution.strays()
+        } else {
+            distribution.strays_with_two_copies()
+        };
         let [strays, free] =
-            [distribution.strays(), distribution.free()].map(|it| it * self.node.root.extent_size);
+            [strays, distribution.free()].map(|it| it * self.node.root.extent_size);
         match spare_bytes.map(|spare| strays + spare.saturating_sub(free)) {
             Some(bytes @ 1..) => Err(Mistake::NoRoom { bytes }),
             _ => Ok(copies),
@@ -170,13 +182,19 @@ impl Control {
     }
 
     pub(super) fn rebalancing(&self) -> Option<Rebalancing> {
-        let (goal, extent_size) = (self.goal()?, self.node.root.extent_size);
+        let (refusal, extent_size) =
+            (self.refused_mending.lock().clone(), self.node.root.extent_size);
+        let obstacle = self.obstacle.lock().clone();
+        let Some(goal) = self.goal() else {
+            let obstacle = Some(refusal.or(obstacle)?);
+            return Some(Rebalancing { obstacle, ..Rebalancing::default() });
+        };
         Some(Rebalancing {
             leaving: goal.leaving,
             moved_bytes: goal.moved_extents * extent_size,
             total_bytes: goal.total_extents.max(goal.moved_extents) * extent_size,
             bytes_per_second: goal.bytes_per_second,
-            obstacle: self.obstacle.lock().clone(),
+            obstacle,
         })
     }
 
@@ -193,18 +211,22 @@ impl Control {
         let node = &self.node;
         self.finish_move().await?;
         let (pause, mut mend_at) = (node.settings.retry_pause, node.runtime.now());
+        let mut mended_in = node.disks.view()?.epoch;
         loop {
             let view = node.disks.view()?;
-            if node.runtime.now() >= mend_at
-                && let Err(error) = self.mend_pairs().await
-            {
-                tracing::warn!(%error, "the data of an absent disk cannot be copied to the others");
-                mend_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;
+            if node.runtime.now() >= mend_at || view.epoch > mended_in {
+                let refusal = self.mend_pairs().await.err().map(|error| {
+                    tracing::warn!(%error, "{REFUSED_MENDING}");
+                    mend_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;
+                    Obstacle::Other(format!("{REFUSED_MENDING}: {error}"))
+                });
+                (*self.refused_mending.lock(), mended_in) = (refusal, view.epoch);
             }
             if self.goal().is_none()
                 && self.are_seats_tidy(&view)
                 && self.votes_to_mend(&view).is_none()
             {
+                *self.obstacle.lock() = None;
                 let ordered =
                     self.catalog.wait_for(|catalog| catalog.contents().goal.as_ref().map(drop));
                 node.runtime.timeout(pause, ordered).await.ok();
@@ -261,11 +283,9 @@ impl Control {
         reshaping: MutexGuard<'_, ()>,
     ) -> Result<(), Halt> {
         let (now, settings) = (self.node.runtime.now(), &self.node.settings);
-        self.unvouched.lock().retain(|_, (disk, found_at)| {
-            is_offline(&view, *disk)
-                && !goal.given_up.contains(disk)
-                && now - *found_at < settings.retry_pause * PAUSES_BEFORE_RETRY
-        });
+        self.unvouched
+            .lock()
+            .retain(|_, (disk, _)| is_offline(&view, *disk) && !goal.given_up.contains(disk));
         let needed_back = self.unvouched.lock().values().next().map(|(disk, _)| *disk);
         let changing = self.changing.lock().await;
         // Moving part of a lane makes its map longer.
@@ -306,6 +326,9 @@ impl Control {
             return Ok(());
         }
         if let Some(disk) = needed_back {
+            // Not before all else has moved, or looking at these again could take all the time.
+            let patience = settings.retry_pause * PAUSES_BEFORE_RETRY;
+            self.unvouched.lock().retain(|_, (_, found_at)| now - *found_at < patience);
             return Err(Obstacle::LastCopy(disk).into());
         }
         let has_died = |id, disk: &Disk| {
@@ -320,7 +343,10 @@ impl Control {
             return Err(Obstacle::Away(disk).into());
         }
         if distribution.strays() > 0 {
-            return Err(Obstacle::NoRoom.into());
+            // A third copy may have no other place than on a disk that has lost the rest.
+            let away = self.unpaired_disks(&view).into_iter().find(|it| !view.is_online(*it));
+            let away = away.filter(|_| distribution.strays_with_two_copies() == 0);
+            return Err(away.map_or(Obstacle::NoRoom, Obstacle::Away).into());
         }
         tracing::info!("the disk group is balanced");
         Ok(self.commit(Record::Aim(None)).await?)
@@ -337,19 +363,21 @@ impl Control {
 
     /// Visits every lane that may be moved. The files of the vote disks move only with a vote.
     fn for_each_lane(&self, mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors)) {
+        let may_skip_rows = self.node.membership.view().level >= Level::V0_5;
         for file in self.list().iter().filter(|it| it.options.placement == Placement::Pairs) {
             let unvouched = self.unvouched.lock();
             let held = Vec::from_iter(
                 unvouched.range((file.id, 0)..=(file.id, u64::MAX)).map(|((_, index), _)| *index),
             );
             drop(unvouched);
-            for (mut rows, lane) in file.extents.lanes() {
-                let distances = held.iter().filter_map(|index| index.checked_sub(rows.first));
-                let first_held = distances.filter(|it| it.is_multiple_of(rows.step)).min();
-                rows.count = first_held
-                    .map_or(rows.count, |it| (it / rows.step).min(rows.count.into()) as u32);
-                if rows.count > 0 {
-                    visit(file, rows, lane);
+            for (rows, lane) in file.extents.lanes() {
+                let mut start = 0;
+                for end in held.iter().filter_map(|index| rows.row_of(*index)).chain([rows.count]) {
+                    if start < end && (start == 0 || may_skip_rows) {
+                        let part = Rows { first: rows.index_of(start), count: end - start, ..rows };
+                        visit(file, part, &lane.iter().map(|copy| copy.plus(start)).collect());
+                    }
+                    start = end + 1;
                 }
             }
         }

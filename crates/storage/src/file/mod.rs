@@ -369,6 +369,7 @@ impl File {
             format: options.format,
             sums,
             first: start / BLOCK,
+            end: access.map.size.div_ceil(BLOCK),
             foreign_from: u64::MAX,
             missed: None,
             liar: None,

@@ -158,11 +158,15 @@ impl Rows {
     }
 
     pub fn last(&self) -> u64 {
-        self.first + u64::from(self.count - 1) * self.step
+        self.index_of(self.count - 1)
+    }
+
+    pub fn index_of(&self, row: u32) -> u64 {
+        self.first + u64::from(row) * self.step
     }
 }
 
-/// The first rows of a lane, on their way to other disks. A copy that stays is in both places.
+/// Some rows of a lane, on their way to other disks. Before level 5 they are its first. A copy that stays is in both places.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Move {
     pub rows: Rows,
@@ -372,9 +376,16 @@ impl ExtentMap {
         lanes.filter(|(rows, _)| rows.count > 0)
     }
 
-    /// Puts the first `rows` of a lane at `starts`. That may cut its stripe in two, or heal a cut.
+    /// Puts some `rows` of a lane at `starts`. That may cut its stripe, or heal a cut.
     pub fn relocate(&mut self, rows: Rows, starts: &Mirrors) {
-        let at = self.stripe_of(rows.first);
+        let mut at = self.stripe_of(rows.first);
+        let stripe = &mut self.stripes[at];
+        if let skipped @ 1.. = (rows.first - stripe.indexes.start) / stripe.lanes.len() as u64 {
+            let rest = stripe.after(skipped as u32);
+            stripe.indexes.end = rest.indexes.start;
+            at += 1;
+            self.stripes.insert(at, rest);
+        }
         let stripe = &mut self.stripes[at];
         let (lane, rest) = ((rows.first - stripe.indexes.start) as usize, stripe.after(rows.count));
         assert!(rows.step == stripe.lanes.len() as u64, "{rows:?} are not of one lane");
@@ -418,14 +429,14 @@ mod tests {
         #[test]
         fn relocating_rows_changes_those_extents_and_no_others(
             stripes in prop::collection::vec((1..5_u16, 1..40_u64), 1..5),
-            moves in prop::collection::vec((any::<prop::sample::Index>(), 1..20_u32), 1..8),
+            moves in prop::collection::vec((any::<prop::sample::Index>(), 0..3_u32, 1..20_u32), 1..8),
         ) {
             let (mut map, mut free) = (map_of(&stripes), 0);
             let copies = |map: &ExtentMap, index| BTreeSet::from_iter(map.mirrors(index));
-            for (lane, count) in moves {
+            for (lane, skipped, count) in moves {
                 let before = map.clone();
                 let (rows, _) = *lane.get(&Vec::from_iter(before.lanes()));
-                let rows = Rows { count: count.min(rows.count), ..rows };
+                let skipped = skipped % rows.count; let rows = Rows { first: rows.index_of(skipped), count: count.min(rows.count - skipped), ..rows };
                 let starts = [8, 9].map(|disk| Location { disk: DiskId(disk), extent: free });
                 free += rows.count;
                 map.relocate(rows, &starts[..].into());

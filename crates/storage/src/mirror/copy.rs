@@ -30,6 +30,8 @@ pub(crate) struct Verifier<'a> {
     pub sums: Option<Sums>,
     /// The place in the file of the span's first block.
     pub first: u64,
+    /// That of the first block beyond the file.
+    pub end: u64,
     /// From this place on, the disk that is being resynced may hold what another file or a truncation
     /// left; see `metadata::tenure`.
     pub foreign_from: u64,
@@ -59,7 +61,8 @@ impl Verifier<'_> {
 
     /// Whether no other copy could be better than these, unless a write was lost. Only the owner can tell that.
     pub fn are_intact(&self, copies: &Copies) -> bool {
-        (0..copies.current[0].len() / BLOCK_SIZE).all(|index| {
+        let in_file = self.end.saturating_sub(self.first) as usize;
+        (0..in_file.min(copies.current[0].len() / BLOCK_SIZE)).all(|index| {
             let qualities = copies.of_block(index).map(|block| self.quality(index, block));
             qualities.clone().any(Quality::is_sound)
                 || qualities.clone().all(|it| it == Quality::Zeros)
@@ -251,18 +254,15 @@ impl Disks {
     }
 
     /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with
-    /// that. Returns whether it could, as [`Disks::copy_to`] does. It cannot if it `needs_intact` sources, and has none.
+    /// that. Returns whether those [were intact](Verifier::are_intact), or `None` if it could not, as in [`Disks::copy_to`].
     pub async fn fill(
         &self,
         copy: Location,
         (span, verifier): (&Span, &Verifier<'_>),
-        needs_intact: bool,
         priority: Priority,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<bool>, Error> {
         let sources = self.sources(span, priority).await?;
-        if needs_intact && !verifier.are_intact(&sources) {
-            return Ok(false);
-        }
+
         let data = match sources.current.iter().all(|copy| *copy == sources.current[0])
             && sources.current[0].chunks(BLOCK_SIZE).all(|block| block != UNREADABLE)
         {
@@ -274,11 +274,12 @@ impl Disks {
             }
         };
         let routes = self.routes()?;
-        let Some(client) = routes.client(copy.disk) else { return Ok(false) };
+        let Some(client) = routes.client(copy.disk) else { return Ok(None) };
         let offset = self.offset(copy, span.bytes.start);
         let put = Put { disk: copy.disk, offset, payload: payload_of(data) };
         let written = put.send(client, Durability::Durable, priority).await;
-        Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+        let written = written.inspect_err(|error| self.report_failed_write(&routes, client, error));
+        Ok(written.ok().map(|()| verifier.are_intact(&sources)))
     }
 
     /// Makes durable all that `disk` has shown. Returns whether it could, as [`Disks::copy_to`] does.

@@ -67,6 +67,11 @@ impl Distribution {
         self.lanes.iter().filter(|(lane, _)| !self.geometry.allows(lane)).map(|(_, it)| it).sum()
     }
 
+    pub fn strays_with_two_copies(&self) -> u64 {
+        let is_stray = |lane: &Lane| lane.len() == 2 && !self.geometry.allows(lane);
+        self.lanes.iter().filter(|(lane, _)| is_stray(lane)).map(|(_, it)| it).sum()
+    }
+
     /// How many extents are free on all disks together.
     pub fn free(&self) -> u64 {
         let free = self

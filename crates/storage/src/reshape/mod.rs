@@ -93,8 +93,8 @@ pub enum Mistake {
     OneDataZone,
 }
 
-/// A rebalancing that is under way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A rebalancing that is under way, or a mending that is due and cannot begin.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rebalancing {
     /// The disks that are removed as soon as they are empty.
     pub leaving: BTreeSet<DiskId>,
@@ -104,6 +104,12 @@ pub struct Rebalancing {
     pub bytes_per_second: u64,
     /// What it is waiting for, if it cannot go on.
     pub obstacle: Option<Obstacle>,
+}
+
+impl Rebalancing {
+    pub fn has_begun(&self) -> bool {
+        self.bytes_per_second > 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -190,8 +196,10 @@ impl Reshape {
         }
         // Nothing can be planned for a disk that has never said how large it is.
         disks.retain(|disk, shape| !leaving.contains(disk) && shape.extents > 0);
-        disks.iter_mut().for_each(|(disk, shape)| shape.holds_data &= !unpaired.contains(disk));
         check_spread(view, &disks, copies)?;
+        disks.iter_mut().for_each(|(disk, shape)| shape.holds_data &= !unpaired.contains(disk));
+        // A third copy can wait for those to return, and must not keep other data from its second.
+        check_spread(view, &disks, 2)?;
         let staying = Geometry { extent_size, disks, pairs: Vec::new() };
         let mut after = staying.clone();
         after.disks.retain(|_, shape| shape.holds_data);

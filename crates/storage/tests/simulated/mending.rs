@@ -162,6 +162,94 @@ fn no_failure_group_is_given_a_majority_and_no_disk_is_filled() {
         let after = view_where(&cluster, PATIENCE, |view| view.disks_away().count() == 2).await;
         assert!(after.vote_disks().eq(before.vote_disks()));
         assert_eq!(after.mirror_sets, before.mirror_sets);
+        let stuck = obstacle(&cluster).await.expect("nothing says that the mending is stuck");
+        assert!(stuck.to_string().contains("no room"), "{stuck}");
+    });
+}
+
+async fn obstacle(cluster: &Cluster) -> Option<Obstacle> {
+    cluster.group(1).await.status().await.unwrap().rebalancing?.obstacle
+}
+
+/// The extents of a file that have a copy on one of these `disks`.
+async fn extents_on(cluster: &Cluster, name: &str, disks: &[u16]) -> Vec<usize> {
+    let map = map_of(&cluster.group(1).await, name).await.unwrap();
+    let found = map
+        .extents()
+        .enumerate()
+        .filter(|(_, all)| all.iter().any(|it| disks.contains(&it.disk.0)));
+    found.map(|(index, _)| index).collect()
+}
+
+#[test]
+fn a_third_copy_that_has_no_place_keeps_no_other_file_from_its_second() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 6, 3, 3).await;
+        let (group, dead) = (cluster.group(1).await, [1, 4].map(|it| it + world.seed() as u16 % 3));
+        let contents = Bytes::from(block_of(7).repeat(48));
+        for (name, copies) in [("two", 2), ("three", 3)] {
+            let file = group.create(name, 48 * BLOCK, Options { copies, ..Options::plain() }).await;
+            file.unwrap().write(0, contents.clone(), Priority::Read).await.unwrap();
+        }
+        dead.iter().for_each(|disk| cluster.disk(*disk).kill());
+        world.sleep(2 * COPY_PATIENCE).await;
+        assert_eq!(extents_on(&cluster, "two", &dead).await, [0; 0]);
+        assert!(
+            matches!(obstacle(&cluster).await, Some(Obstacle::Away(it)) if dead.contains(&it.0))
+        );
+
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        world.sleep(2 * COPY_PATIENCE).await;
+        assert_eq!(cluster.group(1).await.status().await.unwrap().rebalancing, None);
+        assert!(read_all(&cluster.file(1, "three").await).await == contents);
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn damage_in_blocks_that_do_not_count_keeps_no_copy_on_a_dead_disk() {
+    simulate(0..8, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        for node in 1..=NODES as u16 {
+            cluster.group(node).await.before_a_copy_is_given_up(|_, _| Box::pin(async { true }));
+        }
+        // The damage lies beyond what the owner has written, or beyond the file.
+        let (format, size) = match world.seed() % 2 {
+            0 => (BlockFormat::WriteOnce { seed: 1 }, 4 * BLOCK),
+            _ => (BlockFormat::Versioned { tag: 1 }, BLOCK),
+        };
+        let group = cluster.group(1).await;
+        group.create("file", size, Options::database_of(format)).await.unwrap();
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let (drive, place) =
+            (cluster.drive(copies[0].disk.0), device_offset(&group, copies[0]) + 2 * BLOCK);
+        drive.poke(place, b"rot");
+        if world.seed() / 2 % 2 == 1 {
+            drive.spoil_sector(place);
+        }
+        cluster.disk(copies[1].disk.0).kill();
+        world.sleep(2 * COPY_PATIENCE).await;
+        assert_eq!(extents_on(&cluster, "file", &[copies[1].disk.0]).await, [0; 0]);
+    });
+}
+
+#[test]
+fn an_extent_that_needs_a_dead_disk_keeps_no_other_there() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let (group, contents) = (cluster.group(1).await, Bytes::from(block_of(7).repeat(128)));
+        let file = group.create("file", 128 * BLOCK, Options::plain()).await.unwrap();
+        file.write(0, contents.clone(), Priority::Read).await.unwrap();
+        let index = 5 * (world.seed() as usize % 4);
+        let copies = map_of(&group, "file").await.unwrap().extents().nth(index).unwrap();
+        cluster.disk(copies[1].disk.0).kill();
+        cluster.drive(copies[0].disk.0).poke(device_offset(&group, copies[0]), b"rot");
+        world.sleep(2 * COPY_PATIENCE).await;
+        assert_eq!(extents_on(&cluster, "file", &[copies[1].disk.0]).await, [index]);
+        assert_eq!(obstacle(&cluster).await, Some(Obstacle::LastCopy(copies[1].disk)));
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(read_all(&cluster.file(1, "file").await).await == contents);
     });
 }
 
