@@ -163,3 +163,15 @@ fn a_move_whose_file_is_deleted_counts_towards_the_goal() {
     catalog.apply(&Record::Delete { request: RequestId::NOBODYS, file: FileId(1) });
     assert_eq!(moved(&catalog), before + 1);
 }
+
+#[test]
+fn attested_versions_follow_the_rest_of_a_checkpoint() {
+    let record = Record::Attest(FileId(2), vec![(3, Some(9)), (4, None)]);
+    assert_eq!(hex(&codec::encode(&record)), "1102020301090400");
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    assert_eq!(catalog.contents().encode(), codec::encode(catalog.contents()));
+    catalog.apply(&record);
+    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode());
+    assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "01020309");
+    assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
+}

@@ -51,6 +51,7 @@
 //!     ends only where two deny the next frame; damage denies nothing. Only a sector is trusted not to tear.
 //!     The last group that is online is believed alone, since another has then been caught lying, or the operator has said so.
 //!     For the same reason one other group is enough to give checksums to a disk that has gone back.
+//!     For checksums that only two groups were given, the catalog is a witness too (`metadata::attested`).
 //! 11. **A block of a register is set aside only if its disk may really lack a write of it.** So the catalog lists each
 //!     such write that skips a disk, before the write ends and before that disk's resync begins (`metadata::absences`).
 //!     It also lists what a resync overwrites, which may undo a write that races with it.

@@ -8,6 +8,7 @@ use conclave_types::{DiskId, Epoch, codec, number_type};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::absences::Absence;
+use crate::metadata::attested::Attestation;
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
 use crate::mirror::{Bequest, Blocks, Chunks, Estate};
@@ -48,6 +49,10 @@ pub(crate) enum ControlRequest {
     Label(FileId, Range<u64>),
     /// `u64`: about how many bytes are left to move.
     Reshape(Reshape),
+    /// `()`, once the catalog agrees. It is sent in a writer's turn. From level 5 on, like the next.
+    Attest(FileId, Attestation),
+    /// `Vec<Option<u64>>`: the attested version of each of these blocks of a file of checksums.
+    Attested(FileId, Range<u64>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

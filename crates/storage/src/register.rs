@@ -61,11 +61,22 @@ pub struct Heard {
     /// Whether each part is sound in two failure groups. Only then is it sure to lack no finished write.
     pub is_certain: bool,
     pub is_part_certain: [bool; PARTS],
+    pub(crate) part_versions: [u64; PARTS],
     /// The failure groups that alone have some part sound.
     pub lone_groups: Vec<u16>,
     /// Whether the copies differ, or are damaged.
     pub is_flawed: bool,
     pub has_copy_away: bool,
+}
+
+impl Heard {
+    /// Believes each part that has reached `version`, given that no later write has ended.
+    pub(crate) fn attest(&mut self, version: u64) {
+        for (is_certain, found) in self.is_part_certain.iter_mut().zip(self.part_versions) {
+            *is_certain |= found >= version;
+        }
+        self.is_certain = !self.is_part_certain.contains(&false);
+    }
 }
 
 /// The same blocks, as read from some of the vote disks.
@@ -153,6 +164,7 @@ impl<'a> Register<'a> {
         let (count, mut newest) = (answers.copies.len(), Edition::default());
         let (mut is_part_certain, mut is_flawed, mut lone_groups) =
             ([false; PARTS], false, Vec::new());
+        let mut part_versions = [0; PARTS];
         // Equal copies need only one checksum.
         let are_equal = (1..count).all(|copy| block(copy) == block(0));
         for (index, is_certain) in is_part_certain.iter_mut().enumerate() {
@@ -170,12 +182,21 @@ impl<'a> Register<'a> {
             let best = parts.iter().flatten().copied().max_by_key(|(version, _)| *version);
             is_flawed |= best.is_none() || !are_equal && parts.iter().any(|part| *part != best);
             if let Some((version, part)) = best {
+                part_versions[index] = version;
                 (newest.version, newest.parts[index]) = (newest.version.max(version), *part);
             }
         }
         let (is_certain, has_copy_away) =
             (!is_part_certain.contains(&false), answers.has_copy_away);
-        Heard { newest, is_certain, is_part_certain, lone_groups, is_flawed, has_copy_away }
+        Heard {
+            newest,
+            is_certain,
+            is_part_certain,
+            part_versions,
+            lone_groups,
+            is_flawed,
+            has_copy_away,
+        }
     }
 
     /// Judges all that were read, from block `first` on. Doubt is an error while a failing disk may yet settle it.

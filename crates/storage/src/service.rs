@@ -104,7 +104,9 @@ async fn answer_as_control(
         ControlRequest::EndWrite(request) => reply(control.end_write(request).await),
         ControlRequest::Leave(estate) => reply(control.leave_estate(estate).await),
         ControlRequest::Miss(absence, blocks) => reply(control.note_miss(absence, blocks).await),
+        ControlRequest::Attest(file, news) => reply(control.attest(from, file, news).await),
         _ if let Err(error) = control.settle().await => reply::<()>(Err(error)),
+        ControlRequest::Attested(file, blocks) => reply(Ok(control.attested(file, blocks))),
         ControlRequest::Change { request, name, change } => {
             reply(control.change(request, &name, change).await)
         }

@@ -1,11 +1,15 @@
 //! Taking turns at the blocks of plain files, and ending the turns of writers that have died.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use conclave_types::{Level, Member};
 
 use super::moves::SWITCH_TURN;
 use super::{Control, persist};
+use crate::metadata::attested::Attestation;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
-use crate::metadata::map::Sequence;
+use crate::metadata::map::{FileId, Sequence};
 use crate::{Error, File};
 
 impl Control {
@@ -23,6 +27,29 @@ impl Control {
 
     pub async fn end_write(&self, request: RequestId) -> Result<(), Error> {
         self.commit(Record::EndWrite(request)).await
+    }
+
+    pub async fn attest(
+        &self,
+        writer: Member,
+        file: FileId,
+        mut news: Attestation,
+    ) -> Result<(), Error> {
+        self.catalog.read(|catalog| {
+            news.retain(|&(block, new)| catalog.contents().attested.version_of(file, block) != new);
+        });
+        if news.is_empty() {
+            return Ok(());
+        }
+        // A member that has yet to hear of the level would write again without striking these out.
+        let view = self.node.disks.view_when(|view| view.level >= Level::V0_5).await?;
+        self.node.disks.await_adoption(view.epoch).await?;
+        self.commit_for(writer, Record::Attest(file, news)).await
+    }
+
+    pub fn attested(&self, file: FileId, blocks: Range<u64>) -> Vec<Option<u64>> {
+        self.catalog
+            .read(|it| blocks.map(|block| it.contents().attested.version_of(file, block)).collect())
     }
 
     /// The intents of members that have been fenced, oldest first.

@@ -155,7 +155,7 @@ impl Control {
 
     async fn checkpoint(&self, log: &mut Log) -> Result<(), Error> {
         self.node.runtime.probe("storage: a metadata checkpoint was written");
-        log.checkpoint(self.catalog.read(|catalog| codec::encode(catalog.contents()))).await
+        log.checkpoint(self.catalog.read(|catalog| catalog.contents().encode())).await
     }
 
     fn geometry(&self) -> Result<Geometry, Error> {

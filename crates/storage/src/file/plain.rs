@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, Level};
 use futures::future::try_join;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
@@ -14,7 +14,11 @@ use crate::metadata::map::Sequence;
 use crate::metadata::sums::{self, Entry, GROUP_BLOCKS, GROUP_BYTES, Group, Sums, groups_of};
 use crate::mirror::{Payload, Put};
 use crate::protocol::ControlRequest;
+use crate::register::span_of;
 use crate::{Error, Extent};
+
+/// Checksums that so many failure groups have are still certain once one of those has lost them.
+const AMPLE_GROUPS: usize = 3;
 
 /// What the copies of some blocks hold.
 struct Survey {
@@ -110,7 +114,14 @@ impl File {
         if !file.knows_of_labels(&groups) {
             file.refresh().await?;
         }
-        let heard = file.read_editions(groups.clone(), priority).await?;
+        let mut heard = file.read_editions(groups.clone(), priority).await?;
+        if heard.iter().any(|it| !it.is_certain) && self.node.disks.view()?.level >= Level::V0_5 {
+            let question = ControlRequest::Attested(file.id(), groups.clone());
+            let versions: Vec<Option<u64>> = self.node.ask_control(question).await?;
+            for (heard, version) in heard.iter_mut().zip(versions) {
+                version.inspect(|version| heard.attest(*version));
+            }
+        }
         Ok(Sums(groups.zip(&heard).map(|(number, heard)| Group::parse(number, heard)).collect()))
     }
 
@@ -291,7 +302,7 @@ impl Turn<'_> {
         let mut sums = self.sums_to_change(&blocks).await?;
         let entries = || (blocks.start / BLOCK..).zip(data.chunks(BLOCK_SIZE).map(Entry::of));
         entries().for_each(|(place, entry)| sums.set(place, sums.entry(place).or(entry)));
-        self.write_sums(&mut sums).await?;
+        self.write_editions(&mut sums).await?;
         self.write_copies([(blocks.start, data.clone())]).await?;
         entries().for_each(|(place, entry)| sums.set(place, entry));
         self.write_sums(&mut sums).await
@@ -346,7 +357,22 @@ impl Turn<'_> {
         }
     }
 
+    /// The last write of a turn. See `metadata::attested`.
     async fn write_sums(&self, sums: &mut Sums) -> Result<(), Error> {
+        let node = &self.file.node;
+        let before = node.disks.view()?;
+        self.write_editions(sums).await?;
+        let after = node.disks.view()?;
+        if after.level < Level::V0_5 {
+            return Ok(());
+        }
+        let steady = after.seats().into_iter().filter(|it| it.online && it.changed <= before.epoch);
+        let is_scarce = span_of(steady.map(|seat| seat.group)) < AMPLE_GROUPS;
+        let news = sums.0.iter().map(|it| (it.number, is_scarce.then_some(it.version))).collect();
+        node.ask_control(ControlRequest::Attest(self.file.id().next(), news)).await
+    }
+
+    async fn write_editions(&self, sums: &mut Sums) -> Result<(), Error> {
         let editions = Vec::from_iter(sums.0.iter_mut().map(|it| it.next_edition(self.began_at)));
         let blocks = Vec::from_iter(sums.0.iter().map(|group| group.number).zip(&editions));
         let (file, first) = (self.file.sums_file().await?, blocks.first().map_or(0, |it| it.0));

@@ -5,10 +5,11 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use conclave_cluster::{FORMATTER, Stamp};
-use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::absences::{Absence, Absences};
+use super::attested::{Attestation, Attested};
 use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
 use super::space::Space;
 use super::sums::{self, groups_of};
@@ -16,6 +17,9 @@ use super::tenure::Zeroing;
 use crate::Error;
 use crate::mirror::{Blocks, Estate};
 use crate::reshape::Goal;
+
+/// A half of the metadata has at least one extent, of which the attested versions take a sixteenth or less.
+const EXTENT_BYTES_PER_ATTESTED: u64 = 256;
 
 /// Names a request, however often it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +128,8 @@ pub(crate) enum Record {
         file: FileId,
         blocks: Range<u64>,
     },
+    /// From level 5 on.
+    Attest(FileId, Attestation),
 }
 
 impl Record {
@@ -155,9 +161,27 @@ pub(crate) struct Contents {
     pub goal: Option<Goal>,
     pub estate: Option<Estate>,
     pub absences: Absences,
+    /// In a checkpoint it follows the rest, unless it is empty.
+    #[serde(skip)]
+    pub attested: Attested,
 }
 
 impl Contents {
+    pub fn encode(&self) -> Vec<u8> {
+        if self.attested.is_empty() {
+            codec::encode(self)
+        } else {
+            codec::encode(&(self, &self.attested))
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        match codec::decode_prefix(bytes)? {
+            (contents, []) => Ok(contents),
+            (contents, rest) => Ok(Self { attested: codec::decode(rest)?, ..contents }),
+        }
+    }
+
     /// All that is not free, apart from the metadata, with the file whose writes may land there.
     pub fn claims(&self) -> impl Iterator<Item = (FileId, Vec<Run>)> {
         let files = self.files.values().map(|file| (file.id, file.extents.runs_from(0)));
@@ -320,6 +344,7 @@ impl Catalog {
                 self.vacate(*file, old.runs_beyond(extents));
             }
             Record::Label { file, blocks } => self.remap(*file).tenure.note_labels(blocks.clone()),
+            Record::Attest(file, news) => self.attest(*file, news),
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),
@@ -345,6 +370,11 @@ impl Catalog {
                 self.space.give_back(&runs);
             }
         }
+    }
+
+    fn attest(&mut self, file: FileId, news: &Attestation) {
+        let most = self.extent_size / EXTENT_BYTES_PER_ATTESTED;
+        self.contents.attested.note(file, news, most as usize);
     }
 
     fn count_move(&mut self, file: FileId) {
@@ -423,6 +453,7 @@ impl Catalog {
         }
         let cut_off = file.extents.runs_from(count);
         file.extents.truncate(count);
+        self.contents.attested.forget_from(id, size / BLOCK_SIZE as u64);
         let earlier = self.contents.quarantine.insert(id, cut_off);
         assert!(earlier.is_none(), "storage invariant 1: extents of file {id} would leak");
     }

@@ -76,7 +76,7 @@ impl Entry {
 #[derive(Clone, Debug)]
 pub(crate) struct Group {
     pub number: u64,
-    version: u64,
+    pub version: u64,
     pub entries: Vec<Entry>,
     /// Some are sound in too few failure groups. Those are [`Entry::LOST`].
     pub is_in_doubt: bool,

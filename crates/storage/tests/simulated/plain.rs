@@ -140,7 +140,7 @@ fn copies_of_sums(cluster: &Cluster) -> Vec<(u16, u64)> {
         let mut blocks = drive.used_blocks().into_iter();
         blocks.find(|at| drive.peek(at + 4, 4) == b"sum2"[..]).map(|at| (disk, at))
     };
-    (1..=4).filter_map(on_disk).collect()
+    (1..=cluster.shape.disks).filter_map(on_disk).collect()
 }
 
 #[test]
@@ -183,17 +183,52 @@ fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_ret
 
 /// A disk that drops the first writes of a block shows zeros, and so cannot be told from one that has rotted.
 #[test]
-#[should_panic(expected = "the file has lost a block")]
-fn known_issue_a_plain_file_on_three_seats_outlasts_dropped_checksums_while_one_is_away() {
-    simulate(0..2, |world| async move {
-        let (cluster, file) = on_one_pair(&world).await;
-        let (_, sums) = blocks_of_file(&cluster.drive(3));
-        while_away(&cluster, 2, async {
-            file.write(0, sealed_block(2), Priority::Read).await.unwrap();
-            cluster.drive(3).poke(sums, &[0; BLOCK_SIZE]);
+fn a_plain_file_on_three_seats_outlasts_dropped_checksums_while_one_is_away() {
+    simulate(0..12, |world| async move {
+        let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 3 * BLOCK, Options::plain()).await.unwrap();
+        file.write(0, block_of(1).repeat(3).into(), Priority::Read).await.unwrap();
+        let (away, liar) =
+            [(2, 3), (3, 2), (1, 2), (1, 3), (2, 1), (3, 1)][world.seed() as usize % 6];
+        let (_, sums) = copies_of_sums(&cluster)[usize::from(liar) - 1];
+        while_away(&cluster, away, async {
+            write_block(&file, 0, 2).await;
+            cluster.drive(liar).poke(sums, &[0; BLOCK_SIZE]);
         })
         .await;
-        assert!(first_block(&file).await == Ok(sealed_block(2)), "the file has lost a block");
+        if world.seed() / 6 % 2 == 1 {
+            cluster.stop_everything();
+            world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        }
+        let file = cluster.file(2, "file").await;
+        assert!(first_block(&file).await == Ok(block_of(2)), "the file has lost a block");
+        write_block(&file, 2, 3).await;
+        assert!(read_all(&file).await == [2, 1, 3].map(block_of).concat());
+        assert_sound(&cluster).await;
+    });
+}
+
+/// The disks look as they do above, but the zeros are rot, and the lone copy has dropped the last write.
+#[test]
+fn a_lone_copy_of_checksums_that_lacks_a_write_is_never_believed() {
+    simulate(0..4, |world| async move {
+        let (cluster, file) = on_one_pair(&world).await;
+        let (liar, sums) = (cluster.drive(3), copies_of_sums(&cluster));
+        let places = <[u64; 2]>::from(blocks_of_file(&liar));
+        let write = async |value| file.write(0, sealed_block(value), Priority::Read).await.unwrap();
+        while_away(&cluster, 2, write(2)).await;
+        let old = places.map(|at| liar.peek(at, BLOCK_SIZE));
+        let drop_a_write = async {
+            write(3).await;
+            places.iter().zip(old).for_each(|(at, block)| liar.poke(*at, &block));
+            sums[..2].iter().for_each(|&(disk, at)| cluster.drive(disk).poke(at, &[0; BLOCK_SIZE]));
+        };
+        match world.seed() % 2 {
+            0 => while_away(&cluster, 2, drop_a_write).await,
+            _ => drop_a_write.await,
+        }
+        assert!(matches!(first_block(&file).await, Err(Error::Rotten { .. })));
     });
 }
 

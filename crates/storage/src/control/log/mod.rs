@@ -80,7 +80,7 @@ impl Log {
             let whole = [frames, frame::filler(node.root.salt, checkpoint)].concat();
             log.write(checkpoint.half(), 0, whole.into()).await?;
         }
-        log.checkpoint(codec::encode(catalog.contents())).await?;
+        log.checkpoint(catalog.contents().encode()).await?;
         Ok((log, catalog))
     }
 

@@ -14,7 +14,7 @@ use conclave_types::{BLOCK_SIZE, DiskId, Epoch, codec};
 use futures::future::try_join_all;
 
 use crate::Error;
-use crate::metadata::catalog::{Catalog, Record};
+use crate::metadata::catalog::{Catalog, Contents, Record};
 use crate::metadata::frame::{CheckpointId, Header};
 use crate::metadata::layout::Halves;
 use crate::metadata::map::Sequence;
@@ -153,7 +153,10 @@ impl Half<'_> {
                 break Some(header);
             };
             match &mut catalog {
-                None => catalog = Some(Catalog::new(self.halves.extent_size, decode(&payload)?)?),
+                None => {
+                    let contents = Contents::decode(&payload).map_err(damaged)?;
+                    catalog = Some(Catalog::new(self.halves.extent_size, contents)?);
+                }
                 Some(catalog) => replay(catalog, &payload)?,
             }
             frames.extend_from_slice(&header.encode(self.node.root.salt, &payload));
@@ -190,7 +193,7 @@ impl Half<'_> {
 }
 
 fn replay(catalog: &mut Catalog, payload: &[u8]) -> Result<(), Error> {
-    let (after, records): (Sequence, Vec<Record>) = decode(payload)?;
+    let (after, records): (Sequence, Vec<Record>) = codec::decode(payload).map_err(damaged)?;
     if after != catalog.contents().sequence {
         return Err(Error::Damaged(format!("the log is out of order at record {after}")));
     }
@@ -198,6 +201,6 @@ fn replay(catalog: &mut Catalog, payload: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-fn decode<'a, T: serde::Deserialize<'a>>(payload: &'a [u8]) -> Result<T, Error> {
-    codec::decode(payload).map_err(|error| Error::Damaged(error.to_string()))
+fn damaged(error: codec::Malformed) -> Error {
+    Error::Damaged(error.to_string())
 }
