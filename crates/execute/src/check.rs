@@ -13,7 +13,7 @@ use std::time::Duration;
 use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Path, Table, encode_columns};
 use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_transaction::{Cursor, Error, KEY_LENGTH_MAX, Transaction, TreeId};
-use conclave_value::{Context, Result, Value};
+use conclave_value::{Context, Result, SqlState, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Engine;
@@ -153,6 +153,12 @@ pub async fn check(engine: &Engine) -> Flow<Vec<String>> {
         problems.extend(loop {
             match check_table(engine, table.oid).await {
                 Err(Stop::Retry(Retry::Conflict)) if attempts.next().is_some() => {}
+                Err(Stop::Error(error)) if error.state == SqlState::DATA_CORRUPTED => {
+                    break vec![format!(
+                        "table {} cannot be read in full: {}",
+                        table.name, error.message
+                    )];
+                }
                 other => break other?,
             }
         });

@@ -44,9 +44,24 @@ impl CheckReport {
         self.sound &= repaired;
         self.problems.push(Problem { layer: layer.to_owned(), description, repaired });
     }
+
+    /// Damage that has been found may keep a layer from being read. That is one more problem, and no reason to stop.
+    fn unless_damaged<T, E: Display>(
+        &mut self,
+        (layer, repair): (&str, bool),
+        outcome: Result<T, E>,
+    ) -> Result<Option<T>, Error> {
+        match outcome {
+            Err(error) if !self.sound => {
+                self.note(layer, format!("not all {layer} could be checked: {error}"), false);
+                Ok(None)
+            }
+            outcome => outcome.map(Some).map_err(unfinished(layer, repair)),
+        }
+    }
 }
 
-/// Trees, runs and tables are checked only if what they are read through is sound.
+/// Every layer is checked, whatever those beneath it have lost.
 pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Error> {
     let mut report = CheckReport { sound: true, ..CheckReport::default() };
     let started = stack.runtime.now();
@@ -73,21 +88,16 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
 
     done("pages");
 
-    if report.sound {
-        let forest = stack.forest.check_all().await.map_err(unfinished("trees", repair))?;
-        (report.trees, report.entries) = (forest.trees, forest.entries);
-        forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
-        done("trees");
-        if report.sound {
-            check_runs(stack, repair, forest.marks, &mut report).await?;
-            done("runs");
-        }
-    }
-    if report.sound {
-        let problems = stack.engine.check().await.map_err(unfinished("tables", repair))?;
-        problems.into_iter().for_each(|problem| report.note("tables", problem, false));
-        done("tables");
-    }
+    let forest = stack.forest.check_all().await;
+    let forest = report.unless_damaged(("trees", repair), forest)?.unwrap_or_default();
+    (report.trees, report.entries) = (forest.trees, forest.entries);
+    forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));
+    done("trees");
+    check_runs(stack, repair, forest.marks, &mut report).await?;
+    done("runs");
+    let problems = report.unless_damaged(("tables", repair), stack.engine.check().await)?;
+    problems.into_iter().flatten().for_each(|problem| report.note("tables", problem, false));
+    done("tables");
     stack.runtime.probe("check: the logs are next");
     check_redo(stack, repair, &mut report).await?;
     report.unchecked_disks.extend(stack.group.disks_left_out_since(&outset).await?);
@@ -104,11 +114,12 @@ async fn check_runs(
 ) -> Result<(), Error> {
     for (tree, marks) in marks {
         let problem = stack.compactor.check_marks(tree, marks).await;
-        if let Some(problem) = problem.map_err(unfinished("runs", repair))? {
+        if let Some(problem) = report.unless_damaged(("runs", repair), problem)?.flatten() {
             report.note("runs", problem, false);
         }
     }
-    let runs = stack.compactor.check(repair).await.map_err(unfinished("runs", repair))?;
+    let runs = stack.compactor.check(repair).await;
+    let runs = report.unless_damaged(("runs", repair), runs)?.unwrap_or_default();
     (report.runs, report.run_bytes, report.unlisted_runs) = (runs.runs, runs.bytes, runs.unlisted);
     report.entries += runs.entries;
     runs.problems.into_iter().for_each(|it| report.note("runs", it.description, it.is_repaired));

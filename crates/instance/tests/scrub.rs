@@ -191,6 +191,33 @@ fn what_nothing_can_repair_is_reported_and_never_guessed() {
 }
 
 #[test]
+fn a_check_goes_on_to_every_layer_beside_a_loss_and_names_the_tree_of_a_lost_page() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        copies_of(&cluster, "plain", 0).await.iter().for_each(|(drive, at)| drive.corrupt(*at));
+        let report = attach(&cluster).await.check(true).await.unwrap();
+        assert!(!report.sound && report.entries >= 60, "{report:?}");
+
+        let stack = cluster.stack(2).unwrap();
+        let checkpoint = async move { stack.pages.checkpoint().await.unwrap() };
+        cluster.stack(2).unwrap().runtime.spawn_owned(checkpoint).await.unwrap();
+        let mut leaves = Vec::new();
+        for page in 0..report.pages {
+            let has_row = |(drive, at): &(Drive, u64)| {
+                drive.peek(*at, BLOCK_SIZE).windows(900).any(|it| it == [30; 900])
+            };
+            leaves.extend(copies_of(&cluster, DATA_FILE, page).await.into_iter().filter(has_row));
+        }
+        cluster.nodes().iter().for_each(Process::kill);
+        leaves.iter().for_each(|(drive, at)| drive.corrupt(*at));
+        revive(&cluster).await;
+        let after = attach(&cluster).await.check(true).await.unwrap();
+        let tree = format!("tree {} is damaged", TreeId::ROOT);
+        assert!(after.problems.iter().any(|it| it.description.contains(&tree)), "{after:?}");
+    });
+}
+
+#[test]
 fn a_pass_keeps_to_its_rate_and_goes_on_after_deaths_and_restarts() {
     const RATE: u64 = 64 << 10;
     let coverage = simulate(0..6, |world| async move {

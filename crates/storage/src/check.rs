@@ -50,6 +50,7 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
     let files = node.list(false).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
         let file = File::from_id(node, map.id).await?;
+        file.refresh_sums().await?;
         let file = &file;
         let check = |index| async move {
             Ok::<_, Error>((check_extent(node, file, map, index, repair).await?, index))
@@ -80,7 +81,7 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
 /// What the copies of one extent of a plain file were found to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
-    /// Never written, and so not read.
+    /// Zeros by the word of its disks and of its checksums, and so not read.
     Hole,
     Equal,
     Repaired,
@@ -95,13 +96,18 @@ pub(crate) async fn check_extent(
     index: u64,
     repair: bool,
 ) -> Result<Extent, Error> {
-    if index >= map.extents.len() || node.disks.is_hole(&map.extents.mirrors(index)).await? {
+    let extent_size = node.root.extent_size;
+    let bytes = index * extent_size..(index + 1) * extent_size;
+    // A device may have discarded what was written, so its word alone is not enough.
+    if index >= map.extents.len()
+        || node.disks.is_hole(&map.extents.mirrors(index)).await?
+            && file.has_sound_sums_of_zeros(bytes.clone()).await?
+    {
         return Ok(Extent::Hole);
     }
-    let extent_size = node.root.extent_size;
     let step = extent_size.min(TRANSFER_MAX as u64);
     let mut found = Extent::Equal;
-    for start in (index * extent_size..(index + 1) * extent_size).step_by(step as usize) {
+    for start in bytes.step_by(step as usize) {
         found = found.max(file.check(start..start + step, repair).await?);
     }
     Ok(found)

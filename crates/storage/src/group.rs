@@ -265,6 +265,7 @@ impl DiskGroup {
         let Some(map) = file.access().await.map(|access| access.map) else {
             return Ok(Extent::Hole);
         };
+        file.refresh_sums().await?;
         check::check_extent(&self.node, &file, &map, index, true).await
     }
 

@@ -177,14 +177,20 @@ impl Forest {
     }
 
     async fn check_tree(&self, tree: TreeId, seen: &Arc<PageSet>) -> Result<TreeReport> {
-        let root = self.borrow_page(self.root_of(tree)).await?;
+        let describe = |lost: Error| format!("tree {tree} is damaged: {lost}");
+        let root = match self.borrow_page(self.root_of(tree)).await {
+            Err(lost @ Error::Pages(conclave_pages::Error::Corrupt(_))) => {
+                return Ok(TreeReport { problems: vec![describe(lost)], ..TreeReport::default() });
+            }
+            root => root?,
+        };
         let level = Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?.level();
         let report = TreeReport { levels: level + 1, ..TreeReport::default() };
         let mut walk = Walk { forest: self.clone(), tree, seen: seen.clone(), report };
         match walk.check_range(level, None).await {
             Err(Error::Damaged(problem)) => walk.report.problems.push(problem),
             Err(lost @ Error::Pages(conclave_pages::Error::Corrupt(_))) => {
-                walk.report.problems.push(format!("tree {tree} is damaged: {lost}"));
+                walk.report.problems.push(describe(lost));
             }
             outcome => drop(outcome?),
         }

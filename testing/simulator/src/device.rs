@@ -409,6 +409,13 @@ impl Drive {
             .for_each(|(number, block)| medium.store(number, block));
     }
 
+    /// Makes a hole of the block at `offset`, as a device that discards it does.
+    pub fn punch(&self, offset: u64) {
+        let mut rest = self.snapshot();
+        rest.0.remove(&(offset / BLOCK_SIZE as u64));
+        self.restore(rest);
+    }
+
     /// Flips one bit of the block that holds `offset`.
     pub fn corrupt(&self, offset: u64) {
         tracing::info!("{:?} is corrupted at {offset}", self.path);

@@ -256,6 +256,28 @@ impl File {
         unstoppable(&self.node.runtime, look_again).await
     }
 
+    /// Learns which checksums other members have written.
+    pub(crate) async fn refresh_sums(&self) -> Result<(), Error> {
+        File::from_id(&self.node, self.cached.id.next()).await.map(drop)
+    }
+
+    /// Whether all `blocks` should be zeros, and no copy of their checksums needs mending. It may overlook what others have
+    /// written since [`Self::refresh_sums`].
+    pub(crate) async fn has_sound_sums_of_zeros(&self, blocks: Range<u64>) -> Result<bool, Error> {
+        let Some(map) = self.sums_file().await?.cached.map() else { return Ok(true) };
+        let Some(access) = self.access().await else { return Ok(true) };
+        let blocks = access.within(blocks);
+        let groups = groups_of(&blocks);
+        let covers = |gap: Range<u64>| gap.start <= groups.start && groups.end <= gap.end;
+        if blocks.is_empty() || map.tenure.first_unlabelled(&groups).is_some_and(covers) {
+            return Ok(true);
+        }
+        let sums = self.read_sums(&access, &blocks, Priority::Background).await?;
+        Ok(sums.0.iter().all(|group| !group.is_damaged)
+            && (blocks.start / BLOCK..blocks.end / BLOCK)
+                .all(|it| sums.entry(it) == Entry::default()))
+    }
+
     async fn is_sound(&self, blocks: &Range<u64>) -> Result<bool, Error> {
         let Some(access) = self.access().await else { return Ok(true) };
         let blocks = access.within(blocks.clone());
@@ -289,8 +311,8 @@ impl Turn<'_> {
         if blocks != bytes {
             let around = async |bytes: Range<u64>| {
                 let (skipped, length) = (bytes.start % BLOCK, bytes.end - bytes.start);
-                if length == 0 {
-                    return Ok(Bytes::new());
+                if length == 0 || bytes.start >= self.access.map.size {
+                    return Ok(vec![0; length as usize].into());
                 }
                 let block = self.file.contents(self.survey(blocks_of(&bytes)).await?)?;
                 Ok::<_, Error>(block.slice(skipped as usize..(skipped + length) as usize))

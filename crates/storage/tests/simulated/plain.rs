@@ -442,3 +442,43 @@ fn also_for_a_member_that_last_saw_the_block_unwritten() {
         assert!(first_block(&other).await.is_err(), "zeros are served");
     });
 }
+
+#[test]
+fn a_check_looks_at_the_checksums_of_a_hole() {
+    simulate(0..2, |world| async move {
+        let (cluster, file) = on_one_pair(&world).await;
+        let group = cluster.group(1).await;
+        let map = map_of(&group, "file").await.unwrap();
+        let punch = || {
+            for copy in map.extents().flatten() {
+                cluster.drive(copy.disk.0).punch(device_offset(&group, copy));
+            }
+        };
+        punch();
+        assert!(first_block(&file).await.is_err());
+        assert!(!group.check(true).await.unwrap().is_sound(), "the loss was overlooked");
+        assert_eq!(group.scrub_extent(&map, 0).await, Ok(conclave_storage::Extent::Unequal));
+
+        write_block(&file, 0, 0).await;
+        punch();
+        let (disk, at) = copies_of_sums(&cluster)[0];
+        cluster.drive(disk).poke(at + 100, b"rot");
+        assert_eq!(group.scrub_extent(&map, 0).await, Ok(conclave_storage::Extent::Repaired));
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn a_lost_last_block_can_be_written_again_although_the_file_ends_within_it() {
+    simulate(0..2, |world| async move {
+        let (cluster, file) = on_one_pair(&world).await;
+        let (group, contents) = (cluster.group(1).await, Bytes::from(vec![7; 900]));
+        group.truncate("file", 900).await.unwrap();
+        for copy in map_of(&group, "file").await.unwrap().extents().flatten() {
+            cluster.drive(copy.disk.0).poke(device_offset(&group, copy), b"rot");
+        }
+        assert!(file.write(0, contents.slice(..899), Priority::Read).await.is_err());
+        file.write(0, contents.clone(), Priority::Read).await.unwrap();
+        assert!(read_all(&file).await == contents);
+    });
+}
