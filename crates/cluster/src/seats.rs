@@ -50,13 +50,18 @@ impl View {
         };
         let seat = |stored: &StoredSeat| {
             let StoredSeat { disk, online, changed, moved } = *stored;
-            let group = if is_narrow { disk.0 } else { self.disks[&disk].failure_group };
+            let group = self.seat_group_of(disk);
             let zone = zone_of(&self.disks[&disk]);
             let zone_holds_data =
                 self.disks.values().any(|it| it.holds_data && zone_of(it) == zone);
             VoteSeat { disk, group, zone, zone_holds_data, online, changed, moved }
         };
         self.vote_seats.iter().map(seat).collect()
+    }
+
+    /// The [group](VoteSeat::group) with which `disk` counts among the seats.
+    pub fn seat_group_of(&self, disk: DiskId) -> u16 {
+        if self.are_seats_narrow() { disk.0 } else { self.disks[&disk].failure_group }
     }
 
     fn are_seats_narrow(&self) -> bool {

@@ -133,6 +133,29 @@ impl Quorum {
         }
     }
 
+    /// The seat that has moved last, if that was after `then`, and if its former disk may speak for it from
+    /// `former_group`. It may not if another seat is in that group, since one liar would have both.
+    pub(crate) fn last_moved_since(&self, then: Seating, former_group: u16) -> Option<usize> {
+        let (index, last) = self.seats.iter().enumerate().max_by_key(|(_, seat)| seat.moved)?;
+        let alike = self.those(|seat| seat.moved == last.moved || seat.group == former_group);
+        (alike == 1 << index && last.moved > then.epoch && then.seats == self.seating().seats)
+            .then_some(index)
+    }
+
+    /// The seats that one epoch after `then` has added, and that have had no other disk. One move alone dates only one seat,
+    /// or else also some of the old ones.
+    pub(crate) fn added_since(&self, then: Seating) -> SeatSet {
+        let added = seat_set((0..self.seats.len()).map(|index| index >= then.seats.into()));
+        let last = self.seats[self.seats.len() - 1].moved;
+        let came_together =
+            added.count_ones() > 1 && self.those(|seat| seat.moved == last) == added;
+        if came_together && last > then.epoch && u32::from(then.seats) >= COPIES {
+            added
+        } else {
+            0
+        }
+    }
+
     /// Whether these seats are a [`Minority`](conclave_cluster::Minority) that has been opened since `then`. The operator
     /// has given up what only the others had, so each of these is believed, unless it may have been away.
     fn is_minority_of(&self, then: Seating) -> bool {

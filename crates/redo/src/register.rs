@@ -102,12 +102,13 @@ impl Ring {
         }
         let newest =
             blocks().filter_map(|it| self.decode::<R>(it)).max_by_key(|it| it.label().order);
-        let denies = |copy: &Option<Bytes>| {
-            let both = copy.as_ref().zip(newest.as_ref());
-            both.is_some_and(|(copy, newest)| self.format.has_sector_up_to(copy, newest.label()))
-        };
-        let deny = seat_set(copies.iter().map(denies));
+        let label = newest.as_ref().map(R::label);
+        let denies = |copy: &Bytes| label.is_some_and(|it| self.format.has_sector_up_to(copy, it));
         let since = newest.as_ref().map_or(since, |it| since.max(it.version().seating));
+        let deny = seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies)))
+            | self
+                .denials_of_new_seats((&quorum, since), (R::places(), R::places()), denies)
+                .await?;
         let is_certain = newest.is_some()
             && (!quorum.may_have_reached_all(deny, since)
                 || self.runtime.planted(Bug::DirectoryFromOneDisk));

@@ -12,21 +12,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::VoteSeat;
 use conclave_runtime::Runtime;
-use conclave_storage::{DiskGroup, File, Options, Priority};
+use conclave_storage::{DiskGroup, File, Options, Priority, is_untouched};
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
 use futures::future::try_join_all;
 
 use crate::Error;
 use crate::block::{Format, Label};
 use crate::directory::Directory;
-use crate::quorum::Quorum;
+use crate::quorum::{Quorum, SeatSet, Seating};
 use crate::register::CutMark;
 
 const NAME_PREFIX: &str = "db/redo-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// The directory and the cut mark, twice each, and the reach.
-pub(crate) const LEADING_BLOCKS: u64 = 5;
+pub(crate) const LEADING_BLOCKS: u64 = conclave_storage::RING_HEAD_BLOCKS;
 const FEWEST_BLOCKS: u64 = 17;
 
 /// Each seat has its own; see `ahead`.
@@ -185,7 +185,7 @@ impl Ring {
     }
 
     /// The copies on the disks that have no seat, which are kept until the log is whole without them. They can have a
-    /// block, but deny none. Call it after reading the seats, so that one which moves in between is not left out.
+    /// block, but deny none alone. Call it after reading the seats, so that one which moves in between is not left out.
     pub(crate) async fn read_unseated(
         &self,
         places: Places,
@@ -193,6 +193,30 @@ impl Ring {
     ) -> Result<Vec<Option<Bytes>>, Error> {
         let read = |disk| self.read(disk, places.clone(), priority);
         try_join_all(self.file.unseated_disks()?.into_iter().map(read)).await
+    }
+
+    /// The seats of `quorum` that have moved or been added `since`, and all of whose disks deny a write to some `places`. A new
+    /// one does if it has yet to be written at the `first` places, where any such write begins. An old one does if its copy `denies` it.
+    pub(crate) async fn denials_of_new_seats(
+        &self,
+        (quorum, since): (&Quorum, Seating),
+        (first, places): (Places, Places),
+        denies: impl Fn(&Bytes) -> bool,
+    ) -> Result<SeatSet, Error> {
+        let (view, mut so_far) = (self.group.view()?, quorum.added_since(since));
+        if let [former] = self.file.unseated_disks()?[..]
+            && view.disks.contains_key(&former)
+            && let Some(index) = quorum.last_moved_since(since, view.seat_group_of(former))
+        {
+            let old = self.read(former, places, Priority::Redo).await?;
+            so_far |= SeatSet::from(old.as_ref().is_some_and(denies)) << index;
+        }
+        let mut deny = 0;
+        for (index, seat) in quorum.seats.iter().enumerate().filter(|it| so_far >> it.0 & 1 == 1) {
+            let new = self.read(seat.disk, first.clone(), Priority::Redo).await?;
+            deny |= SeatSet::from(new.is_some_and(|it| is_untouched(&it))) << index;
+        }
+        Ok(if self.quorum()?.seats == quorum.seats { deny } else { 0 })
     }
 
     /// Writes one copy durably. Returns false, and perhaps does not, if the seat changes first.

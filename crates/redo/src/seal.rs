@@ -16,7 +16,7 @@ use crate::Error;
 use crate::block::{Label, Testimony};
 use crate::directory::Sealed;
 use crate::frame::{Boundary, Frame};
-use crate::quorum::{Quorum, SeatSet, seat_set};
+use crate::quorum::{Quorum, SeatSet, Seating, seat_set};
 use crate::register::{Cut, CutMark};
 use crate::ring::{Places, REACH, Ring, block_at};
 
@@ -148,7 +148,8 @@ impl Search<'_> {
                 .damage(format!("block {next} was durable, and is now on no copy")));
         }
         let deny = beyond.blocks.first().map_or(0, |hole| hole.deny)
-            | self.short_of(next, &beyond.quorum).await?;
+            | self.short_of(next, &beyond.quorum).await?
+            | self.denials_of_new_seats(next, (&beyond.quorum, seating)).await?;
         if beyond.quorum.may_have_been_durable(deny, seating) || end.lsn < self.cut.position {
             self.ring.runtime.probe("redo: too few deny the block after a log's end");
             let flaw = format!("block {next} may have been acknowledged, and no vote disk has it");
@@ -174,6 +175,21 @@ impl Search<'_> {
             now.seats == quorum.seats && self.ring.format.has_sector_up_to(copy, label)
         };
         Ok(seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies))))
+    }
+
+    /// No disk is sent a block before its reach is written.
+    async fn denials_of_new_seats(
+        &self,
+        number: u64,
+        seats: (&Quorum, Seating),
+    ) -> Result<SeatSet, Error> {
+        let (ring, place) = (self.ring, Places::Log(number..number + 1));
+        let (block, reach) =
+            (Label::of_log(self.member, number), Label::of_reach(self.member.incarnation, number));
+        let by_place = |copy: &Bytes| ring.format.testimony(copy, block) == Testimony::Denies;
+        let by_reach = |copy: &Bytes| ring.format.has_sector_up_to(copy, reach);
+        Ok(ring.denials_of_new_seats(seats, (REACH, place), by_place).await?
+            | ring.denials_of_new_seats(seats, (REACH, REACH), by_reach).await?)
     }
 
     /// Gives each online seat those of the blocks that it lacks.

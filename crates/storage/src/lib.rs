@@ -57,7 +57,8 @@
 //!     It also lists what a resync overwrites, which may undo a write that races with it.
 //! 12. **Only its owner writes a ring.** No resync, move or check copies a block of one. A vote that moves arrives with
 //!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::seats`).
-//!     The old disk keeps its rings until they are whole on the new seats too.
+//!     The old disk keeps its rings until they are whole on the new seats too. The new one can show that it has taken no write of a ring yet
+//!     ([`is_untouched`]), so between them the two can speak for the seat.
 //! 13. **No timer gives up the last copy of anything.** A disk that stays away loses its vote, and later its copies, but only
 //!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
 //! 14. **If there are zones, every new pair spans two.** Copies never leave a zone that is away as a whole. Its votes do,
@@ -97,7 +98,8 @@ mod settings;
 pub mod testing;
 
 pub use blocks::{
-    BlockFormat, MISSED, invert_checksum, is_set_aside, is_stray, write_once_checksum,
+    BlockFormat, MISSED, RING_HEAD_BLOCKS, invert_checksum, is_set_aside, is_stray, is_untouched,
+    write_once_checksum,
 };
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::{Priority, WHOLE_BATCH_BLOCKS};

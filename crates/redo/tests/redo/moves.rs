@@ -79,18 +79,57 @@ fn nor_does_one_that_dies_as_two_hosts_become_three() {
     }
 }
 
-/// The new seat is blank, and what the old one denies does not count.
 #[test]
-#[should_panic(expected = "the outcome is Stops")]
-fn known_issue_a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
-    simulate(0..1, |world| async move {
+fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
+    simulate(0..8, |world| async move {
         let scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
+        // The seat first moves to another disk, and then the three become five.
         kill_the_writer_at_the_move(&scene);
+        let mut writer = (world.seed() / 2 % 2 == 1).then(|| scene.cluster.node(2));
+        world.observe(move |_, Published { view, .. }| {
+            writer
+                .take_if(|_| !view.has_online_seat(DiskId(2)))
+                .inspect(|writer| writer.cut_power());
+        });
         scene.order_move(2, 11).await;
         world.until(PATIENCE, || !scene.cluster.node(2).is_alive()).await;
-        scene.bring_back(&[3]).await;
+        scene.kill_writer().await;
+        if world.seed() % 2 == 0 {
+            scene.bring_back(&[3]).await;
+        }
         scene.expect(Outcome::Whole).await;
+    });
+}
+
+/// The one seat that stays drops a commit, and the copy on the seat that moves rots: on its old disk, or on its new one.
+#[test]
+fn a_moved_seat_denies_nothing_that_either_of_its_disks_may_have_had() {
+    simulate(0..8, |world| async move {
+        let (mut scene, is_late) = (Scene::set(&world, 3).await, world.seed() % 2 == 1);
+        scene.stop(&[3]).await;
+        let moment =
+            if is_late { "storage: step seat moved" } else { "storage: a seat is about to move" };
+        let mut to_pause = Some(scene.cluster.node(1));
+        world.observe(move |_, Probe(name)| {
+            to_pause.take_if(|_| *name == moment).inspect(|control| control.pause());
+        });
+        scene.order_move(2, 11).await;
+        while scene.disks().len() == 3 {
+            scene.look_up_ring().await;
+        }
+        world.until(PATIENCE, || world.probe_count(moment) > 0).await;
+        let holder = scene.seats().await[1].disk.0;
+        assert_eq!(holder != 2, is_late);
+        let last = scene.commit(b"a payment").await;
+        scene.cluster.node(2).pause();
+        scene.drop_write(1, last);
+        scene.poke(holder, last, &GARBAGE);
+        scene.cluster.node(1).resume();
+        world.sleep(SECOND / 2).await;
+        scene.kill_writer().await;
+        scene.bring_back(&[3]).await;
+        scene.expect(Outcome::Stops).await;
     });
 }
 

@@ -65,6 +65,10 @@ impl Control {
             }
             None => self.zero(runs).await?,
         }
+        if file.is_ring() && file.size == 0 && has_grown {
+            let seated = node.disks.view()?.vote_disks().collect();
+            self.mark_untouched(&extents.data, &(&extents.data.disks() - &seated)).await?;
+        }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
         if has_grown || file.options.kind == Kind::Plain && size > file.size {
             extents.zeroing.stamp = node.stamps.raise().await?;

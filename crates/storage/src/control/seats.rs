@@ -8,16 +8,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_cluster::{Change, ProposeError, View};
+use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::DiskId;
+use conclave_types::{BLOCK_SIZE, DiskId, Level};
 
 use super::rebalance::Halt;
 use super::{Control, Log};
+use crate::blocks::{RING_HEAD_BLOCKS, UNTOUCHED};
 use crate::metadata::catalog::Record;
 use crate::metadata::layout::Halves;
 use crate::metadata::map::ExtentMap;
+use crate::mirror::{Payload, Span};
 use crate::protocol::MemberRequest;
-use crate::{Error, FileMap, Obstacle, Placement};
+use crate::register::span_of;
+use crate::{Error, FileMap, Mirrors, Obstacle, Placement};
 
 impl Control {
     /// Sees to it that the catalog may grow by `bytes`. The caller must hold `changing`, and have no
@@ -91,10 +95,34 @@ impl Control {
         node.stamps.raise().await?;
         node.runtime.probe("storage: step seat filled");
         self.require_whole_logs(view).await?;
+        if let Some(disk) = witness_to_await(&*node.disks.catch_up().await?, &votes) {
+            return Err(Obstacle::Away(disk).into());
+        }
         node.runtime.probe("storage: a seat is about to move");
         self.propose(Change::SetVoteDisks(votes)).await?;
         node.runtime.probe("storage: step seat moved");
         Ok(true)
+    }
+
+    /// Marks the head of a ring on these disks, before any member knows of its copies there.
+    pub(super) async fn mark_untouched(
+        &self,
+        ring: &ExtentMap,
+        newcomers: &BTreeSet<DiskId>,
+    ) -> Result<(), Error> {
+        let (disks, extent_size) = (&self.node.disks, self.node.root.extent_size);
+        if disks.view()?.level < Level::V0_5 {
+            return Ok(());
+        }
+        let head = (RING_HEAD_BLOCKS * BLOCK_SIZE as u64).min(ring.len() * extent_size);
+        let mut puts = Vec::new();
+        for (index, bytes) in Span::cut(0..head, extent_size) {
+            let span = Span { mirrors: ring.mirrors(index), shadows: Mirrors::new(), bytes };
+            let marks = UNTOUCHED.repeat(span.len() / UNTOUCHED.len());
+            puts.extend(disks.puts(&span, Payload::Data(marks.into())));
+        }
+        puts.retain(|put| newcomers.contains(&put.disk));
+        disks.write(&puts, Priority::Read).await
     }
 
     async fn require_whole_logs(&self, view: &View) -> Result<(), Halt> {
@@ -133,6 +161,9 @@ impl Control {
         let Some(file) = files.first() else { return Ok(false) };
         let extents = replan(&file.extents)?;
         self.zero(extents.runs_beyond(&file.extents)).await?;
+        if file.is_ring() {
+            self.mark_untouched(&extents, &(holders - &file.extents.disks())).await?;
+        }
         // No resync would make up for zeros that a ring has missed.
         let (now, old) = (self.node.disks.view()?, file.extents.disks());
         let has_left = |disk: &&DiskId| now.disks[disk].since != view.disks[disk].since;
@@ -145,6 +176,18 @@ impl Control {
         self.finish_move().await?;
         Ok(true)
     }
+}
+
+/// A seat that is away, and without which a log could not be ended whose writer dies as the seats become `votes`.
+/// From level 5 on new seats can deny a block at once, unless the others come to count in other groups. Lost ones never can.
+fn witness_to_await(view: &View, votes: &BTreeSet<DiskId>) -> Option<DiskId> {
+    let seats = view.seats();
+    let groups = span_of(seats.iter().map(|seat| view.disks[&seat.disk].failure_group));
+    let is_rescue =
+        seats.len() < 3 || seats.iter().any(|it| !it.online && !votes.contains(&it.disk));
+    let lacks_denials =
+        votes.len() < seats.len() || groups < 3 || groups == 3 && view.level < Level::V0_5;
+    seats.iter().find(|seat| !seat.online && lacks_denials && !is_rescue).map(|seat| seat.disk)
 }
 
 /// Seats move one at a time, those that are away first.

@@ -179,9 +179,13 @@ fn a_read_does_not_wait_for_one_vote_disk_that_stands_still() {
     });
 }
 
+const UNTOUCHED: u64 = u64::MAX;
+
 async fn seat_of(ring: &File, disk: u16) -> Option<u64> {
     let block = ring.read_seat(DiskId(disk), 0, BLOCK_SIZE, Priority::Redo).await.unwrap();
-    block.map(|block| value_of(&block))
+    block.map(
+        |block| if conclave_storage::is_untouched(&block) { UNTOUCHED } else { value_of(&block) },
+    )
 }
 
 /// Stands in for the owners of the rings.
@@ -215,7 +219,9 @@ fn a_new_seat_has_blank_rings_although_its_disk_was_away_for_the_zeros() {
         until_state(&cluster, 11, DiskState::Offline, PATIENCE).await;
         cluster.disk(11).revive();
         world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
-        assert_eq!(seat_of(&ring, 11).await, Some(0));
+        assert_eq!(seat_of(&ring, 11).await, Some(UNTOUCHED));
+        let rest = ring.read_seat(DiskId(11), 5 * BLOCK, 3 * BLOCK_SIZE, Priority::Redo).await;
+        assert!(rest == Ok(Some(block_of(0).repeat(3).into())));
     });
 }
 
@@ -255,7 +261,7 @@ fn no_resync_move_or_check_copies_a_block_of_a_ring() {
         cluster.start_disk(11);
         cluster.carry_out(&replace(2, 11)).await;
         assert!(group.check(true).await.unwrap().is_sound());
-        for (disk, expected) in [(1, Some(0)), (2, None), (3, Some(3)), (11, Some(0))] {
+        for (disk, expected) in [(1, Some(0)), (2, None), (3, Some(3)), (11, Some(UNTOUCHED))] {
             assert_eq!(seat_of(&ring, disk).await, expected, "disk {disk}");
         }
         // The register has come along to both.
