@@ -72,7 +72,12 @@ pub(crate) struct Bequests(Mutex<BTreeMap<(Member, DiskId), Bequest>>);
 
 impl Bequests {
     pub fn receive(&self, from: Member, disk: DiskId, bequest: Bequest) {
-        self.0.lock().insert((from, disk), bequest);
+        let (mut all, age) =
+            (self.0.lock(), |it: &Bequest| (it.members_since, it.made_in.is_none(), it.made_in));
+        // The wills of two views in a row are sent by different tasks, and may overtake each other.
+        if all.get(&(from, disk)).is_none_or(|known| age(known) <= age(&bequest)) {
+            all.insert((from, disk), bequest);
+        }
     }
 
     /// What those who left between two views say of `disk`, if that accounts for all their writes.
