@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
@@ -19,7 +20,13 @@ use crate::metadata::map::{FileId, Location, Mirrors};
 use crate::metadata::sums;
 use crate::mirror::{Blocks, ChunkMask, Span, Verifier};
 use crate::node::Node;
-use crate::{Error, File, FileMap};
+use crate::{BlockFormat, Error, File, FileMap};
+
+/// Before level 5 such files have no format, although they hold what nothing else has. So only their owner can say
+/// that the online copy is whole, and until it does nothing of theirs is overwritten.
+const OPAQUE_SPOOL_PREFIX: &str = "db/stream/spool-";
+/// The owner may itself be waiting for the disk. What is then left unequal is the scrub's to mend.
+const OWNER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A disk, and the epoch in which it began to be resynced.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -134,13 +141,26 @@ impl Node {
         let foreign_from = if is_foreign { 0 } else { u64::MAX };
         // Marks vouch for tables, and always take two groups.
         let liar = liar.filter(|_| sums::is_hidden(&access.map));
-        let copy = |bytes: Range<u64>| async move {
+        let copy = |bytes: Range<u64>, spares_contents| async move {
             let verifier = file.verifier(access, (patch.index, &bytes), priority).await?;
-            let verifier = Verifier { foreign_from, liar, missed, ..verifier };
+            let verifier = Verifier { foreign_from, liar, missed, spares_contents, ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             self.disks.copy_to(disk, (&span, &verifier), blocks, announce, priority).await
         };
-        let outcomes = join_all(self.disks.grain.pieces(patch.chunks).into_iter().map(copy)).await;
-        outcomes.into_iter().try_fold(true, |all, one| Ok(all & one?))
+        let copy_all = |spares_contents| async move {
+            let pieces = self.disks.grain.pieces(patch.chunks).into_iter();
+            let outcomes = join_all(pieces.map(|bytes| copy(bytes, spares_contents))).await;
+            outcomes.into_iter().try_fold(true, |all, one| Ok::<_, Error>(all & one?))
+        };
+        if access.map.options.format == BlockFormat::Opaque
+            && access.map.name.starts_with(OPAQUE_SPOOL_PREFIX)
+        {
+            let (is_done, start) = (copy_all(true).await?, patch.index * self.root.extent_size);
+            let word = self.ask_owner(access.map.clone(), start..start + self.root.extent_size);
+            if !is_done || self.runtime.timeout(OWNER_PATIENCE, word).await != Ok(Some(true)) {
+                return Ok(is_done);
+            }
+        }
+        copy_all(false).await
     }
 }

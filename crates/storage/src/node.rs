@@ -154,6 +154,12 @@ impl Node {
             && !awaits_a_log()
     }
 
+    /// Whether the online copies of some `bytes` are whole. `None` if there is nobody to ask.
+    pub async fn ask_owner(&self, file: Arc<FileMap>, bytes: Range<u64>) -> Option<bool> {
+        let answer = self.voucher.lock().as_ref().map(|hook| hook(file, bytes));
+        OptionFuture::from(answer).await
+    }
+
     pub fn open_request(&self) -> OpenRequest<'_> {
         let mut requests = self.requests.lock();
         requests.issued += 1;

@@ -10,7 +10,6 @@ use conclave_cluster::View;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, DiskId};
-use futures::future::OptionFuture;
 
 use super::Control;
 use crate::headroom::leave_headroom;
@@ -236,7 +235,6 @@ impl Control {
         if !has_an_owner {
             return Ok(true);
         }
-        let answer = node.voucher.lock().as_ref().map(|hook| hook(map, bytes));
-        Ok(OptionFuture::from(answer).await.unwrap_or(is_opaque))
+        Ok(node.ask_owner(map, bytes).await.unwrap_or(is_opaque))
     }
 }

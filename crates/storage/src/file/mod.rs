@@ -373,6 +373,7 @@ impl File {
             foreign_from: u64::MAX,
             missed: None,
             liar: None,
+            spares_contents: false,
             register: Register::of(&access.map, self.node.root.salt),
         })
     }

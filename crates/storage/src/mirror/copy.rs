@@ -17,7 +17,7 @@ use crate::blocks::{
     MISSED, Quality, UNREADABLE, invert_checksum, is_same_write, is_stray, to_stray,
 };
 use crate::metadata::sums::Sums;
-use crate::register::{Answers, Register};
+use crate::register::{Answers, Register, SECTOR_BYTES};
 use crate::{BlockFormat, Copies, Error, Location};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -39,6 +39,8 @@ pub(crate) struct Verifier<'a> {
     pub missed: Option<&'a Blocks>,
     /// The failure group of the disk that is being resynced, if it is taken for the one that lies.
     pub liar: Option<u16>,
+    /// For opaque blocks that are written once: the disk is given only the sectors that it lacks.
+    pub spares_contents: bool,
     pub register: Option<Register<'a>>,
 }
 
@@ -81,6 +83,14 @@ impl Verifier<'_> {
             return found.into();
         }
         let ((best, offered), held) = (self.best(sources, index), self.quality(index, found));
+        if self.spares_contents && held.is_sound() {
+            let sectors = found.chunks(SECTOR_BYTES).zip(best.chunks(SECTOR_BYTES));
+            let lacks = |own: &[u8]| own == &ZEROS[..SECTOR_BYTES];
+            return sectors
+                .flat_map(|(own, other)| if lacks(own) { other } else { own })
+                .copied()
+                .collect();
+        }
         // Zeros also match checksums that were never written, or have turned to zeros themselves.
         let is_proven = self.sums.is_some() && found != ZEROS && held.is_sound();
         let place = self.first + index as u64;

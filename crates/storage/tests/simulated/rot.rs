@@ -402,3 +402,25 @@ fn a_disk_keeps_its_last_good_copy_in_an_extent_that_it_got_while_it_caught_up()
         assert!(found == set_aside(24 << 8, 2), "the last good copy is gone");
     });
 }
+
+#[test]
+fn a_resync_overwrites_an_opaque_spool_only_on_the_word_of_its_owner() {
+    simulate(0..2, |world| async move {
+        let (cluster, is_source_whole) =
+            (Cluster::small(&world, 2, 4).await, world.seed() % 2 == 1);
+        for node in 1..=2 {
+            let group = cluster.group(node).await;
+            group.before_a_copy_is_given_up(move |_, _| Box::pin(async move { is_source_whole }));
+        }
+        let (group, name) = (cluster.group(1).await, "db/stream/spool-1");
+        let file = group.create(name, 2 * BLOCK, Options::database()).await.unwrap();
+        write_block(&file, 0, 7).await;
+        let copies = map_of(&group, name).await.unwrap().extents().next().unwrap();
+        let (away, rotten) = (copies[1], copies[usize::from(is_source_whole)]);
+        cluster.drive(rotten.disk.0).corrupt(device_offset(&group, rotten));
+        while_away(&cluster, away.disk.0, write_block(&file, 1, 8)).await;
+        crate::plain::resync_in_full(&cluster, away.disk.0).await;
+        let found = cluster.drive(away.disk.0).peek(device_offset(&group, away), 2 * BLOCK_SIZE);
+        assert!(found == [7, 8].map(block_of).concat(), "the disk that was away is not whole");
+    });
+}
