@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Path, Table, encode_columns};
-use conclave_plan::stop::{Flow, Retry, Stop, fail};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail};
 use conclave_transaction::{Cursor, Error, KEY_LENGTH_MAX, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlState, Value};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -153,7 +153,10 @@ pub async fn check(engine: &Engine) -> Flow<Vec<String>> {
         problems.extend(loop {
             match check_table(engine, table.oid).await {
                 Err(Stop::Retry(Retry::Conflict)) if attempts.next().is_some() => {}
-                Err(Stop::Error(error)) if error.state == SqlState::DATA_CORRUPTED => {
+                Err(
+                    Stop::Error(error)
+                    | Stop::Abort(Abort::Interrupted(error) | Abort::Lost(error)),
+                ) if error.state == SqlState::DATA_CORRUPTED => {
                     break vec![format!(
                         "table {} cannot be read in full: {}",
                         table.name, error.message

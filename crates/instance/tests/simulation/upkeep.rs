@@ -94,7 +94,14 @@ async fn scrub(cluster: &SimulatedCluster) -> Pass {
 
 #[track_caller]
 fn assert_only_problem(report: &CheckReport, text: &str) {
-    let is_found = matches!(&report.problems[..], [it] if it.description.contains(text));
+    let is_found = match &report.problems[..] {
+        [only] => only.description.contains(text),
+        [cause, effect] => {
+            cause.description.contains(text)
+                && effect.description.starts_with("table notes cannot be read in full")
+        }
+        _ => false,
+    };
     assert!(is_found && !report.sound, "{report:?}");
 }
 
