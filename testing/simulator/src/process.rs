@@ -51,6 +51,8 @@ pub(crate) struct ProcessState {
     usage: (Instant, ThreadUsage),
     /// How far its monotonic clock is ahead of the world's.
     pub(crate) clock_lead: Duration,
+    /// Since when that clock has stood still.
+    suspended_at: Option<Instant>,
     pub(crate) wall_clock_error_seconds: i64,
 }
 
@@ -67,6 +69,7 @@ impl ProcessState {
             is_starved: false,
             usage: Default::default(),
             clock_lead,
+            suspended_at: None,
             wall_clock_error_seconds: 0,
         }
     }
@@ -101,7 +104,15 @@ impl State {
     }
 
     pub(crate) fn clock_of(&self, process: usize) -> Instant {
-        self.now + self.processes[process].clock_lead
+        let process = &self.processes[process];
+        process.suspended_at.unwrap_or(self.now) + process.clock_lead
+    }
+
+    fn restart_clock_of(&mut self, process: usize) {
+        let process = &mut self.processes[process];
+        if let Some(since) = process.suspended_at.take() {
+            process.clock_lead = process.clock_lead.saturating_sub(self.now - since);
+        }
     }
 
     pub(crate) fn kill(&mut self, index: usize) {
@@ -150,6 +161,7 @@ impl Process {
         process.status = Status::Running;
         process.lives += 1;
         let program = process.program.clone();
+        state.restart_clock_of(self.index);
         state.retransmit();
         drop(state);
         let runtime = self.runtime();
@@ -213,6 +225,13 @@ impl Process {
         self.set_status(Status::Paused);
     }
 
+    /// A pause in which its monotonic clock stands still, as when its machine sleeps.
+    pub fn suspend(&self) {
+        self.pause();
+        let state = &mut *self.world.lock();
+        state.processes[self.index].suspended_at.get_or_insert(state.now);
+    }
+
     /// Stops every task except those on [dedicated](Runtime::dedicated) threads.
     pub fn hang(&self) {
         self.announce("hangs");
@@ -270,6 +289,7 @@ impl Process {
 
     fn set_status(&self, status: Status) {
         let mut state = self.world.lock();
+        state.restart_clock_of(self.index);
         let process = &mut state.processes[self.index];
         if process.is_alive() {
             process.status = status;

@@ -26,6 +26,7 @@ mod disk_waits;
 mod disks;
 mod drains;
 mod early_answers;
+mod evicted;
 mod failovers;
 mod faults;
 mod feed;
