@@ -193,8 +193,6 @@ bugs! {
     ReplyToReadsEarly,
     /// An origin finds no commit in a dead hub's log, and so runs its transactions again.
     OverlookDeadHubsCommits,
-    /// A proof of membership is used again although pages have arrived since.
-    ProofOutlivesArrivals,
     /// Answers are not held back while a snapshot is being opened.
     AnswersLeaveDuringOpening,
     /// A snapshot's reader believes the first round of answers about before-images.

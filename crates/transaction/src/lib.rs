@@ -36,8 +36,8 @@
 //!    change to a neighbouring row, or a split, is no conflict. Nor is a change of its [`Premise`] that the layer
 //!    above finds harmless. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
-//!    and this instance has been a member since the transaction began and since all that it saw came
-//!    into this cache: its own redo write proves both, and a reader asks the vote disks. A caller
+//!    and this instance has been a member at some time after the call: its own redo write proves
+//!    that, and a reader asks the vote disks. No proof is kept for a later answer. A caller
 //!    that does the waiting itself is given a [`Commit`] or a [`Validated`] to wait with.
 //!    (`commit::release`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on

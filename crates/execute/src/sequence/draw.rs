@@ -152,7 +152,7 @@ impl Drawing<'_, '_> {
         }
         let value = self.take_value(sequence, must_be_latest).await?;
         // The sequence must not have been replaced, nor this instance evicted, by the time of the draw.
-        self.executor.work.transaction.rely_on_membership();
+        self.executor.work.transaction.rely_on_reads();
         Ok(value)
     }
 

@@ -202,7 +202,7 @@ impl Drawing<'_, '_> {
             .await;
         let (place, version) = look.map_err(|error| stop_for(sequence, error))?;
         supplies.note_look(sequence, version);
-        self.executor.work.transaction.rely_on_membership();
+        self.executor.work.transaction.rely_on_reads();
         Ok(place)
     }
 

@@ -564,7 +564,7 @@ impl Faults {
     }
 
     /// An instance caches an account and is paused. The others change the account, and the instance
-    /// wakes to a request for it, before it can have heard of its eviction.
+    /// wakes to a request for it, before it can have heard of its eviction. Its clock may have stood still.
     async fn ask_a_sleeper(&self) {
         let (instance, accounts) = (self.run.any_instance(), self.run.shape.accounts);
         let (sleeper, account) = (self.run.cluster.node(instance), 1 + self.run.below(accounts));
@@ -572,6 +572,9 @@ impl Faults {
         let course = async {
             self.ledger.look(&mut client, &[account], None).await;
             sleeper.pause();
+            if self.world.seed() % 2 == 1 {
+                sleeper.suspend();
+            }
             self.ledger.pay_to(account).await;
             let wake = async {
                 self.world.sleep(20 * MILLISECOND).await;

@@ -9,6 +9,7 @@ use conclave_plan::catalog::Oid;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_runtime::Instant;
+use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::AccessSet;
 use conclave_value::SqlError;
 
@@ -141,7 +142,7 @@ impl Script {
         }
     }
 
-    /// Commits or confirms what has been run.
+    /// Commits or confirms what has been run. Either proves that this instance was a member after the request came.
     #[inline]
     async fn conclude(
         &mut self,
@@ -161,15 +162,13 @@ impl Script {
         if let Some(identity) = identity.filter(|_| work.transaction.row_of_batch().is_some())
             && Box::pin(send_batch(engine, work, identity, commits)).await?
         {
+            if !commits {
+                Box::pin(work.transaction.confirm_membership()).await?;
+            }
             if ending == Ending::Stays {
                 work.settle_locks();
             }
             return Ok(());
-        }
-        if commits && work.locks.are_told && !work.transaction.has_writes() {
-            // An evicted member's locks may have gone to others. A write would have shown that.
-            let database = engine.database();
-            Box::pin(database.unless_blocked(database.committer().confirm_membership())).await?;
         }
         match (commits, &mut self.site) {
             (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
@@ -181,8 +180,9 @@ impl Script {
             (false, Site::Forwarded(forwarded)) => {
                 Box::pin(forwarded.confirm(engine, &mut self.work)).await?
             }
-            _ if self.work.has_read() => self.work.transaction.confirm().await?,
-            _ => {}
+            // That nothing was done is true of an evicted instance too, and must not have to wait.
+            _ if self.only_rolls_back() => self.work.transaction.confirm_midway().await?,
+            _ => self.work.transaction.confirm().await?,
         }
         if ending == Ending::Stays {
             self.work.settle_locks();
@@ -191,6 +191,11 @@ impl Script {
             Box::pin(self.work.give_up_tables(engine)).await?;
         }
         Ok(())
+    }
+
+    fn only_rolls_back(&self) -> bool {
+        let rolls_back = |step: &Step| step.runs(|it| *it == TransactionControl::Rollback);
+        self.new_steps().iter().all(|step| step.is_framing() || rolls_back(step))
     }
 
     fn begin_commit(&mut self) {

@@ -8,13 +8,12 @@
 //! | `proposal` | the value |
 //! | `locks`, `apply`, `rows` | what is done under the latches, once the reads stand |
 //! | `large` | large proposals take turns |
-//! | `release`, `proof`, `last_writes` | the wait before anyone is told |
+//! | `release`, `last_writes` | the wait before anyone is told |
 
 mod apply;
 mod large;
 mod last_writes;
 mod locks;
-mod proof;
 mod proposal;
 mod release;
 mod rows;
@@ -23,8 +22,6 @@ use conclave_tree::{Generation, Needs, Supplies, TreeId};
 
 use self::large::LargeCommits;
 pub(crate) use self::last_writes::LastWrites;
-use self::proof::Proofs;
-pub(crate) use self::proof::{MembershipProof, Standing};
 pub(crate) use self::proposal::{Goal, Proposal};
 pub use self::release::{Commit, Confirmation, Validated};
 use crate::database::Shared;
@@ -45,7 +42,6 @@ pub struct Committer<'a>(pub(crate) &'a Database);
 pub(crate) struct Committing {
     large: LargeCommits,
     pub last_writes: LastWrites,
-    pub proofs: Proofs,
 }
 
 /// Why a proposal could not be validated and applied just now. None of these has changed anything.

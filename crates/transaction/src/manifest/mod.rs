@@ -11,7 +11,6 @@ mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use conclave_mesh::Channel;
@@ -96,20 +95,14 @@ pub(crate) struct Manifests {
     known: ArcSwap<HashMap<TreeId, Arc<Manifest>>>,
     /// Held to change `known`.
     changing: Mutex<()>,
-    /// Rises before a newer manifest can be used.
-    arrivals: AtomicU64,
     /// Those who find their copy too old come in crowds, and one read serves them all.
     reading: tokio::sync::Mutex<()>,
 }
 
 impl Manifests {
     pub fn new(store: Store) -> Self {
-        let (known, changing, arrivals, reading) = Default::default();
-        Self { store, known, changing, arrivals, reading }
-    }
-
-    pub fn arrivals(&self) -> u64 {
-        self.arrivals.load(Ordering::SeqCst)
+        let (known, changing, reading) = Default::default();
+        Self { store, known, changing, reading }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -137,7 +130,6 @@ impl Manifests {
         if known.revision < manifest.header.revision {
             assert!(known.generation <= manifest.generation(), "invariant 5: generations rise");
             manifest.levels.put_in_use();
-            self.arrivals.fetch_add(1, Ordering::SeqCst);
             let mut known = HashMap::clone(&self.known.load());
             known.insert(tree, manifest.clone());
             self.known.store(known.into());

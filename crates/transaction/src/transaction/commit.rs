@@ -7,26 +7,32 @@ use conclave_runtime::Bug;
 use conclave_tree::TreeId;
 use smallvec::SmallVec;
 
-use crate::commit::{Goal, LARGE_COMMIT_BYTES, MembershipProof, Obstacle, Proposal};
+use crate::commit::{Goal, LARGE_COMMIT_BYTES, Obstacle, Proposal};
 use crate::{Commit, Error, RESERVED, Result, Transaction, Validated};
 
 impl Transaction {
     /// Checks that all reads so far fit one instant and are durable, and that this instance is still
     /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
-    /// is free if nothing was read since it last did.
+    /// asks the vote disks even if nothing new was read, since a lock or a master's word ends with the membership too.
     pub async fn confirm(&mut self) -> Result<()> {
         let had_read = self.attempt.unconfirmed;
         self.confirm_midway().await?;
-        if had_read {
+        if !had_read {
+            self.confirm_membership().await?;
+        } else if !self.is_on_snapshot() {
             // A reader that keeps losing its snapshot just after its first answers must give up in the end.
-            if !self.is_on_snapshot() {
-                self.forget_conflicts();
-            }
+            self.forget_conflicts();
         }
         Ok(())
     }
 
-    /// The same within a request. Its conflicts go on counting, or it might lose at its end for ever.
+    /// For an answer that rests on no new read.
+    pub async fn confirm_membership(&mut self) -> Result<()> {
+        self.await_confirmation(None).await
+    }
+
+    /// Like [`Self::confirm`] within a request, but free if nothing was read since either last succeeded.
+    /// Its conflicts go on counting, or it might lose at its end for ever.
     pub async fn confirm_midway(&mut self) -> Result<()> {
         self.note_activity();
         if !self.attempt.unconfirmed {
@@ -40,21 +46,16 @@ impl Transaction {
         };
         self.await_confirmation(validated).await?;
         self.attempt.unconfirmed = false;
+        if !std::mem::replace(&mut self.is_counted, true) {
+            self.database.0.counters.checks.increment();
+        }
         Ok(())
     }
 
     async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
-        let mut arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
-        if shared.runtime.planted(Bug::ProofOutlivesArrivals) {
-            arrivals = 0;
-        }
-        let wanted = MembershipProof { at: shared.runtime.now(), arrivals };
-        self.standing.note_time(wanted.at);
-        let is_proved =
-            validated.is_some() && shared.committing.proofs.cover(&self.standing, wanted);
         // The question leaves now, so the two waits overlap.
-        let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
+        let asked = (!shared.runtime.planted(Bug::NoMembershipCheckOnReads))
             .then(|| shared.membership.confirm());
         if let Some(validated) = &validated {
             // A hot row changes hands once for each write of the log, so it sets the pace.
@@ -67,10 +68,6 @@ impl Transaction {
         if let Some(answer) = asked {
             let _waiting = self.stopwatch.wait(Wait::Membership);
             database.unless_blocked(answer).await?;
-            shared.committing.proofs.add(wanted);
-        }
-        if self.standing.note_answer() {
-            shared.counters.checks.increment();
         }
         Ok(())
     }

@@ -56,7 +56,6 @@ impl Transaction {
         let shared = &self.database.0;
         self.locking.holds_locks = true;
         shared.committing.last_writes.keep_for_a_while(&shared.pages);
-        self.standing.note_time(shared.runtime.now());
     }
 
     /// Must follow a wait for a lock's holder. That time was not lost to conflicts.

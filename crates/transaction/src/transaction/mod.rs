@@ -24,7 +24,7 @@ use self::locking::Locking;
 pub use self::premise::Premise;
 use crate::access_set::Landmarks;
 use crate::cold::Entry;
-use crate::commit::{Proposal, Standing};
+use crate::commit::Proposal;
 use crate::draft::Draft;
 use crate::findings::Findings;
 use crate::manifest::{Manifest, ManifestRows};
@@ -52,7 +52,8 @@ pub struct Transaction {
     pub(crate) turn: Option<Turn>,
     lane: Option<lane::InLane>,
     pub(crate) locking: Locking,
-    pub(crate) standing: Standing,
+    /// Whether it is among the [checks](crate::Counts::checks).
+    is_counted: bool,
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
     /// The trees that its snapshots are for.
@@ -167,7 +168,7 @@ impl Transaction {
             turn: None,
             lane: None,
             locking: Locking::default(),
-            standing: Standing::default(),
+            is_counted: false,
             will_write: false,
             has_assumed_wrongly: false,
             coverage: Coverage::All,
@@ -195,7 +196,7 @@ impl Transaction {
             turn,
             lane,
             locking,
-            standing,
+            is_counted,
             will_write,
             has_assumed_wrongly,
             coverage,
@@ -213,9 +214,9 @@ impl Transaction {
         attempt.clear();
         findings.0.clear();
         (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
-        (*memory, *turn, *lane, *locking, *standing, *shortfall, *anchor) = Default::default();
+        (*memory, *turn, *lane, *locking, *shortfall, *anchor) = Default::default();
         (*will_write, *has_assumed_wrongly, *horizons, *stopwatch) = Default::default();
-        (*conflicts, *reads_lost, *conflicting_since) = Default::default();
+        (*conflicts, *reads_lost, *conflicting_since, *is_counted) = Default::default();
     }
 
     /// Tells `stopwatch` what the transaction waits for, from now on.
@@ -651,13 +652,6 @@ impl Transaction {
     /// Says that something new rests on what was read earlier, so that the next `confirm` checks that again.
     pub fn rely_on_reads(&mut self) {
         self.attempt.unconfirmed = true;
-    }
-
-    /// The same, and that something rests on a master's word, which counts only if this instance is still a
-    /// member afterwards.
-    pub fn rely_on_membership(&mut self) {
-        self.rely_on_reads();
-        self.standing.needs_new_proof = true;
     }
 
     /// Says that the transaction will write, so that a long read does not try a snapshot first.

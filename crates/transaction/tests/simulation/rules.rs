@@ -45,7 +45,7 @@ async fn a_page_arrives_after_a_proof(world: World) {
 fn a_proof_of_membership_does_not_cover_a_later_page() {
     simulate(0..4, a_page_arrives_after_a_proof);
     let symptoms = ["without a proof"];
-    catch_bug_by(Bug::ProofOutlivesArrivals, &symptoms, 0..20, a_page_arrives_after_a_proof);
+    catch_bug_by(Bug::NoMembershipCheckOnReads, &symptoms, 0..20, a_page_arrives_after_a_proof);
 }
 
 /// One client counts through two instances in turn, in these trees, while a third opens snapshots.
