@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, RwLock, mpsc};
 use std::thread;
 
 use conclave_testbed::{Options, Process, Testbed};
@@ -35,7 +35,8 @@ impl Drop for Running {
 struct Place {
     path: String,
     environment: Vec<(&'static str, String)>,
-    _server: Option<Running>,
+    /// That of S3, with the address of its master.
+    server: Option<(Running, String)>,
     scratch: tempfile::TempDir,
 }
 
@@ -45,7 +46,7 @@ impl Place {
         let inside = |name| scratch.path().join(name).display().to_string();
         fs::write(inside("key"), "5a".repeat(32)).unwrap();
         let environment = vec![("CONCLAVE_BACKUP_KEY_FILE", inside("key"))];
-        Self { path: inside("books"), environment, _server: None, scratch }
+        Self { path: inside("books"), environment, server: None, scratch }
     }
 
     fn bucket() -> Self {
@@ -77,20 +78,29 @@ impl Place {
                 .current_dir(&place.scratch)
                 .stderr(Stdio::null()),
         );
-        let mut shell = Command::new(WEED);
-        shell.args(["shell", &format!("-master=127.0.0.1:{}.{}", ports[2], ports[3])]).env_clear();
+        place.server = Some((server, format!("127.0.0.1:{}.{}", ports[2], ports[3])));
         let waiter =
             Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
         waiter.await_until("S3 listens", || TcpStream::connect(("127.0.0.1", ports[0])).ok());
-        let mut shell = Running::start(shell.current_dir(&place.scratch).stdin(Stdio::piped()));
-        shell.0.stdin.take().unwrap().write_all(b"s3.bucket.create -name ledger\n").unwrap();
-        assert!(shell.0.wait().unwrap().success());
+        place.shell("s3.bucket.create -name ledger");
         place.environment.extend(credentials);
         place.environment.push(("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", ports[0])));
         // It holds its first writes for so long that one may land after it was given up, and leave a lock behind.
         place.path = "s3://ledger/first".into();
         drop(place.run(&waiter, "backups --keep=1"));
-        Self { path: "s3://ledger/the books".into(), _server: Some(server), ..place }
+        Self { path: "s3://ledger/the books".into(), ..place }
+    }
+
+    /// Gives the server of S3 an order of its own kind.
+    fn shell(&self, order: &str) -> String {
+        let mut shell = Command::new(WEED);
+        shell.args(["shell", "-master", &self.server.as_ref().unwrap().1]).env_clear();
+        shell.current_dir(&self.scratch).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut shell = shell.spawn().unwrap();
+        writeln!(shell.stdin.take().unwrap(), "{order}").unwrap();
+        let output = shell.wait_with_output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap()
     }
 
     fn command(&self, cluster: &Testbed, words: &str) -> Command {
@@ -233,8 +243,8 @@ fn a_wrong_delete_is_undone_from_s3_where_every_command_works() {
     place.assert_refused(&cluster, "backups", "403 Forbidden (SignatureDoesNotMatch)");
 }
 
-/// Passes one connection's requests on, and gives out a copy of each.
-fn relay(client: TcpStream, server: &str, copies: mpsc::Sender<Vec<u8>>) -> io::Result<()> {
+/// Passes one connection's requests on, each after `look` has seen it.
+fn relay(client: TcpStream, server: &str, look: impl Fn(&[u8])) -> io::Result<()> {
     let mut server = TcpStream::connect(server)?;
     let (mut answers, mut asker) = (server.try_clone()?, client.try_clone()?);
     thread::spawn(move || io::copy(&mut answers, &mut asker));
@@ -249,24 +259,30 @@ fn relay(client: TcpStream, server: &str, copies: mpsc::Sender<Vec<u8>>) -> io::
         let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         let mut request = head.into_bytes();
         client.by_ref().take(length.unwrap_or(0)).read_to_end(&mut request)?;
-        drop(copies.send(request.clone()));
+        look(&request);
         server.write_all(&request)?;
     }
+}
+
+/// Has later commands go through a relay, and returns the address of the server itself.
+fn interpose(place: &mut Place, look: impl Fn(&[u8]) + Clone + Send + 'static) -> &'static str {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (variable, server) = place.environment.pop().unwrap();
+    let server: &str = server.replace("http://", "").leak();
+    place.environment.push((variable, format!("http://{}", listener.local_addr().unwrap())));
+    thread::spawn(move || {
+        for (client, look) in listener.incoming().flatten().zip(std::iter::repeat(look)) {
+            thread::spawn(move || relay(client, server, look));
+        }
+    });
+    server
 }
 
 /// A request that was given up, and sent again, may still arrive.
 #[test]
 fn late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup() {
     let (mut place, (sender, copies)) = (Place::bucket(), mpsc::channel());
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (variable, server) = place.environment.pop().unwrap();
-    let server: &str = server.replace("http://", "").leak();
-    place.environment.push((variable, format!("http://{}", listener.local_addr().unwrap())));
-    thread::spawn(move || {
-        for (client, sender) in listener.incoming().flatten().zip(std::iter::repeat(sender)) {
-            thread::spawn(move || relay(client, server, sender));
-        }
-    });
+    let server = interpose(&mut place, move |request| drop(sender.send(request.to_vec())));
     let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
     place.run(&cluster, "backup").unwrap();
     let late = Vec::from_iter(copies.try_iter().filter(|it| !it.starts_with(b"GET")));
@@ -286,4 +302,30 @@ fn late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup()
     let is_locked =
         place.run(&cluster, "backups --keep=9").is_err_and(|it| it.contains("is using it"));
     assert_eq!((latest, is_locked), (Some(2), true));
+}
+
+/// To a command whose machine has slept, the lock has gone to another in no time at all.
+#[test]
+fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
+    let (mut place, (sender, read_back)) = (Place::bucket(), mpsc::channel());
+    let is_awake = Arc::new(RwLock::new(()));
+    let (asleep, gate, first) = (is_awake.write(), is_awake.clone(), Arc::new(OnceLock::new()));
+    interpose(&mut place, move |request| {
+        let head = String::from_utf8_lossy(request.split(|&it| it == b'?').next().unwrap());
+        let is_read_back = head.starts_with("GET") && head.contains("/pages-");
+        if is_read_back && *first.get_or_init(|| head.to_string()) == head {
+            _ = sender.send(());
+            drop(gate.read());
+        }
+    });
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+    let mut sleeper = Running::start(&mut place.command(&cluster, "backup"));
+    read_back.recv().unwrap();
+    place.shell("fs.rm '/buckets/ledger/the books/lock' '/buckets/ledger/the books/draft'");
+    let pages = place.shell("fs.ls '/buckets/ledger/the books/'");
+    assert!(pages.contains("pages-") && !pages.contains("lock"), "{pages}");
+
+    drop(asleep);
+    assert!(!sleeper.0.wait().unwrap().success());
+    assert_eq!(place.shell("fs.ls '/buckets/ledger/the books/'"), pages);
 }

@@ -310,8 +310,9 @@ fn a_damaged_manifest_stops_no_later_backup_and_can_be_removed() {
         flip_a_bit(&files, "manifest");
         let latest = take(&cluster, &files).await;
         let mut series = Series::read(&*store).await.unwrap();
-        assert_eq!(series.damaged(), &[1].into());
+        assert_eq!(series.damaged(), &[1, 3].into());
         series.remove(&store, 1).await.unwrap();
+        series.remove(&store, 3).await.unwrap();
         let series = Series::read(&*store).await.unwrap();
         assert!(series.damaged().is_empty() && series.backups().map(|it| it.number).eq([2, 4]));
         verify(&files, &latest).await.unwrap();

@@ -14,6 +14,7 @@ mod archive_rules;
 mod archives;
 mod backlog;
 mod backup_damage;
+mod backup_outages;
 mod backups;
 mod batches;
 mod bounds;

@@ -1,0 +1,110 @@
+//! Backups beside a store that fails for a while. Whatever becomes of them, the earlier ones stay whole.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_backup::{MemoryStore, Settings, Store};
+use conclave_instance::backup::Cluster;
+use conclave_runtime::Watched;
+use conclave_simulator::simulate;
+use futures::future::BoxFuture;
+
+use crate::backups::{start_with_runs, take_into};
+use crate::drains::{ask, connect};
+use crate::run::SECOND;
+
+/// It checks each change as it is made, which is as good as ending the command there.
+struct Outage {
+    files: MemoryStore,
+    listed: BTreeMap<String, Bytes>,
+    reads: AtomicU64,
+    failing_reads: Range<u64>,
+    failure: ErrorKind,
+}
+
+impl Store for Outage {
+    fn list_in(&self, folder: &'static str) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list_in(folder)
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let is_harmless = |old| contents == old && self.failure != ErrorKind::ResourceBusy;
+        assert!(self.listed.get(&name).is_none_or(is_harmless), "{name} is overwritten");
+        self.files.put(name, contents)
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        if self.failing_reads.contains(&self.reads.fetch_add(1, Ordering::Relaxed)) {
+            return Box::pin(async { Err(self.failure.into()) });
+        }
+        self.files.read(name, range)
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        assert!(!self.listed.contains_key(&name), "{name} is removed");
+        self.files.remove(name)
+    }
+}
+
+#[test]
+fn no_outage_of_reads_costs_an_earlier_backup_a_byte() {
+    simulate(0..3, |world| async move {
+        let (cluster, runtime) = (start_with_runs(&world).await, world.runtime());
+        let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+        let take = async |store: Arc<dyn Store>, save_period| {
+            let settings = Settings { save_period, batch_pages: 4, ..Settings::default() };
+            let progress = Watched::default();
+            conclave_backup::take(&runtime, source.clone(), store, &settings, &progress).await
+        };
+        let first = Arc::<MemoryStore>::default();
+        take(first.clone(), Duration::MAX).await.unwrap();
+        let files = first.files.lock().clone();
+        let mut listed = files.clone();
+        listed.remove("manifest");
+        let failures = [ErrorKind::ResourceBusy, ErrorKind::Other, ErrorKind::InvalidData];
+        let failure = failures[world.seed() as usize % failures.len()];
+        for start in 0.. {
+            for length in [1, 8, 24, 1_000_000] {
+                let store = Arc::new(Outage {
+                    files: MemoryStore { files: files.clone().into() },
+                    listed: listed.clone(),
+                    reads: 0.into(),
+                    failing_reads: start..start + length,
+                    failure,
+                });
+                let outcome = take(store.clone(), Duration::ZERO).await;
+                // What follows is the reading back of its own pages.
+                if start > 40 || store.reads.load(Ordering::Relaxed) <= start {
+                    return;
+                }
+                assert!(outcome.is_err() || length < 1_000_000, "it has read nothing back");
+            }
+        }
+    })
+    .assert_reached(&["backup: a shared run had rotted"]);
+}
+
+#[test]
+fn the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let has_runs_when_interrupted = async || {
+            let progress = Watched::<conclave_backup::Progress>::default();
+            tokio::select! {
+                biased;
+                _ = progress.wait_until(|it| it.done_pages > 0) => {}
+                _ = take_into(&cluster, &files, &progress) => panic!("it was finished"),
+            }
+            files.files.lock().keys().any(|name| name.starts_with("run-"))
+        };
+        assert!(has_runs_when_interrupted().await);
+        ask(&mut connect(&cluster, 1).await.unwrap(), "DROP TABLE counts").await;
+        world.sleep(30 * SECOND).await;
+        assert!(!has_runs_when_interrupted().await);
+    });
+}
