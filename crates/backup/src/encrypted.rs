@@ -158,6 +158,14 @@ impl Store for Encrypted {
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         self.store.remove(name)
     }
+
+    fn set_aside(&self, name: String, _: u64, other: String) -> BoxFuture<'_, io::Result<()>> {
+        let set_aside = async move {
+            let length = *self.store.list().await?.get(&name).ok_or(io::ErrorKind::NotFound)?;
+            self.store.set_aside(name, length, other).await
+        };
+        set_aside.boxed()
+    }
 }
 
 #[cfg(test)]

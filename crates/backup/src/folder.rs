@@ -6,13 +6,14 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use crate::archive::FOLDER;
-use crate::location::in_use;
+use crate::location::{in_use, taken_over};
 use crate::{Access, Store};
 
 /// One large flush would hold up whatever shares the device, such as a log.
@@ -25,21 +26,24 @@ pub struct Folder {
     path: PathBuf,
     /// A directory that is locked for as long as the folder is open.
     _locked: Option<File>,
-    _writer: Option<WriterLock>,
+    writer: Option<Arc<WriterLock>>,
 }
 
 /// A network file system may lock a directory on one machine only, but a file that is open for
 /// writing on all.
 struct WriterLock {
     path: PathBuf,
-    _file: File,
+    /// What it has written into the file, which whoever takes that over replaces.
+    name: Vec<u8>,
+    file: File,
 }
 
 impl WriterLock {
     fn take(directory: &Path, access: Access) -> io::Result<Self> {
         let path = directory.join(LOCK_FILE);
         let mut options = OpenOptions::new();
-        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let file = options.open(&path)?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 return Err(in_use(&fs::read(&path).unwrap_or_default()));
@@ -50,20 +54,40 @@ impl WriterLock {
             }
             Ok(()) => {}
         }
+        let random = ring::rand::generate::<[u8; 8]>(&ring::rand::SystemRandom::new());
+        let random = random.map_err(|_| io::Error::other("no random bytes"))?.expose();
+        let name = [access.label(), &random].concat();
         // A full device must not keep backups from being removed.
-        drop(file.write_all_at(access.label(), 0));
+        let is_written = file.write_all_at(&name, 0).and_then(|()| file.sync_data()).is_ok();
+        let lock = Self { path, name: if is_written { name } else { Vec::new() }, file };
         // Its last holder may have removed it after it was opened here.
-        let inode = file.metadata()?.ino();
-        let is_named = fs::metadata(&path).is_ok_and(|named| named.ino() == inode);
-        if is_named { Ok(Self { path, _file: file }) } else { Err(in_use(&[])) }
+        lock.require().map(|()| lock).map_err(|_| in_use(&[]))
+    }
+
+    /// A network file system takes the lock from a machine that sleeps, and does not tell the command.
+    fn require(&self) -> io::Result<()> {
+        let (inode, mut name) = (self.file.metadata()?.ino(), vec![0; self.name.len()]);
+        self.file.read_exact_at(&mut name, 0)?;
+        let is_named = fs::metadata(&self.path).is_ok_and(|named| named.ino() == inode);
+        if is_named && name == self.name { Ok(()) } else { Err(taken_over()) }
     }
 }
 
 impl Drop for WriterLock {
     fn drop(&mut self) {
         // One that stays behind is taken over by the next command.
-        let _ = fs::remove_file(&self.path);
+        let _ = self.require().and_then(|()| fs::remove_file(&self.path));
     }
+}
+
+fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut options = OpenOptions::new();
+    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    for piece in contents.chunks(FLUSH_BYTES) {
+        file.write_all(piece)?;
+        file.sync_data()?;
+    }
+    file.sync_all()
 }
 
 fn make(path: &Path) -> io::Result<&Path> {
@@ -98,7 +122,7 @@ impl Folder {
                 (Some(lock(make(&make(path)?.join(FOLDER))?, File::try_lock)?), None)
             }
         };
-        Ok(Self { path: path.to_owned(), _locked: locked, _writer: writer })
+        Ok(Self { path: path.to_owned(), _locked: locked, writer: writer.map(Arc::new) })
     }
 
     /// Opens a directory for writing, making it if need be. Nobody else may have it open.
@@ -121,6 +145,19 @@ impl Folder {
             work(&path).map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display())))
         };
         async { tokio::task::spawn_blocking(named).await? }.boxed()
+    }
+
+    /// Makes `work` durable. That is given a check of the lock, to make just before it changes what a name means.
+    fn change(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Path, &dyn Fn() -> io::Result<()>) -> io::Result<()> + Send + 'static,
+    ) -> BoxFuture<'_, io::Result<()>> {
+        let writer = self.writer.clone();
+        self.with(name, move |path| {
+            work(path, &|| writer.as_deref().map_or(Ok(()), WriterLock::require))?;
+            File::open(path.parent().expect("a file in a directory"))?.sync_all()
+        })
     }
 }
 
@@ -149,18 +186,11 @@ impl Store for Folder {
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
-        self.with(&name, move |path| {
+        self.change(&name, move |path, require_lock| {
             let draft = path.with_added_extension("new");
-            let mut options = OpenOptions::new();
-            let mut file =
-                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            for piece in contents.chunks(FLUSH_BYTES) {
-                file.write_all(piece)?;
-                file.sync_data()?;
-            }
-            file.sync_all()?;
-            fs::rename(draft, path)?;
-            File::open(path.parent().expect("a file in a directory"))?.sync_all()
+            require_lock()?;
+            write_durably(&draft, &contents).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            require_lock().and_then(|()| fs::rename(draft, path))
         })
     }
 
@@ -173,10 +203,13 @@ impl Store for Folder {
     }
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
-        self.with(&name, |path| {
-            fs::remove_file(path)?;
-            // A manifest must not come back after a power cut without its files.
-            File::open(path.parent().expect("a file in a directory"))?.sync_all()
+        self.change(&name, |path, require_lock| require_lock().and_then(|()| fs::remove_file(path)))
+    }
+
+    fn set_aside(&self, name: String, _: u64, other: String) -> BoxFuture<'_, io::Result<()>> {
+        let other = self.path.join(other);
+        self.change(&name, |path, require_lock| {
+            require_lock().and_then(|()| fs::rename(path, other))
         })
     }
 }
@@ -195,5 +228,20 @@ mod tests {
         drop(elsewhere);
         drop(Folder::with_access(directory.path(), Access::Change).unwrap());
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn nothing_is_changed_once_another_machine_has_taken_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        conclave_runtime::Runtime::run(1, async |_| {
+            let folder = Folder::create(directory.path()).unwrap();
+            folder.put("manifest".into(), "first".into()).await.unwrap();
+            fs::write(directory.path().join("lock"), "command of another").unwrap();
+            assert!(folder.put("manifest".into(), "second".into()).await.is_err());
+            assert!(folder.remove("manifest".into()).await.is_err());
+        })
+        .unwrap();
+        assert_eq!(fs::read(directory.path().join("manifest")).unwrap(), b"first");
+        assert!(directory.path().join("lock").exists());
     }
 }

@@ -44,6 +44,9 @@
 //! 11. **A restore to a time applies each commit up to then that its backup lacks, or fails.** The backup notes where
 //!     the logs ended at its instant, and between which two segments of the stream that lies. Both must be in
 //!     one unbroken chain with all that is applied. (`archive`)
+//! 12. **No file that a manifest lists is removed or shortened.** One that has rotted is replaced whole, by bytes that
+//!     have passed their checksums. Each change is chosen before the lock is last seen to be held, and does no harm
+//!     however late it lands. So no clock keeps two commands apart. (`take::runs`, `series`, `bucket`)
 
 mod archive;
 mod base;
@@ -176,6 +179,27 @@ pub enum Error {
     Storage(#[from] conclave_storage::Error),
     #[error(transparent)]
     Io(io::Error),
+}
+
+impl Error {
+    /// Whether a file that gives this may be at fault itself, as with a bad sector. Otherwise the store is,
+    /// and nothing is known of the file.
+    fn may_be_rot(&self) -> bool {
+        use io::ErrorKind::*;
+        match self {
+            Self::Io(error) => !matches!(
+                error.kind(),
+                ResourceBusy
+                    | TimedOut
+                    | Interrupted
+                    | PermissionDenied
+                    | InvalidInput
+                    | NotFound
+                    | StaleNetworkFileHandle
+            ),
+            error => matches!(error, Self::Damaged(_)),
+        }
+    }
 }
 
 impl From<io::Error> for Error {

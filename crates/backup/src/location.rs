@@ -53,6 +53,10 @@ pub(crate) fn in_use(lock: &[u8]) -> io::Error {
     }
 }
 
+pub(crate) fn taken_over() -> io::Error {
+    io::Error::other("another command has taken over its lock meanwhile; run this one again")
+}
+
 impl Location {
     pub fn parse(path: PathBuf) -> Result<Self, String> {
         let text = path.to_string_lossy();

@@ -33,24 +33,34 @@ pub(crate) struct Piece {
 }
 
 impl Run {
-    /// The pieces among `files` that continue one another from its first block, as far as they do.
+    /// The pieces among `files` that follow one another, from its first block and again after each gap.
     pub fn pieces(self, files: &BTreeMap<String, u64>) -> Vec<Piece> {
-        let from = |first: u64| {
-            let length = *files.get(&piece_name(self.id, first))?;
-            let blocks = first..first + length / BLOCK;
-            let fits = length > 0 && length.is_multiple_of(BLOCK) && blocks.end <= self.blocks;
-            fits.then_some(Piece { run: self.id, blocks })
+        let prefix = format!("{PREFIX}{}-", self.id);
+        let named = files.range(prefix.clone()..).map_while(|(name, &length)| {
+            Some((name, name.strip_prefix(&prefix)?.parse::<u64>().ok(), length))
+        });
+        let ends = BTreeMap::from_iter(named.filter_map(|(name, first, length)| {
+            let end = first?.checked_add(length / BLOCK)?;
+            let fits = length > 0 && length.is_multiple_of(BLOCK) && end <= self.blocks;
+            (fits && of_file(name).is_some()).then_some((first?, end))
+        }));
+        let from = |block: u64| {
+            let (&first, &end) = ends.range(block..).next()?;
+            Some(Piece { run: self.id, blocks: first..end })
         };
         std::iter::successors(from(0), |last| from(last.blocks.end)).collect()
     }
 
-    /// Its blocks from the first that `files` lack.
-    pub fn missing(self, files: &BTreeMap<String, u64>) -> Range<u64> {
-        self.pieces(files).last().map_or(0, |last| last.blocks.end)..self.blocks
+    /// Its blocks that are in none of those.
+    pub fn gaps(self, files: &BTreeMap<String, u64>) -> Vec<Range<u64>> {
+        let pieces = self.pieces(files);
+        let starts = [0].into_iter().chain(pieces.iter().map(|it| it.blocks.end));
+        let ends = pieces.iter().map(|it| it.blocks.start).chain([self.blocks]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
     }
 
     pub fn require_whole(self, files: &BTreeMap<String, u64>) -> Result<()> {
-        let Some(first) = self.missing(files).next() else { return Ok(()) };
+        let Some(first) = self.gaps(files).first().map(|gap| gap.start) else { return Ok(()) };
         let name = piece_name(self.id, first);
         Err(Error::Damaged(match files.get(&name) {
             Some(length) => format!("{name} has {length} bytes, which do not fit its run"),

@@ -10,6 +10,7 @@ use conclave_runtime::{Bug, Runtime, Watched};
 
 use crate::manifest::{self, DRAFT, MANIFEST, Manifest};
 use crate::part::Part;
+use crate::run::Run;
 use crate::{Error, Result, Settings, Store, archive, run, verify};
 
 /// By their numbers, which rise.
@@ -18,6 +19,8 @@ pub struct Series {
     sound: BTreeMap<u64, Manifest>,
     /// Those whose manifests cannot be read. The latest's number is then a guess.
     damaged: BTreeSet<u64>,
+    /// The latest's number and length, if it is among those.
+    damaged_latest: Option<(u64, u64)>,
     /// The id of a backup that has just been read in full.
     verified: Option<u64>,
     /// That of one which has just been taken, so that its pages and its new runs have been.
@@ -49,8 +52,10 @@ impl Series {
         for name in files.keys().filter(|name| is_manifest(name)).rev() {
             match manifest::read::<Manifest>(store, &files, name).await {
                 Ok(found) => series.sound.extend(found.map(|it| (it.number, it))),
-                Err(Error::Damaged(_)) => {
-                    series.damaged.insert(number_of_earlier(name).unwrap_or(series.next_number()));
+                Err(error) if error.may_be_rot() => {
+                    let number = number_of_earlier(name).unwrap_or(series.next_number());
+                    series.damaged.insert(number);
+                    series.damaged_latest = (name == MANIFEST).then_some((number, files[name]));
                 }
                 Err(error) => return Err(error),
             }
@@ -89,8 +94,9 @@ impl Series {
         store: &dyn Store,
         manifest: &Manifest,
     ) -> Result<()> {
-        // One that is damaged is simply replaced.
-        if let Some(latest) = self.latest() {
+        if let Some((number, length)) = self.damaged_latest {
+            store.set_aside(MANIFEST.into(), length, name_of_earlier(number)).await?;
+        } else if let Some(latest) = self.latest() {
             store.put(name_of_earlier(latest.number), manifest::encode(latest)).await?;
         }
         store.put(MANIFEST.into(), manifest::encode(manifest)).await?;
@@ -106,6 +112,14 @@ impl Series {
     pub(crate) async fn discard_draft(&self, store: &dyn Store) -> Result<()> {
         let needs = Needs::of(self.backups());
         let is_needless = |name: &str| !needs.includes(name) && run::of_file(name).is_none();
+        remove_where(store, |name| self.may_go(name) && is_needless(name)).await
+    }
+
+    /// Removes the runs that unfinished backups have left, unless the database still `has` them.
+    pub(crate) async fn discard_runs(&self, store: &dyn Store, has: &[Run]) -> Result<()> {
+        let mut needed = Needs::of(self.backups()).runs;
+        needed.extend(has.iter().map(|run| run.id));
+        let is_needless = |name: &str| run::of_file(name).is_some_and(|it| !needed.contains(&it));
         remove_where(store, |name| self.may_go(name) && is_needless(name)).await
     }
 

@@ -25,6 +25,11 @@ pub trait Store: Send + Sync {
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>>;
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>>;
+
+    /// Keeps a damaged file of this length under another name, without reading it if the store can.
+    fn set_aside(&self, name: String, length: u64, other: String) -> BoxFuture<'_, io::Result<()>> {
+        async move { self.put(other, self.read(name, 0..length).await?).await }.boxed()
+    }
 }
 
 /// A store in memory, which is what a simulation can use.

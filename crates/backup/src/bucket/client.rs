@@ -105,26 +105,34 @@ impl Client {
     }
 
     pub async fn call(&self, name: &str, call: Call) -> io::Result<Reply> {
-        self.call_while(name, call, || Ok(())).await
+        self.call_while(name, call, || async { Ok(()) }).await
     }
 
-    pub async fn find(&self, name: &str) -> io::Result<Option<Reply>> {
-        match self.call(name, Call::Get(None)).await {
+    /// An object's tag and at most its first `length` bytes, if it is there.
+    pub async fn find(&self, name: &str, length: Option<u64>) -> io::Result<Option<Reply>> {
+        let found = match self.call(name, Call::Get(length.map(|length| 0..length))).await {
+            // An empty object has no range.
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                self.call(name, Call::Get(None)).await
+            }
+            found => found,
+        };
+        match found {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             found => found.map(Some),
         }
     }
 
     /// Repeats it a few times if it meets a trouble that may pass, each time only if it `is_allowed`.
-    pub async fn call_while(
+    pub async fn call_while<F: Future<Output = io::Result<()>>>(
         &self,
         name: &str,
         call: Call,
-        is_allowed: impl Fn() -> io::Result<()>,
+        is_allowed: impl Fn() -> F,
     ) -> io::Result<Reply> {
         let mut pauses = (0..ATTEMPTS - 1).map(|attempt| FIRST_PAUSE * (1 << attempt));
         loop {
-            is_allowed()?;
+            is_allowed().await?;
             let (client, name, call) = (self.clone(), name.to_owned(), call.clone());
             let send = move || {
                 let is_open = client.is_open.read();
@@ -174,17 +182,20 @@ impl Client {
             .and_then(|it| it.to_str().ok())
             .unwrap_or_default()
             .to_owned();
+        if response.status().is_success() {
+            return Ok(Reply { body: body.into(), tag });
+        }
+        let text = String::from_utf8_lossy(&body);
+        let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         let kind = match response.status().as_u16() {
-            200..300 => return Ok(Reply { body: body.into(), tag }),
+            400 if code == Some("RequestTimeout") => ErrorKind::ResourceBusy,
             401 | 403 => ErrorKind::PermissionDenied,
             404 => ErrorKind::NotFound,
             412 => ErrorKind::AlreadyExists,
             416 => ErrorKind::UnexpectedEof,
             408 | 409 | 429 | 500 | 502.. => ErrorKind::ResourceBusy,
-            _ => ErrorKind::Other,
+            _ => ErrorKind::InvalidInput,
         };
-        let text = String::from_utf8_lossy(&body);
-        let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         Err(failure(kind, &format!("{} ({})", response.status(), code.unwrap_or("no code"))))
     }
 

@@ -1,29 +1,26 @@
 //! Keeping two commands from changing the backups in a bucket at once.
 //!
 //! The holder keeps rewriting one object, each time on the condition that nobody else has. Another command takes
-//! that over once it has watched it stand still for a while. The holder begins no change after half of that.
-//! No two clocks are compared. The holder ends by emptying the object, on the same condition, since a request may
+//! that over once it has watched it stand still for a while. Its machine may sleep for longer and never know,
+//! so the holder looks at the object before each change. It ends by emptying the object, on the same condition, since a request may
 //! arrive at any later time.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use conclave_runtime::{Instant, Task, Watched};
+use conclave_runtime::Task;
 
 use super::client::{Call, Client, Reply, unchanged};
 use crate::Access;
-use crate::location::in_use;
+use crate::location::{in_use, taken_over};
 
 pub(super) const LOCK_OBJECT: &str = "lock";
 
 const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
-const TERM: Duration = Duration::from_secs(15);
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) struct Lease {
     holder: Holder,
-    /// When the last renewal that succeeded was begun.
-    renewed: Watched<Instant>,
     renewing: Option<Task<()>>,
 }
 
@@ -36,7 +33,7 @@ struct Holder {
 
 impl Holder {
     async fn look(&self) -> io::Result<Option<Reply>> {
-        self.client.find(LOCK_OBJECT).await
+        self.client.find(LOCK_OBJECT, None).await
     }
 
     /// Replaces what it has `seen`. Returns whether the lock is now its own.
@@ -94,30 +91,24 @@ impl Lease {
         let runtime = client.runtime.clone();
         let name = [access.label(), format!(" {:016x}", runtime.random()).as_bytes()].concat();
         let holder = Holder { client: client.clone(), name };
-        let (abandoned, renewed) = (holder.outwait().await?, Watched::new(runtime.now()));
-        if !holder.write(abandoned).await? {
+        if !holder.write(holder.outwait().await?).await? {
             return Err(in_use(&holder.look().await?.map(|lock| lock.body).unwrap_or_default()));
         }
-        let (noted, renewer) = (renewed.clone(), holder.clone());
+        let renewer = holder.clone();
         let renewing = client.runtime.spawn_owned(async move {
             loop {
                 runtime.sleep(RENEWAL_PERIOD).await;
-                let began = runtime.now();
-                if let Ok(own @ Some(_)) = renewer.own().await
-                    && let Ok(true) = renewer.write(own).await
-                {
-                    noted.set(began);
+                if let Ok(own @ Some(_)) = renewer.own().await {
+                    drop(renewer.write(own).await);
                 }
             }
         });
-        Ok(Self { holder, renewed, renewing: Some(renewing) })
+        Ok(Self { holder, renewing: Some(renewing) })
     }
 
-    pub fn require(&self) -> io::Result<()> {
-        let holds = self.holder.client.runtime.now() - self.renewed.get() < TERM;
-        holds
-            .then_some(())
-            .ok_or_else(|| io::Error::other("its lock could not be renewed; run the command again"))
+    /// Fails unless nobody else has had the lock since it was taken.
+    pub async fn require(&self) -> io::Result<()> {
+        self.holder.own().await?.map(drop).ok_or_else(taken_over)
     }
 }
 

@@ -15,7 +15,6 @@ use rusty_s3::actions::ListObjectsV2;
 
 use self::client::{Call, Client, unchanged};
 use self::lease::{LOCK_OBJECT, Lease};
-use crate::manifest::MANIFEST;
 use crate::{Access, Store};
 
 /// It uses the machine directly, so it is not for simulations.
@@ -41,18 +40,20 @@ impl Bucket {
         Ok(Self { client, lease })
     }
 
+    /// All that has led to it was read before the lock went to anybody else.
     async fn change(&self, name: String, call: Call) -> io::Result<()> {
-        let is_allowed = || self.lease.as_ref().map_or(Ok(()), Lease::require);
+        let is_allowed =
+            || async { if let Some(lease) = &self.lease { lease.require().await } else { Ok(()) } };
         self.client.call_while(&name, call, is_allowed).await.map(drop)
     }
 
     /// However late this write arrives, it cannot undo that of the lock's next holder.
     async fn replace(&self, name: String, contents: Bytes) -> io::Result<()> {
-        let condition = unchanged(self.client.find(&name).await?);
+        let condition = unchanged(self.client.find(&name, Some(1)).await?);
         match self.change(name.clone(), Call::Put(contents.clone(), Some(condition))).await {
             // An earlier attempt may have succeeded unheard.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                let found = self.client.find(&name).await?;
+                let found = self.client.find(&name, Some(contents.len() as u64 + 1)).await?;
                 found.filter(|it| it.body == contents).map(drop).ok_or(error)
             }
             outcome => outcome,
@@ -88,8 +89,7 @@ impl Store for Bucket {
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
-        // An old version of any other file does no harm.
-        match name == MANIFEST {
+        match self.lease.is_some() {
             true => self.replace(name, contents).boxed(),
             false => self.change(name, Call::Put(contents, None)).boxed(),
         }
@@ -109,6 +109,7 @@ impl Store for Bucket {
     }
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        // This may land late too, but what no backup needed under the lock, no later one can come to need.
         self.change(name, Call::Delete).boxed()
     }
 }

@@ -108,7 +108,7 @@ impl Job {
             return Err(Error::Occupied(foreign.clone()));
         }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {
-            Err(Error::Damaged(_)) => None,
+            Err(error) if error.may_be_rot() => None,
             Err(Error::UnknownFormat { found, known, .. }) if found < known => None,
             draft => draft?,
         };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use conclave_runs::RunId;
+use conclave_runs::{RunId, verify_block};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -19,6 +19,14 @@ type Gaps = Vec<(RunId, Range<u64>)>;
 
 fn blocks_in(gaps: &Gaps) -> u64 {
     gaps.iter().map(|(_, blocks)| blocks.end - blocks.start).sum()
+}
+
+/// Whether blocks that are being copied may become several pieces.
+#[derive(Clone, Copy, PartialEq)]
+enum Cutting {
+    WhenDue,
+    /// They replace one piece, which earlier backups need at its full length.
+    Never,
 }
 
 /// Of any so many backups in a row, one reads each block that they share.
@@ -50,7 +58,7 @@ impl Job {
             left_before = blocks_in(&gaps);
             let (mut pace, mut saving) = (Pace::new(self), Behind::default());
             for (run, blocks) in gaps {
-                match self.copy_run(run, blocks, &mut pace, &mut saving).await {
+                match self.copy_run(run, blocks, Cutting::WhenDue, &mut pace, &mut saving).await {
                     Err(Error::RunDeleted(_)) => self.runtime.probe("backup: a run went early"),
                     copied => copied?,
                 }
@@ -69,6 +77,8 @@ impl Job {
         let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;
         let pieces = Vec::from_iter(runs.iter().flat_map(|run| run.pieces(&files)));
         let series = Series::read(&*self.store).await?;
+        // They may be why the last backup found no room.
+        series.discard_runs(&*self.store, &runs).await?;
         let listed =
             BTreeSet::from_iter(series.backups().flat_map(|it| &it.runs).map(|run| run.id));
         let (shared, left): (Vec<_>, _) =
@@ -76,16 +86,22 @@ impl Job {
         let mut due = share_of(series.next_number(), &shared, &self.settings);
         // The unfinished backup that has left these may never have read them back.
         due.extend(left.iter().flat_map(|piece| piece.batches(self.settings.batch_pages)));
-        if read_all(&*self.store, due, |_| ()).await.is_ok() {
-            return Ok(());
+        match read_all(&*self.store, due, |_| ()).await {
+            Err(error) if error.may_be_rot() => {}
+            outcome => return outcome,
         }
         let (mut pace, mut saving) = (Pace::new(self), Behind::default());
         for piece in pieces {
-            // A bad sector is rot too. If the whole directory is at fault, the copying fails.
-            let Err(error) = self.read_piece(&piece).await else { continue };
-            tracing::warn!(%error, "a run is copied anew");
+            match self.read_piece(&piece).await {
+                Ok(()) => continue,
+                Err(error) if error.may_be_rot() => tracing::warn!(%error, "a run is copied anew"),
+                Err(error) => return Err(error),
+            }
             self.runtime.probe("backup: a shared run had rotted");
-            match self.copy_run(piece.run, piece.blocks, &mut pace, &mut saving).await {
+            match self
+                .copy_run(piece.run, piece.blocks, Cutting::Never, &mut pace, &mut saving)
+                .await
+            {
                 Err(Error::RunDeleted(_)) => {}
                 copied => copied?,
             }
@@ -101,10 +117,12 @@ impl Job {
         let (mut pace, mut saving) = (Pace::new(self), Behind::default());
         for (run, blocks) in gaps {
             self.runtime.probe("backup: a run was copied after the instant");
-            if let Err(error) = self.copy_run(run, blocks, &mut pace, &mut saving).await {
+            if let Err(error) =
+                self.copy_run(run, blocks, Cutting::WhenDue, &mut pace, &mut saving).await
+            {
                 return saving.finish().await.and(Err(error));
             }
-            wanted.lock().retain(|&other| other != run);
+            wanted.lock().remove(0);
         }
         saving.finish().await
     }
@@ -119,8 +137,8 @@ impl Job {
 
     async fn gaps_in(&self, runs: &[Run]) -> Result<Gaps> {
         let files = self.store.list().await?;
-        let gaps = runs.iter().map(|run| (run.id, run.missing(&files)));
-        let gaps = Gaps::from_iter(gaps.filter(|(_, blocks)| !blocks.is_empty()));
+        let gaps = runs.iter().flat_map(|run| std::iter::repeat(run.id).zip(run.gaps(&files)));
+        let gaps = Gaps::from_iter(gaps);
         let total: u64 = runs.iter().map(|run| run.blocks).sum();
         let done = total - blocks_in(&gaps);
         self.progress.update(|progress| {
@@ -134,6 +152,7 @@ impl Job {
         &self,
         run: RunId,
         blocks: Range<u64>,
+        cutting: Cutting,
         pace: &mut Pace,
         saving: &mut Behind,
     ) -> Result<()> {
@@ -148,12 +167,16 @@ impl Job {
         let (mut pending, mut saved_at) = (BytesMut::new(), runtime.now());
         while let Some((batch, bytes)) = answers.next().await {
             let bytes = bytes?;
-            if bytes.len() as u64 != (batch.end - batch.start) * BLOCK {
+            let mut found = batch.clone().zip(bytes.chunks(BLOCK as usize));
+            if bytes.len() as u64 != (batch.end - batch.start) * BLOCK
+                || !found.all(|(place, block)| verify_block(run, place, block))
+            {
                 return Err(Error::CorruptRun(run));
             }
             pending.extend_from_slice(&bytes);
             progress.update(|progress| progress.run_blocks.done += batch.end - batch.start);
-            if self.is_due(pending.len(), saved_at) || batch.end == blocks.end {
+            let is_due = cutting == Cutting::WhenDue && self.is_due(pending.len(), saved_at);
+            if is_due || batch.end == blocks.end {
                 let first = batch.end - pending.len() as u64 / BLOCK;
                 let piece = Piece { run, blocks: first..batch.end };
                 let bytes = std::mem::take(&mut pending).freeze();
@@ -164,14 +187,10 @@ impl Job {
         Ok(())
     }
 
-    /// This backup will not read it again, so it is read back now.
+    /// This backup will not read it again, so it is read back now. If that fails it stays, for the next backup to read.
     async fn save_piece(self, piece: Piece, bytes: Bytes) -> Result<()> {
         self.store.put(piece.name(), bytes).await?;
-        let outcome = self.read_piece(&piece).await;
-        if outcome.is_err() {
-            self.store.remove(piece.name()).await?;
-        }
-        outcome
+        self.read_piece(&piece).await
     }
 
     async fn read_piece(&self, piece: &Piece) -> Result<()> {
