@@ -59,6 +59,16 @@ fn a_running_cluster_is_stretched_loses_two_sites_and_is_opened() {
     cluster.launch(Process::Instance(1));
     await_that_any_site_can_be_lost(&cluster);
     cluster.succeed(["check"]);
+    let file = cluster.directory().join("cluster.toml");
+    let outdated = std::fs::read(&file).unwrap();
     cluster.succeed(["sites", "clear"]);
     assert!(cluster.status().sites.is_empty() && cluster.config().zones().is_empty());
+
+    // A command that goes by an old file must leave no trace.
+    std::fs::write(&file, outdated).unwrap();
+    refusal(&cluster, "instances add 3 --site 1");
+    assert!(!cluster.succeed(["fs", "ls"]).contains("db/redo-3"));
+    let without_second = [ConfigEdit::RemoveInstance(conclave_types::NodeId(2))];
+    Directory::new(cluster.directory()).edit_config(&without_second).unwrap();
+    assert!(refusal(&cluster, "instances add 2 --site 1").contains("is a member already"));
 }

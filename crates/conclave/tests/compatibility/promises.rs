@@ -360,7 +360,8 @@ fn the_authority_can_be_changed_while_the_cluster_serves() {
     let leaves = [("peer", Tls::PEER_NAME), ("server", &cluster.sql_address(1).host)];
     let leaves = leaves.map(|(file, name)| {
         let key = KeyPair::generate().unwrap();
-        let leaf = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &authority);
+        let leaf = CertificateParams::new([name.into(), "127.0.0.9".into()]).unwrap();
+        let leaf = leaf.signed_by(&key, &authority);
         [(format!("{file}.pem"), leaf.unwrap().pem()), (format!("{file}.key"), key.serialize_pem())]
     });
     let between = install(leaves.as_flattened());
@@ -373,6 +374,7 @@ fn the_authority_can_be_changed_while_the_cluster_serves() {
     psql.env("PGSSLMODE", "verify-full").env("PGSSLROOTCERT", secrets.join("authority.pem"));
     assert!(psql.args(["-Xc", "CREATE TABLE t ()"]).output().unwrap().status.success());
     assert_eq!(cluster.status().instances[0].incarnation, life);
+    cluster.succeed(["instances", "add", "2", "--host", "127.0.0.9"]);
 }
 
 /// P40.

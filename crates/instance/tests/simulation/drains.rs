@@ -640,3 +640,21 @@ fn no_value_of_a_sequence_is_given_twice_while_all_restart_in_turn() {
         assert!(given.borrow().len() > 100);
     });
 }
+
+#[test]
+fn of_instances_that_are_all_removed_at_once_one_stays() {
+    simulate(0..6, |world| async move {
+        world.heal();
+        let (cluster, runtime) =
+            (start(&world, 2 + world.seed() as u16 % 2).await, world.runtime());
+        let deployment = &cluster.deployment;
+        let remove = |it| conclave_instance::admin::ask_to_drain(&runtime, deployment, it);
+        join_all(deployment.config.instances.iter().map(remove)).await;
+        world.sleep(40 * SECOND).await;
+        let left =
+            Vec::from_iter(cluster.status().await.instances.into_iter().filter(|it| it.member));
+        assert_eq!(left.len(), 1);
+        let mut connection = connect(&cluster, left[0].id.0).await.unwrap();
+        assert_eq!(ask(&mut connection, &increment(1)).await.error, None);
+    });
+}

@@ -17,6 +17,7 @@ mod backup_damage;
 mod backup_outages;
 mod backups;
 mod batches;
+mod blockers;
 mod bounds;
 mod calm;
 mod clearing;

@@ -65,6 +65,9 @@ async fn open_a_site_and_take_the_others_back(world: World) {
         });
         assert!(open(&cluster).await.is_err());
         world.sleep(SECOND).await;
+        // Whoever is told that they are strangers will blank them.
+        let mut troubles = cluster.status().await.disks.into_iter().filter_map(|it| it.unreachable);
+        assert!(troubles.all(|why| why != conclave_disk::Error::OtherHistory.to_string()));
     }
     open(&cluster).await.unwrap();
     cluster.node(2).revive();
