@@ -150,12 +150,12 @@ impl Session {
         activity.set_blocking_limits(configuration.blocking_limits);
         let identity = Identity {
             excuses: activity.excuses.clone(),
+            deadline: activity.deadline.clone(),
             activity,
             listing: None,
             user,
             database: database.to_owned(),
             canceller,
-            deadline: Arc::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
             held_cursors: HeldCursors::new(),

@@ -30,6 +30,8 @@ pub use self::survey::{
     waiter_for,
 };
 pub(crate) use self::survey::{give_notice, withdraw_notice};
+use crate::deadline::Deadline;
+use crate::locks::blockade::Allowance;
 use crate::locks::readers::Readers;
 use crate::{Canceller, Engine};
 
@@ -108,6 +110,8 @@ pub struct Activity {
     canceller: Canceller,
     state: Mutex<State>,
     pub meter: Arc<Meter>,
+    pub deadline: Arc<Deadline>,
+    pub(crate) allowance: Mutex<Allowance>,
     pub excuses: Arc<crate::locks::oversight::Excuses>,
 }
 
@@ -132,6 +136,13 @@ struct State {
     changed_at: Instant,
 }
 
+impl State {
+    fn transaction_age(&self, now: Instant) -> Option<Duration> {
+        let is_in_transaction = self.is_running || self.status != TransactionStatus::Idle;
+        is_in_transaction.then(|| now.duration_since(self.transaction_at))
+    }
+}
+
 impl Activity {
     pub fn new(user: &User, database: &str, canceller: &Canceller) -> Arc<Self> {
         let (user, database, canceller) = (user.clone(), database.to_owned(), canceller.clone());
@@ -141,6 +152,8 @@ impl Activity {
             canceller,
             state: Mutex::default(),
             meter: Arc::default(),
+            deadline: Arc::default(),
+            allowance: Mutex::default(),
             excuses: Arc::default(),
         })
     }
@@ -195,6 +208,20 @@ impl Activity {
         (!state.is_running).then(|| now.duration_since(state.changed_at))
     }
 
+    /// Whether its request waits for another's row, or has taken over `grace` although it has little to do.
+    pub(crate) fn is_held_up(&self, now: Instant, grace: Duration) -> bool {
+        let state = self.state.lock();
+        let is_short = !self.deadline.is_long_by_nature() && !self.deadline.is_held_back();
+        match state.blockage {
+            Some(blockage) => matches!(blockage, Blockage::Lock(LockKind::Row | LockKind::Key)),
+            None => state.is_running && is_short && now.duration_since(state.changed_at) > grace,
+        }
+    }
+
+    pub(crate) fn transaction_age(&self, now: Instant) -> Option<Duration> {
+        self.state.lock().transaction_age(now)
+    }
+
     /// The role that has logged in.
     pub(crate) fn role(&self) -> Option<RoleId> {
         self.state.lock().role.map(|oid| RoleId { name: self.user.name.clone(), oid: Some(oid) })
@@ -232,7 +259,7 @@ impl Activity {
 
     fn report(&self, node: NodeId, now: Instant) -> Report {
         let state = self.state.lock();
-        let is_in_transaction = state.is_running || state.status != TransactionStatus::Idle;
+        let transaction_age = state.transaction_age(now);
         let statement = state.statement.utf8_chunks().next().map_or("", |chunk| chunk.valid());
         Report {
             pid: state.pid,
@@ -248,9 +275,9 @@ impl Activity {
             blocked_by: Vec::new(),
             writer: None,
             progress: self.meter.read(),
-            hold: state.hold.filter(|_| is_in_transaction),
+            hold: state.hold.filter(|_| transaction_age.is_some()),
             session_age: now.duration_since(state.connected_at),
-            transaction_age: is_in_transaction.then(|| now.duration_since(state.transaction_at)),
+            transaction_age,
             statement_age: now.duration_since(state.statement_at),
             state_age: now.duration_since(state.changed_at),
         }

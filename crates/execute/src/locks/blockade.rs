@@ -3,6 +3,7 @@
 //! That takes both a cost to others and a fault of its own: the requests behind its rows and keys have waited for
 //! `lock_blocking_budget` in sum, and its client has been silent, or it has held on, for a while. So many payments
 //! wait only a moment, and a single request waits patiently. A role that does it again rests, on all instances.
+//! Time in which the holder is held up itself does not count. Only its own instance can tell that.
 //!
 //! A `SECURITY DEFINER` routine lends its caller rows, but not the right to linger on them. So a role rests whenever it has
 //! kept others waiting for such a row, and loses its session sooner.
@@ -77,11 +78,46 @@ impl Blockers {
     }
 }
 
+/// The part of a transaction's blockade that is not its fault.
+#[derive(Default)]
+pub(crate) struct Allowance {
+    waited: Duration,
+    lasted: Duration,
+    /// How long others had waited by the last report.
+    reported: Duration,
+}
+
+impl Allowance {
+    /// Takes the next report, and returns what is left of it.
+    fn deduct_from(&mut self, report: &Blockade, is_excused: bool) -> Blockade {
+        if report.lasted == report.latest {
+            *self = Self::default();
+        }
+        let before = std::mem::replace(&mut self.reported, report.waited);
+        if is_excused {
+            self.waited += report.waited.saturating_sub(before);
+            self.lasted += report.latest;
+        }
+        Blockade {
+            waited: report.waited.saturating_sub(self.waited),
+            lasted: report.lasted.saturating_sub(self.lasted),
+            ..report.clone()
+        }
+    }
+}
+
 /// Ends the session if it is to blame.
 pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blockade) {
     let Some(activity) = engine.sessions().find(Pid::of(session.pid)) else { return };
     let (limits, now) = (activity.blocking_limits(), engine.runtime().now());
     let Some(budget) = limits.budget else { return };
+    let is_excused = activity.is_held_up(now, limits.grace)
+        || engine.database().forest().pages().sees_a_failure();
+    let blockade = &activity.allowance.lock().deduct_from(blockade, is_excused);
+    // A report may arrive after its transaction's end.
+    if is_excused || activity.transaction_age(now).is_none_or(|age| age < blockade.lasted / 2) {
+        return;
+    }
     let is_at_fault = blockade.lasted >= limits.grace * GRACE_OF_BUSY_HOLDER
         || activity.silence(now).is_some_and(|it| it >= limits.grace);
     let mut must_end = is_at_fault && blockade.waited >= budget;
@@ -93,7 +129,7 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
     };
     let is_lent = || activity.role().is_some_and(|role| !may_lock(engine, role, &blockade.lock));
     if blockade.lasted >= LENT_ROW_ALLOWANCE && is_lent() {
-        let is_first = blockade.lasted - blockade.latest < LENT_ROW_ALLOWANCE;
+        let is_first = blockade.lasted.saturating_sub(blockade.latest) < LENT_ROW_ALLOWANCE;
         announce(Offence::Lent(if is_first { blockade.lasted } else { blockade.latest }));
         must_end |= blockade.lasted
             >= match activity.excuses.cover(now, limits.grace) {
