@@ -108,6 +108,8 @@ pub enum Refusal {
     NoZone(DiskId),
     #[error("mirrors need disks with data in at least two sites")]
     OneDataZone,
+    #[error("no other instance serves")]
+    LastOnDuty,
 }
 
 impl Change {

@@ -293,6 +293,17 @@ impl Membership {
         self.agent().amend(drain).await.map_err(|_| Evicted)
     }
 
+    /// The same, unless no other member would be left on duty.
+    pub async fn drain_unless_last(&self) -> Result<Arc<View>, ProposeError> {
+        let me = self.me();
+        let drain = move |draft: &mut Record, _: &_| {
+            draft.drain(me);
+            let is_last = draft.view.is_closing() && !draft.events().is_empty();
+            if is_last { Err(crate::Refusal::LastOnDuty) } else { Ok(()) }
+        };
+        self.agent().amend(drain).await
+    }
+
     /// Gives up the membership. The others evict it at once, and record that it left.
     pub async fn leave(&self) {
         let agent = self.agent();

@@ -178,17 +178,22 @@ pub(crate) fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> 
 
 /// Takes the disks that hold another history than `record` for absent, as the members do.
 pub(crate) fn refuse_strangers(surveys: &mut Surveys, record: &Record) {
-    let is_related = |fence: &FenceRecord| {
-        Record::decode(&fence.payload).is_ok_and(|held| held.is_related_to(record))
-    };
-    let is_stranger = |survey: &Survey| {
-        !survey.record.as_ref().is_none_or(is_related)
-            || record.lineage.has_given_up(survey.header.recorded)
-    };
-    for survey in surveys.values_mut() {
-        if survey.as_ref().is_ok_and(is_stranger) {
-            *survey = Err(conclave_disk::Error::OtherHistory);
-        }
+    for (disk, survey) in surveys {
+        let Ok(Survey { record: fence, header, .. }) = survey else { continue };
+        let held = fence.as_ref().map(|fence| Record::decode(&fence.payload));
+        let is_kept = record.events().contains(&Event::MinorityOpened)
+            && record.view.disks.get(disk).is_some_and(|it| it.in_group());
+        *survey = Err(match held {
+            Some(Ok(held)) if is_kept && record.lineage.supersedes(&held.lineage) => {
+                conclave_disk::Error::NotYetOpened
+            }
+            held if record.lineage.has_given_up(header.recorded)
+                || !held.iter().all(|it| it.as_ref().is_ok_and(|it| it.is_related_to(record))) =>
+            {
+                conclave_disk::Error::OtherHistory
+            }
+            _ => continue,
+        });
     }
 }
 

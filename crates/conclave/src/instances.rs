@@ -80,20 +80,30 @@ impl Cluster<'_> {
         let (id, edit) = (instance.id, [ConfigEdit::PutInstance(instance.clone())]);
         let config = self.deployment.config.edited(&edit).map_err(|it| WrongUsage(it.message))?;
         let mut session = Session::attach(self.runtime, &self.deployment, None).await?;
+        if self.deployment.config.instance(id).is_none() && self.is_member(id).await? {
+            bail!(
+                "instance {id} is a member already, so this host's cluster.toml is out of date; copy \
+                 that of the host where it was added, or choose another id"
+            );
+        }
         let is_known = |it: &InstanceConfig| it.sql.host == instance.sql.host;
-        if config.tls && !self.deployment.config.instances.iter().any(is_known) {
+        if config.tls
+            && !self.deployment.config.instances.iter().any(is_known)
+            && !self.directory.certifies(&instance.sql.host)?
+        {
             self.directory.certify_hosts(self.runtime, &config)?;
         }
+        if let Some(site) = instance.site {
+            crate::sites::change(self.runtime, &self.deployment, |it| it.put_node(id, site))
+                .await?;
+        }
+        // No later step can be refused, so no log is left behind.
         session.provide_ring(id, instance.redo.0).await.with_context(|| {
             format!(
                 "cannot make a redo log of {}; add disks, or give less with --redo",
                 instance.redo
             )
         })?;
-        if let Some(site) = instance.site {
-            crate::sites::change(self.runtime, &self.deployment, |it| it.put_node(id, site))
-                .await?;
-        }
         self.deployment.config = self.directory.edit_config(&edit)?;
         let process = Process::instance(self.directory, &instance);
         if self.is_run_by_up() && is_local(&process) {
@@ -139,11 +149,12 @@ impl Cluster<'_> {
         if instance.is_none() && !self.has_ever_served(id).await? {
             bail!(no_such("instance", id.0));
         }
-        let mut session = self.attach_to_other_than(id).await?;
+        self.attach_to_other_than(id).await?;
         if let Some(instance) = &instance {
             ask_to_drain(self.runtime, &self.deployment, instance).await;
             self.await_departure(instance).await?;
         }
+        let mut session = self.attach_to_other_than(id).await?;
         eprintln!("instance {id}: freeing its redo log, after a checkpoint");
         if !self.discard_ring(&mut session, id).await? {
             bail!(
@@ -162,13 +173,16 @@ impl Cluster<'_> {
     async fn discard_ring(&self, session: &mut Session, id: NodeId) -> Result<bool> {
         let deadline = self.runtime.now() + PATIENCE;
         while !session.discard_ring(id).await? {
-            let is_member = self.view().await?.is_some_and(|view| view.member_on(id).is_some());
-            if is_member || self.runtime.now() > deadline {
+            if self.is_member(id).await? || self.runtime.now() > deadline {
                 return Ok(false);
             }
             self.runtime.sleep(POLL_PERIOD).await;
         }
         Ok(true)
+    }
+
+    async fn is_member(&self, id: NodeId) -> Result<bool> {
+        Ok(self.view().await?.is_some_and(|view| view.member_on(id).is_some()))
     }
 
     async fn has_ever_served(&self, id: NodeId) -> Result<bool> {
@@ -238,6 +252,9 @@ impl Cluster<'_> {
             if !status.member && status.pid.is_none() {
                 eprintln!("instance {id}: stopped after {:.1?}", now - started);
                 return Ok(());
+            }
+            if status.state == InstanceState::Serving && now - started > PROGRESS_PERIOD {
+                self.attach_to_other_than(id).await?;
             }
             if now - started > PATIENCE {
                 bail!("instance {id} does not stop; see its log, or kill it, and try again");

@@ -55,6 +55,9 @@ pub enum Error {
     OtherHistory,
     #[error(transparent)]
     OtherRelease(conclave_transport::OtherRelease),
+    /// Nor does it say this.
+    #[error("`conclave sites open` was interrupted before it came to this disk")]
+    NotYetOpened,
 }
 
 impl Error {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use conclave_cluster::ProposeError;
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Bequest;
 use futures::future::BoxFuture;
@@ -50,6 +51,18 @@ impl Default for DepartureSettings {
             bequest_limit: Duration::from_millis(500),
         }
     }
+}
+
+/// Takes an instance that is being removed off duty. Returns false if it must stay, as all others are leaving too.
+pub(crate) async fn may_be_removed(stack: &Stack, settings: &DepartureSettings) -> bool {
+    let Stack { runtime, router, membership, .. } = stack;
+    let _ = runtime.timeout(settings.standby_limit, router.await_standby()).await;
+    let is_last = matches!(membership.drain_unless_last().await, Err(ProposeError::Refused(_)));
+    if is_last {
+        tracing::warn!("this instance was asked to leave, and stays, as no other serves");
+        router.stay();
+    }
+    !is_last
 }
 
 pub(crate) struct Departure<'a> {

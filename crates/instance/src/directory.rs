@@ -24,6 +24,9 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use ring::digest::{SHA256, digest};
+use rustls::client::verify_server_name;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use x509_parser::pem::Pem;
 
 use crate::config::{Config, ConfigEdit, DiskConfig, edit_text};
@@ -202,6 +205,16 @@ impl Directory {
         let server =
             server_of(runtime, config)?.signed_by(&key, &self.authority(runtime, config)?)?;
         self.write_secrets([("server.pem", server.pem())])
+    }
+
+    /// Whether the certificate that SQL clients are shown is good for `host`.
+    pub fn certifies(&self, host: &str) -> Result<bool, DirectoryError> {
+        let text = self.read_secret("server.pem")?;
+        let check = || {
+            let certificate = CertificateDer::from_pem_slice(text.as_bytes()).ok()?;
+            verify_server_name(&(&certificate).try_into().ok()?, &host.try_into().ok()?).ok()
+        };
+        Ok(check().is_some())
     }
 
     /// Makes new keys and certificates under the same authority.

@@ -69,7 +69,7 @@ impl Instance {
             monitor::serve_instance(address, vitals.clone())
                 .with_context(|| cannot_listen(address))?;
         }
-        admin::serve(&deployment.credentials, admin, vitals, stop.clone());
+        admin::serve(&deployment.credentials, admin, vitals, stop.clone(), &settings.departure);
         let (cluster, mut settings) = (deployment.cluster_config(&settings.cluster), settings);
         settings.sql.administrator.clone_from(&deployment.config.user);
         settings.sql.database.clone_from(&deployment.config.database);

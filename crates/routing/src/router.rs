@@ -308,6 +308,11 @@ impl Router {
         self.placement.await_standby().await;
     }
 
+    /// For one that does not drain after all.
+    pub fn stay(&self) {
+        self.placement.stay();
+    }
+
     pub fn statistics(&self) -> Statistics {
         let Counts { commits, checks, conflicts, .. } = self.database.counts();
         let home = |member| Home { member, standby: self.placement.standby_of(member) };

@@ -77,6 +77,13 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     if status.formatted != Some(true) {
         return Vec::from_iter(about_replaced_disks(status));
     }
+    // Any other advice would take the last copies for lost.
+    let not_yet_opened = Some(conclave_disk::Error::NotYetOpened.to_string());
+    if status.disks.iter().any(|disk| disk.unreachable == not_yet_opened) {
+        return vec![
+            "`conclave sites open` was interrupted. Change no disk, and run it again.".into(),
+        ];
+    }
     let mut lines = Vec::from_iter(about_votes(status));
     lines.extend(about_replaced_disks(status));
     lines.extend(status.lost_mirror_sets.iter().map(|set| about_lost_mirrors(set)));

@@ -34,7 +34,7 @@ pub(crate) async fn ask_for_report(
     Ok(open(runtime, deployment, instance, Opening::Report).await?.1)
 }
 
-/// Has `instance` drain and end, as SIGTERM does. Returns whether it could be reached.
+/// Has `instance` drain and end, as SIGTERM does, unless no other would serve. Returns whether it could be reached.
 pub async fn ask_to_drain(
     runtime: &Runtime,
     deployment: &Deployment,

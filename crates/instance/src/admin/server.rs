@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use super::{Answer, Error, MESSAGE_BYTES_MAX, Opening, Report, Request, TRANSFER_MAX};
 use crate::catalog::CatalogState;
+use crate::departure::{DepartureSettings, may_be_removed};
 use crate::life::Phase;
 use crate::monitor::Vitals;
 use crate::scrub::Order;
@@ -31,6 +32,7 @@ pub(crate) fn serve(
     listener: Listener,
     vitals: Vitals,
     stop: Watched<Option<Stop>>,
+    departure: &DepartureSettings,
 ) {
     let runtime = vitals.runtime.clone();
     let service = Service {
@@ -38,6 +40,7 @@ pub(crate) fn serve(
         credentials: credentials.clone(),
         vitals,
         stop,
+        departure: departure.clone(),
         lobby: Lobby::default(),
         places: Arc::new(Semaphore::new(CONNECTIONS_MAX)),
     };
@@ -49,6 +52,7 @@ struct Service {
     credentials: Credentials,
     vitals: Vitals,
     stop: Watched<Option<Stop>>,
+    departure: DepartureSettings,
     lobby: Lobby,
     places: Arc<Semaphore>,
 }
@@ -93,9 +97,22 @@ impl Service {
                 Ok(())
             }
             (Opening::Attach, _) => connection.writer.send(&false).await,
-            (Opening::Drain, _) => {
+            (Opening::Drain, phase) => {
                 connection.writer.send(&()).await?;
-                self.stop.update(|stop| *stop = Some(Stop::Drain).max(*stop));
+                let (stop, settings) = (self.stop.clone(), self.departure.clone());
+                self.runtime.spawn(async move {
+                    if let Phase::Serving(stack) = phase
+                        && stack.membership.in_contact()
+                    {
+                        let runtime = stack.runtime.clone();
+                        let asking = async move { may_be_removed(&stack, &settings).await };
+                        // An eviction ends the asking, and then nothing keeps it here.
+                        if let Ok(false) = runtime.spawn_owned(asking).await {
+                            return drop(place);
+                        }
+                    }
+                    stop.update(|stop| *stop = Some(Stop::Drain).max(*stop));
+                });
                 Ok(())
             }
         }

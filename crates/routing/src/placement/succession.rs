@@ -243,6 +243,10 @@ impl Placement {
         }
     }
 
+    pub fn stay(&self) {
+        self.is_leaving.store(false, Ordering::Relaxed);
+    }
+
     /// Follows the home that it has been named for. Returns that one, if this is ready to replace it.
     pub(super) fn play_standby(&self, routes: &Routes) -> Option<Member> {
         let (pages, me) = (self.forest.pages(), self.membership.me());
