@@ -18,6 +18,8 @@ async fn hold_a_row_behind_a_failure(world: World) {
     for _ in 0..40 {
         waiters.push(connect(&cluster, 1).await.unwrap());
     }
+    let limits = "SET lock_blocking_grace = '50ms'; SET lock_blocking_budget = '1s'";
+    assert_eq!(ask(&mut holder, limits).await.error, None);
     assert_eq!(ask(&mut holder, &format!("BEGIN; {}", increment(1))).await.error, None);
 
     for disk in cluster.disks() {

@@ -19,17 +19,17 @@ const STATEMENTS: [(&str, &str); 17] = [
     ("SELECT n FROM counts WHERE id = @", ""),
     ("SELECT n FROM counts WHERE id = @ FOR UPDATE", ""),
     ("UPDATE counts SET n = n + 1 WHERE id = @", ""),
-    ("SELECT pg_try_advisory_lock(@)", ""),
-    ("SELECT pg_advisory_xact_lock(@)", ""),
-    ("SELECT pg_advisory_lock(@)", "SELECT pg_advisory_unlock(@)"),
+    ("SELECT pg_try_advisory_lock(@)::int", ""),
+    ("SELECT 1 FROM pg_advisory_xact_lock(@)", ""),
+    ("SELECT 1 FROM pg_advisory_lock(@)", "SELECT pg_advisory_unlock(@)::int"),
     ("SELECT nextval('numbers')", ""),
-    ("SELECT clock_timestamp()", ""),
+    ("SELECT extract(year FROM clock_timestamp())::int", ""),
     ("SELECT 1", ""),
     ("SELECT 1", "SELECT 1 / 0"),
     ("SELECT 1", "SELECT generate_series(1, 100000)"),
     ("SELECT 1", "BEGIN"),
     ("SELECT 1", "COMMIT"),
-    ("SHOW timezone", ""),
+    ("SHOW server_version_num", ""),
     ("SET timezone = 'UTC'", ""),
     ("SAVEPOINT here", "ROLLBACK TO here"),
     ("DECLARE listing CURSOR FOR SELECT generate_series(1, 9); FETCH listing", "FETCH listing"),
@@ -55,7 +55,7 @@ async fn ask_everything(world: World) {
     world.partition(&[cluster.node(1)], &[vec![cluster.node(2)], cluster.disks()].concat());
     world.sleep(5 * SECOND).await;
     let mut rival = connect(&cluster, 2).await.unwrap();
-    let take_all = "UPDATE counts SET n = n + 1; SELECT pg_advisory_lock(id) FROM counts";
+    let take_all = "UPDATE counts SET n = n + 1; SELECT pg_try_advisory_lock(id)::int FROM counts";
     assert_eq!(ask(&mut rival, take_all).await.error, None);
 
     let questions = sessions.into_iter().map(async |(mut connection, text)| {
@@ -68,7 +68,7 @@ async fn ask_everything(world: World) {
         cluster.node(1).resume()
     };
     let answered = Vec::from_iter(join(join_all(questions), wake).await.0.into_iter().flatten());
-    assert!(answered.is_empty(), "after {block}, an evicted instance answered {answered:#?}");
+    assert!(answered.is_empty(), "after {block}, an evicted instance answered {answered:?}");
 }
 
 #[test]
