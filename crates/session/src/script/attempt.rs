@@ -181,7 +181,9 @@ impl Script {
                 Box::pin(forwarded.confirm(engine, &mut self.work)).await?
             }
             // That nothing was done is true of an evicted instance too, and must not have to wait.
-            _ if self.only_rolls_back() => self.work.transaction.confirm_midway().await?,
+            _ if only_roll_back(&self.steps[self.first..]) => {
+                self.work.transaction.confirm_midway().await?
+            }
             _ => self.work.transaction.confirm().await?,
         }
         if ending == Ending::Stays {
@@ -193,15 +195,14 @@ impl Script {
         Ok(())
     }
 
-    fn only_rolls_back(&self) -> bool {
-        let rolls_back = |step: &Step| step.runs(|it| *it == TransactionControl::Rollback);
-        self.new_steps().iter().all(|step| step.is_framing() || rolls_back(step))
-    }
-
     fn begin_commit(&mut self) {
         assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
         self.phase = Phase::InDoubt;
     }
+}
+
+fn only_roll_back(steps: &[Step]) -> bool {
+    steps.iter().all(|it| it.is_framing() || it.runs(|it| *it == TransactionControl::Rollback))
 }
 
 async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
