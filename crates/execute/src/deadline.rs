@@ -47,6 +47,7 @@ pub struct Deadline {
     has_got_on: AtomicBool,
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
+    is_renewed: AtomicBool,
     long_calls: OnceLock<Arc<AtomicUsize>>,
     /// Counts the pulses, each of which wakes the request that has yet to see one.
     pulses: AtomicU64,
@@ -86,6 +87,7 @@ impl Deadline {
     /// For each of those.
     pub fn start(&self, now: Instant) {
         self.began.store(now.as_nanos(), Ordering::Relaxed);
+        self.is_renewed.store(false, Ordering::Relaxed);
         self.note_progress();
     }
 
@@ -93,8 +95,9 @@ impl Deadline {
         self.has_got_on.store(true, Ordering::Relaxed);
     }
 
-    /// Starts it anew, unless it has been lifted.
+    /// Starts it anew, unless it has been lifted, as a hub has said that it waits for a lock.
     pub fn renew(&self, now: Instant) {
+        self.is_renewed.store(true, Ordering::Relaxed);
         if self.began.load(Ordering::Relaxed) != u64::MAX {
             self.began.store(now.as_nanos(), Ordering::Relaxed);
         }
@@ -135,6 +138,13 @@ impl Deadline {
 
     pub fn is_held_back(&self) -> bool {
         self.is_held_back.load(Ordering::Relaxed)
+    }
+
+    /// Whether only the cluster can be keeping the request.
+    pub(crate) fn has_no_reason_to_last(&self) -> bool {
+        !(self.is_long_by_nature()
+            || self.is_held_back()
+            || self.is_renewed.load(Ordering::Relaxed))
     }
 
     pub fn is_long_by_nature(&self) -> bool {

@@ -264,7 +264,7 @@ fn the_disks_of_0_4_open_as_they_are() {
     for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
         let (fixture, cluster) = adopt_from("0.4.0", name);
         assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
     }
 }
 

@@ -211,7 +211,7 @@ impl Activity {
     /// Whether its request waits for another's row, or has taken over `grace` although it has little to do.
     pub(crate) fn is_held_up(&self, now: Instant, grace: Duration) -> bool {
         let state = self.state.lock();
-        let is_short = !self.deadline.is_long_by_nature() && !self.deadline.is_held_back();
+        let is_short = self.deadline.has_no_reason_to_last();
         match state.blockage {
             Some(blockage) => matches!(blockage, Blockage::Lock(LockKind::Row | LockKind::Key)),
             None => state.is_running && is_short && now.duration_since(state.changed_at) > grace,

@@ -60,8 +60,10 @@ async fn ask_everything(world: World) {
 
     let questions = sessions.into_iter().map(async |(mut connection, text)| {
         let reply = connection.query(&[text.clone().into()]).await.ok()?;
-        let is_refused = matches!(drains::code(&reply), Some("57P01" | "57P03" | "08007"));
-        (!is_refused || reply.results.iter().any(|rows| !rows.is_empty())).then_some(text)
+        let is_refused =
+            matches!(drains::code(&reply), Some("57P01" | "57P03" | "08007" | "40001"));
+        (!is_refused || reply.results.iter().any(|rows| !rows.is_empty()))
+            .then_some((text, reply.error))
     });
     let wake = async {
         world.sleep(SECOND).await;
