@@ -76,6 +76,18 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
 }
 
 #[test]
+fn up_makes_no_empty_database_where_one_has_served() {
+    let cluster = Testbed::new(PROGRAM, small());
+    let _down = DownOnDrop(&cluster);
+    cluster.succeed(["up", "--detach"]);
+    cluster.succeed(["down"]);
+    for disk in cluster.config().disks {
+        std::fs::remove_file(cluster.disk_path(disk.id.0)).unwrap();
+    }
+    assert_fails(cluster.run(["up", "--detach"], &[]), 1, "has served before");
+}
+
+#[test]
 fn up_starts_only_what_is_not_running_and_down_stops_it() {
     let cluster = Testbed::new(PROGRAM, small());
     let _down = DownOnDrop(&cluster);

@@ -108,3 +108,29 @@ fn the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them() {
         assert!(!has_runs_when_interrupted().await);
     });
 }
+
+#[test]
+fn a_command_finds_the_instances_that_were_added_since_its_start() {
+    simulate(0..2, |world| async move {
+        let (mut cluster, runtime) = (start_with_runs(&world).await, world.runtime());
+        let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+        cluster.add_instance(2);
+        world.within(crate::run::PATIENCE, cluster.whole()).await;
+        cluster.node(1).kill();
+        let (store, progress) = (Arc::<MemoryStore>::default(), Watched::default());
+        conclave_backup::take(&runtime, source, store, &Settings::default(), &progress)
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn a_stray_file_beside_earlier_backups_stops_no_later_one() {
+    simulate(0..1, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        take_into(&cluster, &files, &Watched::default()).await.unwrap();
+        files.files.lock().insert(".nfs0001".into(), Bytes::new());
+        take_into(&cluster, &files, &Watched::default()).await.unwrap();
+        assert!(files.files.lock().contains_key(".nfs0001"));
+    });
+}

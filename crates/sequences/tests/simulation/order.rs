@@ -198,3 +198,27 @@ fn through_the_loss_of_a_new_ceiling() {
         lose_a_raise,
     );
 }
+
+#[test]
+fn an_instances_draws_from_a_cached_sequence_are_in_order() {
+    simulate(0..8, |world| async move {
+        let (cluster, definition) = start(&world).await;
+        let definition = Definition { cache: 5, ..definition };
+        let [master, other] =
+            [cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
+        master.sequences.draw(&definition, 1, None).await.unwrap();
+        let highest = Mutex::new(0);
+        let draw = async |_| {
+            for _ in 0..20 {
+                let floor = *highest.lock();
+                let Ok(block) = other.sequences.draw(&definition, 1, None).await else { continue };
+                assert!(block.last > floor, "{} was drawn after {floor}", block.last);
+                let floor = *highest.lock();
+                *highest.lock() = floor.max(block.last);
+                world.sleep(world.random_duration(Duration::ZERO..MILLISECOND)).await;
+            }
+        };
+        futures::future::join_all((0..6).map(draw)).await;
+        assert!(*highest.lock() > 100);
+    });
+}
