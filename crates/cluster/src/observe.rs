@@ -30,6 +30,8 @@ pub struct Observation {
     /// Oldest first.
     pub history: Vec<EpochSummary>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// Where the members listen.
+    pub addresses: BTreeMap<NodeId, crate::NodeAddresses>,
     pub disks: BTreeMap<DiskId, Result<Header, conclave_disk::Error>>,
 }
 
@@ -75,7 +77,9 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
         record.as_ref().map(|it| blank_or_old(&surveys, &it.view)).unwrap_or_default();
     let may_vote = |disk| answered(disk).is_some() && !blank_or_old.contains(&disk);
     let has_majority = |it: &Record| it.holds_on_vote_majority(may_vote);
+    let seats = record.iter().flat_map(|record| record.seated());
     Ok(Observation {
+        addresses: seats.filter_map(|it| Some((it.member.node, it.addresses.clone()?))).collect(),
         nodes: nodes.map(|&node| (node, status(node))).collect(),
         formatted: record.as_ref().is_some_and(|record| record.formatted),
         settled: record.as_ref().is_some_and(|record| record.is_settled(recorded)),

@@ -62,6 +62,7 @@ async fn keep_archiving(
     (cluster, place): (Arc<Cluster>, &Place),
     settings: &Settings,
 ) -> Result<()> {
+    crate::service::survive_hangups(runtime)?;
     let (key, stop) = (place.key()?, stop_requested()?);
     let back_up = || async {
         let store = unlock(place.path.open(runtime, Access::Base).await?, key).await?;

@@ -132,7 +132,8 @@ impl Control<'_> {
         {
             return Ok(scrub);
         }
-        let (runtime, deployment) = (self.runtime, &self.deployment);
+        let (runtime, deployment) =
+            (self.runtime, &self.deployment.with_newcomers(self.runtime).await);
         if self.session.is_none() {
             // With no cluster to begin with, there is nothing to wait for.
             Session::attach(runtime, deployment, None).await?;

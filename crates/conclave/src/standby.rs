@@ -162,6 +162,7 @@ async fn follow(pair: Pair) -> Result<()> {
             pair.runtime.sleep(Duration::from_secs(1)).await;
         }
     };
+    crate::service::survive_hangups(&pair.runtime)?;
     let stop = stop_requested()?;
     tokio::select! {
         biased;

@@ -58,8 +58,21 @@ impl Cluster {
         if let Some(session) = self.idle.lock().pop() {
             return Ok(session);
         }
-        let chosen = self.choose().await;
-        Session::attach(&self.runtime, &self.deployment, chosen).await
+        self.attach(self.choose().await).await
+    }
+
+    /// A command may outlive all the instances that it knew at its start.
+    pub(crate) async fn attach(&self, id: Option<NodeId>) -> Result<Session, crate::admin::Error> {
+        let Self { runtime, deployment, .. } = self;
+        let error = match Session::attach(runtime, deployment, id).await {
+            Ok(session) => return Ok(session),
+            Err(error) => error,
+        };
+        let whole = deployment.with_newcomers(runtime).await;
+        match whole.config.instances.len() > deployment.config.instances.len() {
+            true => Session::attach(runtime, &whole, id).await,
+            false => Err(error),
+        }
     }
 
     /// The one that was asked for, or else any but the hub, whose processors are the scarce ones.

@@ -29,6 +29,21 @@ pub struct ServerIdentity {
 }
 
 impl Deployment {
+    /// The same with the members that `instances add` has added since this configuration was read.
+    pub async fn with_newcomers(&self, runtime: &conclave_runtime::Runtime) -> Self {
+        let seen =
+            conclave_cluster::observe(runtime, &self.cluster_config(&Default::default())).await;
+        let newcomers = seen.into_iter().flat_map(|it| it.addresses).filter_map(|(id, at)| {
+            let mesh = crate::config::Address::try_from(at.mesh).ok()?;
+            let mut siblings =
+                self.config.instances.iter().flat_map(|it| it.sibling(id, &mesh.host));
+            siblings.find(|it| it.mesh == mesh && self.config.instance(id).is_none())
+        });
+        let mut whole = self.clone();
+        whole.config.instances.extend(newcomers);
+        whole
+    }
+
     pub(crate) fn server_tls(&self) -> anyhow::Result<Option<conclave_wire::Tls>> {
         let tls = self.server_identity.as_ref().map(|identity| {
             conclave_wire::Tls::from_pem(

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml
 //! known-disks-ID.toml             the disks that instances have known since; they write it, if they can
+//! has-served-ID                   `up` has seen the cluster serve
 //! secrets/cluster-key             what cluster processes prove that they know; two lines while it changes
 //! secrets/password                the administrator's
 //! secrets/authority.{pem,key}     with TLS: signs the two below
@@ -193,6 +194,11 @@ impl Directory {
     }
 
     /// A service manager may keep this directory read-only, and give the instance another to write in.
+    /// An empty file, by which `up` knows that blank disks are not those of a new cluster.
+    pub fn served_path(&self, config: &Config) -> PathBuf {
+        self.0.join(format!("has-served-{}", config.id))
+    }
+
     fn remembered_disks_path(&self, config: &Config) -> PathBuf {
         let directory = std::env::var_os(STATE_VARIABLE).map_or(self.0.clone(), PathBuf::from);
         directory.join(format!("known-disks-{}.toml", config.id))

@@ -13,7 +13,7 @@ use conclave_types::Level;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::admin::{self, Session};
+use crate::admin;
 use crate::backup::{Cluster, restore_as};
 use crate::{Deployment, Settings};
 
@@ -26,7 +26,7 @@ impl Peer for Cluster {
     }
 
     fn order(&self, order: Order, patience: Duration) -> BoxFuture<'_, Result<Bytes, Error>> {
-        let attach = |instance| Session::attach(&self.runtime, &self.deployment, instance);
+        let attach = |instance| self.attach(instance);
         let give = async move {
             let idle = self.idle_at_control.lock().pop();
             let mut session = if let Some(idle) = idle { idle } else { attach(None).await? };

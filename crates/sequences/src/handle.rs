@@ -1,6 +1,6 @@
 //! What every member does: it asks the master, and asks again in each new term until it has an answer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Database, TreeId};
 use conclave_types::{HashMap, Member};
 use parking_lot::RwLock;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use crate::master::{Master, Stage};
 use crate::protocol::{Action, Answer, Message, Request, Setting};
@@ -37,8 +37,10 @@ pub(crate) struct Local {
 struct Entry {
     mastership: Mastership,
     unanswered: BTreeMap<u64, Unanswered>,
-    /// Values of this term, if the sequence has a cache.
-    cache: VecDeque<Block>,
+    /// Values of this term, if the sequence has a cache. They follow all that this instance has given.
+    cache: Option<Block>,
+    /// Held to fetch the next. Blocks that were fetched side by side would be given out of order.
+    refill: Arc<tokio::sync::Mutex<()>>,
     /// The master remembers only an instance's last setting, so it makes one at a time.
     setter: Arc<tokio::sync::Mutex<()>>,
 }
@@ -115,15 +117,20 @@ impl Sequences {
         let definition =
             if keeps_stock { &Definition { cache: 8, ..*definition } } else { definition };
         let may_be_cached = definition.cache > 1 && pause.is_none();
-        match may_be_cached.then(|| self.0.take_cached(definition, count)).flatten() {
+        let cached = || may_be_cached.then(|| self.0.take_cached(definition, count)).flatten();
+        if let Some(block) = cached() {
+            return Ok(block);
+        }
+        let _turn = self.turn_to_refill(definition, pause).await?;
+        match cached() {
             Some(block) => Ok(block),
-            None => self.draw_at_master(definition, count, pause).await,
+            None => self.fetch(definition, count, pause).await,
         }
     }
 
     /// Skips the values that this instance has cached.
     pub fn empty_cache(&self, tree: TreeId) {
-        self.0.entries.write().entry(tree).and_modify(|entry| entry.cache.clear());
+        self.0.entries.write().entry(tree).and_modify(|entry| entry.cache = None);
     }
 
     /// The same, unless they are the last that anybody has drawn.
@@ -132,8 +139,7 @@ impl Sequences {
         definition: &Definition,
         pause: Option<&Pause>,
     ) -> Result<()> {
-        let first =
-            self.0.entries.read().get(&definition.tree).and_then(|it| it.cache.front().copied());
+        let first = self.0.entries.read().get(&definition.tree).and_then(|it| it.cache);
         let Some(first) = first else { return Ok(()) };
         let request = Request::new(definition, pause, Action::GiveBack(Block { left: 0, ..first }));
         if let (Answer::Refused, _) = self.0.ask(request).await? {
@@ -149,17 +155,41 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
+        let _turn = self.turn_to_refill(definition, pause).await?;
+        self.fetch(definition, count, pause).await
+    }
+
+    /// A draw with a pause caches nothing, and must not wait for those whom it pauses.
+    async fn turn_to_refill(
+        &self,
+        definition: &Definition,
+        pause: Option<&Pause>,
+    ) -> Result<Option<OwnedMutexGuard<()>>> {
+        if definition.cache <= 1 || pause.is_some() {
+            return Ok(None);
+        }
+        let refill = self.0.entries.write().entry(definition.tree).or_default().refill.clone();
+        let turn = async { Ok::<_, conclave_transaction::Error>(refill.lock_owned().await) };
+        Ok(Some(self.0.database.unless_blocked(turn).await?))
+    }
+
+    async fn fetch(
+        &self,
+        definition: &Definition,
+        count: u64,
+        pause: Option<&Pause>,
+    ) -> Result<Block> {
         let is_cached = definition.cache > 1 && pause.is_none();
         let total = if is_cached { count.max(definition.cache.unsigned_abs()) } else { count };
         let answer =
             self.0.ask(Request::new(definition, pause, Action::Draw { count: total })).await?;
         let (Answer::Drawn(mut block), term) = answer else { unreachable!("a draw gets a block") };
         let taken = block.take(count);
-        if block.left > 0
+        if definition.cache > 1
             && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
             && entry.mastership.term == term
         {
-            entry.cache.push_back(block);
+            entry.cache = Some(block).filter(|block| block.left > 0);
         }
         Ok(taken)
     }
@@ -189,7 +219,7 @@ impl Sequences {
     ) -> Result<Option<Version>> {
         if definition.cache > 1
             && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
-            && let Some(cached) = entry.cache.front_mut()
+            && let Some(cached) = &mut entry.cache
         {
             let follows = (cached.last_taken(), cached.version) == (block.last, block.version);
             return Ok(follows.then(|| cached.left += block.left).map(|()| block.version));
@@ -212,13 +242,13 @@ impl Sequences {
         let (cache, setter) = {
             let mut entries = self.0.entries.write();
             let entry = entries.entry(definition.tree).or_default();
-            (std::mem::take(&mut entry.cache), entry.setter.clone())
+            (entry.cache.take(), entry.setter.clone())
         };
         // This instance's cached values will now never be given.
-        for block in cache {
-            if unless_given == Some(Place::after(block.last_taken()).next(definition)) {
-                unless_given = Some(Place::after(block.last).next(definition));
-            }
+        if let Some(block) = cache
+            && unless_given == Some(Place::after(block.last_taken()).next(definition))
+        {
+            unless_given = Some(Place::after(block.last).next(definition));
         }
         let _alone = setter.lock().await;
         let setting = Setting { place, unless_given, number: self.0.database.runtime().random() };
@@ -252,9 +282,9 @@ impl Local {
         let mut entries = self.entries.write();
         let cache = &mut entries.get_mut(&definition.tree)?.cache;
         // They may have been drawn within wider limits, which were never committed.
-        cache.retain(|block| definition.admit(block.last.into()).is_some());
-        let taken = cache.front_mut()?.take(count);
-        cache.pop_front_if(|block| block.left == 0);
+        cache.take_if(|block| definition.admit(block.last.into()).is_none());
+        let taken = cache.as_mut()?.take(count);
+        cache.take_if(|block| block.left == 0);
         Some(taken)
     }
 
@@ -320,12 +350,13 @@ impl Service for Local {
             self.change_served(|served| served.remove(&tree));
         }
         entry.mastership = new;
-        entry.cache.clear();
+        entry.cache = None;
         for (&number, unanswered) in &mut entry.unanswered {
             unanswered.is_in_doubt = matches!(unanswered.request.action, Action::Set(_));
             self.send(new, number, unanswered.request);
         }
-        let is_unused = entry.unanswered.is_empty() && Arc::strong_count(&entry.setter) == 1;
+        let is_unused = entry.unanswered.is_empty()
+            && [&entry.setter, &entry.refill].into_iter().all(|it| Arc::strong_count(it) == 1);
         if new.master.is_none() && is_unused {
             entries.remove(&tree);
         }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::base::{self, Base};
-use crate::manifest::{self, Cut, DRAFT, Draft, Manifest, require_parts};
+use crate::manifest::{self, Cut, DRAFT, Draft, MANIFEST, Manifest, require_parts};
 use crate::part::{Kind, Part};
 use crate::rebuild::read_through;
 use crate::run::batches;
@@ -100,11 +100,13 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    /// It fails if the store holds anything but this database's backups.
+    /// It fails if the store holds another database's backups, or other files and no backup.
     pub async fn earlier_draft(&self) -> Result<Option<Draft>> {
         let files = self.store.list().await?;
         let is_foreign = |name: &&String| !is_ours(name) && !name.starts_with(crate::archive::END);
-        if let Some(foreign) = files.keys().find(is_foreign) {
+        if let Some(foreign) = files.keys().find(is_foreign)
+            && ![MANIFEST, DRAFT].into_iter().any(|name| files.contains_key(name))
+        {
             return Err(Error::Occupied(foreign.clone()));
         }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {

@@ -169,10 +169,20 @@ impl Launcher<'_> {
             // Only when all the disks answer is it known whether they are blank, and only then
             // does a cold start find none of them missing.
             if absent.is_empty() {
+                let mark = self.directory.served_path(config);
                 if status.all_serve() {
+                    // A full device must not keep a cluster from starting.
+                    drop(std::fs::File::create(mark));
                     return Ok(());
                 }
                 if status.formatted == Some(false) {
+                    if mark.exists() {
+                        bail!(
+                            "this cluster has served before, but no disk holds its database; mount their \
+                             volume, or restore a backup. For an empty database, remove {}",
+                            mark.display()
+                        );
+                    }
                     let settings = Settings::of(config, &config.instances[0]);
                     match conclave_instance::format(self.runtime, self.deployment, &settings).await
                     {
