@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Path, Table, encode_columns};
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail};
-use conclave_transaction::{Cursor, Error, KEY_LENGTH_MAX, Transaction, TreeId};
+use conclave_transaction::{Cursor, Error, Horizons, KEY_LENGTH_MAX, RowAge, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlState, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -102,6 +102,8 @@ struct RowCheck {
     table: Arc<Table>,
     /// For each index, the entries that the rows call for.
     expected: Vec<Tally>,
+    /// The ages that they must be stored with.
+    ages: Tally,
     references: Vec<References>,
     bad_rows: u64,
     first_problem: Option<String>,
@@ -116,6 +118,7 @@ impl RowCheck {
         Self {
             table: table.clone(),
             expected,
+            ages: Tally::default(),
             references,
             bad_rows: 0,
             first_problem: None,
@@ -138,12 +141,56 @@ impl Visitor for RowCheck {
                 tally.add(buffer, value);
             }
         }
+        table.age_of(row).inspect(|age| self.ages.add(key, &age.0.to_le_bytes()));
         self.references.iter_mut().for_each(|it| it.add(row));
     }
 
     fn references(&mut self) -> &mut [References] {
         &mut self.references
     }
+}
+
+/// Sums up the ages that are stored with rows, but for those that are rightly retired.
+#[derive(Clone)]
+struct AgeCheck {
+    table: Arc<Table>,
+    ages: Tally,
+    row: Vec<Value>,
+}
+
+impl Visitor for AgeCheck {
+    fn visit(&mut self, key: &[u8], stored: &[u8]) {
+        let (Self { table, ages, row }, Some((value, age))) = (self, RowAge::split(stored)) else {
+            return;
+        };
+        if Some(age) >= table.horizon()
+            || (table.decode(key, value, |_| true, row).is_ok()
+                && table.age_of(row) >= table.horizon())
+        {
+            ages.add(key, &age.0.to_le_bytes());
+        }
+    }
+}
+
+/// It leaves the transaction without horizons.
+async fn has_right_ages(
+    engine: &Engine,
+    transaction: &mut Transaction,
+    table: &Arc<Table>,
+    parts: &[RowCheck],
+) -> Flow<bool> {
+    let (mut expected, mut found) = (Tally::default(), Tally::default());
+    parts.iter().for_each(|part| expected.merge(&part.ages));
+    transaction.heed_horizons(&Horizons::default());
+    let check = AgeCheck {
+        table: table.clone(),
+        ages: Tally::default(),
+        row: vec![Value::Null; table.width()],
+    };
+    for part in visit_in_parts(engine, transaction, table.tree_of(Path::Primary), check).await? {
+        found.merge(&part.ages);
+    }
+    Ok(found == expected)
 }
 
 pub async fn check(engine: &Engine) -> Flow<Vec<String>> {
@@ -221,6 +268,11 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
             ));
         }
     }
+    if table.retention.is_some() && !has_right_ages(engine, &mut transaction, table, &parts).await?
+    {
+        problems
+            .push(format!("table {name} has rows that would not expire by its retention column"));
+    }
     transaction.confirm().await?;
     Ok(problems)
 }
@@ -233,6 +285,13 @@ fn read_row(
     buffer: &mut Vec<u8>,
 ) -> Result<()> {
     table.decode(key, value, |_| true, row)?;
+    let mut rest = value;
+    table.stored.iter().try_for_each(|_| {
+        if rest.is_empty() { Ok(()) } else { conclave_value::row::skip(&mut rest) }
+    })?;
+    if !rest.is_empty() {
+        fail!(DATA_CORRUPTED, "a row has {} bytes after its last column", rest.len());
+    }
     table.encode_key(row, buffer);
     if buffer != key {
         fail!(DATA_CORRUPTED, "a row is kept under another row's key");

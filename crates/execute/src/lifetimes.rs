@@ -63,6 +63,8 @@ pub struct Attempt {
     pub(crate) is_catalog_read: bool,
     /// Counts the times that `catalog` was replaced, which makes plans void.
     pub catalog_changes: u32,
+    /// In `READ COMMITTED`, the committed one that has replaced those of its savepoints.
+    pub(crate) renewed_catalog: Option<Arc<Catalog>>,
     pub configuration: Arc<Configuration>,
     /// The same without `SET LOCAL`, if they differ: what the session keeps after a commit.
     pub lasting: Option<Arc<Configuration>>,
@@ -72,6 +74,8 @@ pub struct Attempt {
     /// for another isolation level.
     pub is_mode_fixed: bool,
     pub(crate) isolation: Isolation,
+    /// It was read-only when its mode was fixed, and so stays that.
+    pub(crate) began_read_only: bool,
     /// It has run a statement for which PostgreSQL takes a snapshot.
     pub has_queried: bool,
     /// Counts the client's statements.
@@ -80,6 +84,8 @@ pub struct Attempt {
     pub written: SmallVec<[TreeId; 4]>,
     /// The trees that nobody else can see yet.
     pub fresh: Vec<FreshTree>,
+    /// The tables whose definitions it has changed, as all others still have them.
+    pub(crate) originals: Vec<Arc<Table>>,
     pub portals: Vec<Portal>,
     pub drawn: Drawn,
     pub effects: Effects,
@@ -114,7 +120,9 @@ impl Attempt {
             catalog,
             is_catalog_read: false,
             catalog_changes: 0,
+            renewed_catalog: None,
             isolation: configuration.default_isolation,
+            began_read_only: configuration.is_read_only,
             configuration,
             lasting: None,
             step: 0,
@@ -123,6 +131,7 @@ impl Attempt {
             statement: 0,
             written: SmallVec::new(),
             fresh: Vec::new(),
+            originals: Vec::new(),
             portals: Vec::new(),
             drawn: Drawn::default(),
             effects: Effects::default(),

@@ -114,6 +114,7 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
     )?;
     executor.work.expect_writes();
     executor.leave_snapshot()?;
+    executor.work.note_effect(&(channel, payload));
     if executor.work.attempt.deferred.add_notification(channel, payload) > TRANSACTION_BYTES_MAX {
         fail!(
             PROGRAM_LIMIT_EXCEEDED,

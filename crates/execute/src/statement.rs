@@ -60,9 +60,10 @@ impl Template {
 
     fn fingerprint(&self) -> Hash {
         let mut hasher = Hasher::default();
-        hasher.add(&codec::encode(self));
+        let Self { text, types, read_at } = self;
+        hasher.add(&codec::encode(&(text, types, read_at)));
         if let Some(order) =
-            self.read_at.as_ref().map(|it| it.date_order).filter(|it| *it != Default::default())
+            read_at.as_ref().map(|it| it.date_order).filter(|it| *it != Default::default())
         {
             hasher.add(&[order as u8]);
         }

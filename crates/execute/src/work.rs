@@ -16,7 +16,9 @@ use crate::large::draft::Draft;
 use crate::lifetimes::{Attempt, Request, Strategy};
 use crate::loader::SchemaPremise;
 use crate::locks::held::TransactionLocks;
+use crate::replay::promise::Promise;
 use crate::replay::tape::Tape;
+use crate::replay::writes::Writes;
 
 pub struct Work {
     pub request: Request,
@@ -54,7 +56,7 @@ pub struct Mark {
     statement: u32,
     deferred: Deferred,
     noted_locks: usize,
-    writes: Option<u64>,
+    writes: Writes,
     watches: usize,
 }
 
@@ -153,7 +155,7 @@ impl Work {
 
     /// Gives the catalog the session's database and search path.
     #[inline]
-    fn follow_path(&mut self) {
+    pub(crate) fn follow_path(&mut self) {
         if self.attempt.configuration.is_for_maintenance
             && !self.attempt.catalog.is_for_maintenance()
         {
@@ -190,7 +192,9 @@ impl Work {
 
     /// Goes back to the start, after `Retry::Unbarred`.
     pub fn begin_again_on_snapshot(&mut self, engine: &Engine) {
+        let old_reads = self.attempt.effects.old_reads.take();
         self.replace_attempt(engine);
+        self.attempt.effects.old_reads = old_reads;
         self.transaction.rewind_on_snapshot();
     }
 
@@ -245,6 +249,9 @@ impl Work {
 
     fn follow_configuration(&mut self) {
         let current = &self.attempt.configuration;
+        if !self.attempt.is_mode_fixed {
+            self.attempt.began_read_only = current.is_read_only;
+        }
         (self.context.zone, self.context.interval_style) =
             (current.zone.clone(), current.interval_style);
         (self.context.date_order, self.context.encoding) = (current.date_order, current.encoding);
@@ -289,14 +296,9 @@ impl Work {
         Ok(())
     }
 
-    pub fn is_read_committed(&self) -> bool {
-        self.attempt.configuration.gives_read_committed(self.attempt.isolation)
-    }
-
     /// Adds a hint to a failure that the level which it has asked for would have spared it.
     pub fn explained(&self, error: conclave_value::SqlError) -> conclave_value::SqlError {
-        let is_overruled = !self.attempt.isolation.or_serializable().has_one_snapshot()
-            && !self.is_read_committed();
+        let is_overruled = self.promise() == Promise::SerialAndFresh;
         match is_overruled && error.state == conclave_value::SqlState::SERIALIZATION_FAILURE {
             true => error.with_hint(
                 "The transaction might succeed if retried. It was serializable: READ COMMITTED needs \
@@ -457,6 +459,12 @@ impl Work {
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         let (key, old) = (edit.key(), self.attempt.catalog.clone());
+        if let Some(Object::Table(table)) = old.object(&key)
+            && self.shares_trees_of(table)
+            && self.original_of(table).is_none()
+        {
+            self.attempt.originals.push(table.clone());
+        }
         let new = write_change(&mut self.transaction, &old, edit).await?;
         self.publish_definition(old.object(&key), new.object(&key))?;
         self.attempt.catalog = Arc::new(new);
@@ -516,14 +524,20 @@ impl Work {
         later.for_each(|locked| locked.is_undone = true);
     }
 
+    /// Returns to a catalog that it has had.
+    pub(crate) fn go_by(&mut self, catalog: Arc<Catalog>) {
+        if !Arc::ptr_eq(&self.attempt.catalog, &catalog) {
+            self.transaction.heed_horizons(catalog.horizons());
+            self.attempt.catalog = catalog;
+            self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
+        }
+    }
+
     pub fn roll_back_to(&mut self, mark: &Mark) {
         self.transaction.rollback_to(mark.savepoint);
         self.note_rollback_in_draft(mark.watches);
-        if !Arc::ptr_eq(&self.attempt.catalog, &mark.catalog) {
-            self.attempt.catalog = mark.catalog.clone();
-            self.transaction.heed_horizons(mark.catalog.horizons());
-            self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
-        }
+        let renewed = self.attempt.renewed_catalog.as_ref().filter(|_| !mark.catalog.is_private);
+        self.go_by(renewed.unwrap_or(&mark.catalog).clone());
         let configuration = mark.configuration.knowing_names_of(&self.attempt.configuration);
         self.configure(configuration, mark.lasting.clone());
         self.attempt.deferred = mark.deferred.clone();

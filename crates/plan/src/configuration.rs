@@ -158,7 +158,7 @@ enum UserSchema {
     Fixed(Option<Arc<str>>),
 }
 
-#[derive(Clone, Default, Serialize)]
+#[derive(Clone, Default)]
 pub struct Configuration {
     /// As `SHOW` gives them, for those that are not at their default.
     shown: BTreeMap<String, String>,
@@ -167,7 +167,6 @@ pub struct Configuration {
     pub date_order: DateOrder,
     pub encoding: Encoding,
     /// Those that it listens on, each with the position of the first notification that it may get.
-    #[serde(skip)]
     pub channels: Arc<BTreeMap<String, u64>>,
     pub path: SearchPath,
     temporary_schema: Option<Arc<str>>,
@@ -177,7 +176,6 @@ pub struct Configuration {
     pub role: Option<RoleId>,
     pub is_read_only: bool,
     /// The cluster was not the primary when the transaction began.
-    #[serde(skip)]
     pub is_in_recovery: bool,
     /// The session is in the maintenance database, which has no tables.
     pub is_for_maintenance: bool,
@@ -188,7 +186,6 @@ pub struct Configuration {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
-    #[serde(skip)]
     pub keepalive: Keepalive,
     pub blocking_limits: BlockingLimits,
     /// A change that shows nothing of its rows does not lock them before the commit.
@@ -485,6 +482,41 @@ impl Configuration {
     #[inline]
     pub fn can_be_borrowed(&self) -> bool {
         (self.date_order, self.encoding) == Default::default()
+    }
+
+    /// All that a statement's rows can depend on, in some encoding.
+    pub fn as_statements_see_it(&self) -> impl Serialize {
+        // The pattern has no `..`, so that a new field cannot be forgotten.
+        let Self {
+            shown,
+            zone,
+            interval_style,
+            date_order,
+            encoding,
+            path,
+            temporary_schema,
+            user_schema,
+            role,
+            is_read_only,
+            is_in_recovery,
+            is_for_maintenance,
+            default_isolation,
+            may_read_committed,
+            defers_updates,
+            // A statement can see these only as they are shown.
+            statement_timeout: _,
+            lock_timeout: _,
+            idle_timeout: _,
+            keepalive: _,
+            blocking_limits: _,
+            channels,
+        } = self;
+        (
+            (shown, zone, interval_style, date_order, encoding),
+            (path, temporary_schema, user_schema, role, Vec::from_iter(channels.keys())),
+            (is_read_only, is_in_recovery, is_for_maintenance),
+            (default_isolation, may_read_committed, defers_updates),
+        )
     }
 
     /// For a transaction that begins `now`.

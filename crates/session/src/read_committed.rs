@@ -35,9 +35,11 @@ impl Script {
         let mut start = None;
         let only_rolls_back = self.new_steps().iter().all(|it| it.control() == Some(&Rollback));
         if !self.block.is_failed && !only_rolls_back {
-            start = self.work.forget_answered_reads(engine, self.block.has_savepoints()).await?;
+            start = self.work.forget_answered_reads(engine).await?;
         }
-        start.take_if(|_| !self.new_steps().iter().all(Step::can_be_undone));
+        let has_portals = !self.work.attempt.portals.is_empty();
+        let can_be_undone = |it: &Step| it.can_be_undone() || (it.is_fetch() && !has_portals);
+        start.take_if(|_| !self.new_steps().iter().all(can_be_undone));
         let savepoints = self.block.savepoint_count();
         loop {
             let outcome = self.attempt(engine, origin.as_deref_mut(), self.first, access_set).await;

@@ -283,13 +283,15 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         let mut portal = self.executor.work.attempt.portals.swap_remove(position);
         self.prepare_to_read(&portal).await?;
+        let present = self.executor.work.enter_snapshot_of(&portal).await?;
         let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
         let limit = if limit == 0 { u64::MAX } else { limit.into() };
         let (count, outcome) = match (stored, &plan.body) {
-            (None, Body::Query(query)) => (
-                self.send_rows(plan, query, formats, (cursor, frame), limit).await?,
-                Outcome::counted("SELECT", 0),
-            ),
+            (None, Body::Query(query)) => {
+                let count = self.send_rows(plan, query, formats, (cursor, frame), limit).await;
+                self.executor.work.return_to(present);
+                (count?, Outcome::counted("SELECT", 0))
+            }
             (None, _) => unreachable!("only a query is left running"),
             (Some((rows, sent, outcome)), _) => {
                 let mut count = 0;
@@ -356,13 +358,17 @@ impl<'e, 'a> Responder<'e, 'a> {
         portal.bound_to = (uses.reads_context || !uses.routines.is_empty())
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
+        let present = self.executor.work.enter_snapshot_of(portal).await?;
         let reading = async {
             while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
                 self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
             }
             Ok(())
         };
-        match reading.await {
+        let outcome = reading.await;
+        self.executor.work.return_to(present);
+        portal.frame.snapshot = None;
+        match outcome {
             Err(Stop::Error(error)) if !may_write => portal.failure = Some(error),
             outcome => outcome?,
         }
@@ -492,9 +498,11 @@ impl Responder<'_, '_> {
         }
         let mut portal =
             self.find_cursor(name).map(|at| self.executor.work.attempt.portals.swap_remove(at));
+        let mut present = None;
         let reading = async {
             if let Some(portal) = &portal {
                 self.prepare_to_read(portal).await?;
+                present = self.executor.work.enter_snapshot_of(portal).await?;
             }
             while limit.is_none_or(|limit| count < limit.into())
                 && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
@@ -505,7 +513,9 @@ impl Responder<'_, '_> {
             }
             Ok(())
         };
-        if let Err(stop) = reading.await {
+        let outcome = reading.await;
+        self.executor.work.return_to(present);
+        if let Err(stop) = outcome {
             self.executor.work.attempt.portals.extend(portal.map(Portal::into_failed));
             return Err(stop);
         }

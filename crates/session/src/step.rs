@@ -229,6 +229,10 @@ impl Step {
         }
     }
 
+    pub fn is_fetch(&self) -> bool {
+        matches!(self.tree(), Some(ast::Statement::Fetch { .. }))
+    }
+
     /// Whether a transaction that has failed accepts it.
     pub fn is_way_out(&self) -> bool {
         use TransactionControl::{Commit, Rollback, RollbackTo};

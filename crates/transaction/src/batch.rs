@@ -74,7 +74,9 @@ impl Transaction {
     pub fn assume_exists(&mut self, tree: TreeId, key: &[u8], guess: bool) -> Result<bool> {
         assert!(self.may_assume(), "invariant 1: an assumption would never be settled");
         if let Some(written) = self.attempt.proposal.writes.get(tree, key, None) {
-            return Ok(written.and_then(|it| if_kept(it, self.horizons.of(tree))).is_some());
+            return Ok(written
+                .map_or(Ok(None), |it| if_kept(it, self.horizons.of(tree)))?
+                .is_some());
         }
         let fact = if guess { Fact::Present } else { Fact::Absent };
         self.attempt.proposal.assumptions.push(Assumption::new(tree, key, fact));

@@ -153,6 +153,11 @@ impl Notes {
         self.tables.iter().any(|it| (it.0, it.1) == (tree, Some(mode)))
     }
 
+    /// Whether it has a lock on the table under which nobody else can lock or change a row.
+    pub fn keeps_lockers_out_of(&self, tree: TreeId) -> bool {
+        self.has_table(tree, LockMode::Exclusive) || self.has_table(tree, LockMode::AccessExclusive)
+    }
+
     /// Shares the table's definition, unless it has a lock there for which every change of that waits.
     pub fn add_definition(&mut self, tree: TreeId) {
         let mode = LockMode::AccessShare;

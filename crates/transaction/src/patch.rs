@@ -211,7 +211,7 @@ impl PatchReader {
             let is_row =
                 |&(key, stored): &(&[u8], &[u8])| key < &[RESERVED][..] && stored != TOMBSTONE;
             rows = Rows::from_iter(self.next(database).await?.iter().filter(is_row))
-                .kept_from(horizon);
+                .kept_from(horizon)?;
         }
         if let Some(edge) = end_of_batch(&rows).filter(|_| are_wanted) {
             database.0.runtime.probe("transaction: long values cut a batch of a patch short");

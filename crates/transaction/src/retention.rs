@@ -67,10 +67,15 @@ impl RowAge {
 
 /// A stored value without its age, unless it has expired. Only an aged tree has a `horizon`.
 #[inline]
-pub(crate) fn if_kept(stored: &[u8], horizon: Option<RowAge>) -> Option<&[u8]> {
-    let Some(horizon) = horizon else { return Some(stored) };
-    let (value, age) = RowAge::split(stored).expect("every value of an aged tree has an age");
-    (age >= horizon).then_some(value)
+pub(crate) fn if_kept(stored: &[u8], horizon: Option<RowAge>) -> Result<Option<&[u8]>> {
+    let Some(horizon) = horizon else { return Ok(Some(stored)) };
+    let (value, age) = RowAge::split(stored).ok_or_else(lacks_its_age)?;
+    Ok((age >= horizon).then_some(value))
+}
+
+#[cold]
+fn lacks_its_age() -> Error {
+    Error::Corrupt("a row of a table with a retention column is stored without its age".to_owned())
 }
 
 /// Gives `store` the stored form of a value, a header or a piece. Only in an aged tree has it an `age`.
@@ -84,11 +89,12 @@ pub(crate) fn with_age<R>(value: &[u8], age: Option<RowAge>, store: impl FnOnce(
 
 impl Rows {
     /// [`if_kept`], for each.
-    pub(crate) fn kept_from(self, horizon: Option<RowAge>) -> Self {
+    pub(crate) fn kept_from(self, horizon: Option<RowAge>) -> Result<Self> {
         if horizon.is_none() {
-            return self;
+            return Ok(self);
         }
-        self.iter().filter_map(|(key, stored)| Some((key, if_kept(stored, horizon)?))).collect()
+        let kept = |(key, stored)| Ok(if_kept(stored, horizon)?.map(|value| (key, value)));
+        self.iter().map(kept).filter_map(Result::transpose).collect()
     }
 }
 

@@ -30,9 +30,9 @@ impl Database {
             |stretches: &[Rows]| stretches.iter().map(Rows::len).sum::<usize>().max(1) as f64;
         let stored = count(&stretches);
         let kept = |rows: Rows| {
-            rows.kept_from(horizon).iter().map(|(key, value)| (key, short(value))).collect()
+            Ok(rows.kept_from(horizon)?.iter().map(|(key, value)| (key, short(value))).collect())
         };
-        let stretches = Vec::from_iter(stretches.into_iter().map(kept));
+        let stretches = stretches.into_iter().map(kept).collect::<Result<Vec<Rows>>>()?;
         Ok(Sample { row_count: row_count * (count(&stretches) / stored), stretches })
     }
 

@@ -109,7 +109,7 @@ impl Transaction {
         {
             self.attempt.unconfirmed = true;
             let rows = Box::pin(self.scan_snapshot(&snapshot, cursor)).await?;
-            cursor.set_ready(rows.kept_from(self.horizons.of(cursor.tree)));
+            cursor.set_ready(rows.kept_from(self.horizons.of(cursor.tree))?);
             if cursor.read_ahead >= READ_AHEAD_OF_LONG_SCAN && !cursor.rest.is_empty() {
                 return Ok(true);
             }
@@ -129,7 +129,7 @@ impl Transaction {
             };
             // If it goes on although there were rows, those have expired, and so may many more.
             wanted = wanted.saturating_add(rows.len());
-            cursor.set_ready(rows.kept_from(horizon));
+            cursor.set_ready(rows.kept_from(horizon)?);
         }
         Ok(cursor.deliver(limit))
     }
@@ -267,7 +267,7 @@ impl Database {
     ) -> Result<Rows> {
         while !cursor.has_ready() && !cursor.rest.is_empty() {
             let (_, rows) = next_batch(self, cursor).await?;
-            cursor.set_ready(rows.kept_from(horizon));
+            cursor.set_ready(rows.kept_from(horizon)?);
         }
         Ok(cursor.deliver(usize::MAX))
     }

@@ -13,7 +13,6 @@ use conclave_plan::catalog::{
 };
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
-use conclave_types::codec;
 
 use super::Changer;
 use crate::activity::Stage;
@@ -212,12 +211,18 @@ fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet
         (ObjectKey::Relation(_), None) => true,
         (ObjectKey::Comment(oid, _), None) => base.owner_of(*oid).is_none(),
         (_, Some(Object::Table(table))) => held.contains(&table.storage_id()),
-        // No statement can see a password.
-        (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))
-            if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)
-                && old.can_replicate == new.can_replicate),
+        (_, Some(Object::Role(old))) => {
+            matches!(&change.new, Some(Object::Role(new)) if visible_parts(new) == visible_parts(old))
+        }
         _ => false,
     }
+}
+
+/// No statement can see a password.
+fn visible_parts(role: &Role) -> impl PartialEq {
+    let Role { oid, name, can_log_in, is_superuser, verifier: _, connection_limit, can_replicate } =
+        role;
+    (oid, name, can_log_in, is_superuser, connection_limit, can_replicate)
 }
 
 impl Settled {

@@ -28,7 +28,8 @@ use crate::large::draft::{Concern, Space};
 use crate::lifetimes::{Attempt, Strategy};
 use crate::locks::oversight::Title;
 use crate::query::TableReader;
-use crate::replay::tape::Built;
+use crate::replay::tape::{Built, Summary};
+use crate::replay::writes::Writes;
 use crate::work::Work;
 
 /// In a transaction that was too large, inserts beyond this many bytes are loaded in bulk.
@@ -159,7 +160,7 @@ async fn fail_with<T>(
     let Error::DuplicateKey(key) = error else { return Err(error.into()) };
     let tree = table.tree_of(path);
     if tree != Table::NO_TREE
-        && executor.needs_locks(table)
+        && executor.work.shares_trees_of(table)
         && executor.work.transaction.get(tree, &key, Intent::Read).await?.is_some()
     {
         executor.locking().note_obstacle(table, Lock::key(tree, &key));
@@ -207,7 +208,7 @@ impl Changer<'_, '_> {
             && let Some(load) = recipe.reuse(self.executor).await?
         {
             return self
-                .install(modify, load.built, load.logged)
+                .install(modify, load.built, load.logged, load.summary)
                 .await
                 .map(|()| Staged::Loaded(load.count));
         }
@@ -243,11 +244,27 @@ impl Changer<'_, '_> {
             };
             (Built::Trees(trees), count)
         };
-        let logged = self.end_bulk_publishing().await?;
+        let (logged, summary) =
+            (self.end_bulk_publishing().await?, std::mem::take(&mut self.summary));
         if let Some(recipe) = recipe {
-            recipe.keep(self.executor, (&built, &logged), count).await?;
+            recipe.keep(self.executor, (&built, &logged), summary, count).await?;
         }
-        self.install(modify, built, logged).await.map(|()| Staged::Loaded(count))
+        self.install(modify, built, logged, summary).await.map(|()| Staged::Loaded(count))
+    }
+
+    /// Must follow each change that is made in bulk.
+    pub(super) async fn note_in_bulk(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let Summary { writes, least_age } = &mut self.summary;
+        if self.executor.work.sums_writes() {
+            writes.include(Writes::of_change(table, old, new));
+        }
+        *least_age = new.and_then(|row| table.age_of(row)).into_iter().chain(*least_age).min();
+        self.publish_in_bulk(table, old, new).await
     }
 
     /// Puts the next change in the frame: a staged one, or else the source's. The last that was staged leaves
@@ -352,7 +369,9 @@ impl Changer<'_, '_> {
         modify: &Modify,
         built: Built,
         logged: Option<SpilledChanges>,
+        summary: Summary,
     ) -> Flow<()> {
+        self.executor.work.note_bulk(summary.writes);
         self.install_rows(modify, built).await?;
         logged.into_iter().for_each(|it| self.executor.work.transaction.log_spilled_changes(it));
         Ok(())
@@ -360,7 +379,6 @@ impl Changer<'_, '_> {
 
     async fn install_rows(&mut self, modify: &Modify, built: Built) -> Flow<()> {
         self.executor.engine.runtime().probe("sql: a statement was run in bulk");
-        self.executor.work.note_bulk();
         let trees = match built {
             Built::Patches(patches) => return self.apply_patches(modify, &patches).await,
             Built::Trees(trees) => trees,
@@ -415,7 +433,7 @@ impl Changer<'_, '_> {
             let row = staged.get(position).expect("it is there");
             self.check_row(table, row)?;
             loader.push(row, self.executor).await?;
-            self.publish_in_bulk(table, None, Some(row)).await?;
+            self.note_in_bulk(table, None, Some(row)).await?;
             self.executor.tick().await?;
         }
         drop(staged);
@@ -423,7 +441,7 @@ impl Changer<'_, '_> {
         while self.next_change(modify, changes, frame).await? {
             self.check_row(table, modify.new_row(&frame.slots))?;
             loader.push(modify.new_row(&frame.slots), self.executor).await?;
-            self.publish_in_bulk(table, None, Some(modify.new_row(&frame.slots))).await?;
+            self.note_in_bulk(table, None, Some(modify.new_row(&frame.slots))).await?;
             count += 1;
         }
         self.executor.set_loading(false);

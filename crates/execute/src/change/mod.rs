@@ -24,6 +24,7 @@ use self::trigger::Firing;
 pub(crate) use self::trigger::{TRIGGER_NESTING, event_of, precedes_foreign_keys};
 pub use self::write::check_row;
 use crate::executor::Executor;
+use crate::replay::tape::Summary;
 
 /// Makes the changes of one statement.
 pub struct Changer<'e, 'a> {
@@ -45,6 +46,7 @@ pub struct Changer<'e, 'a> {
     reads_afresh: bool,
     /// Takes the change log of a statement that is run in bulk.
     spiller: Option<Box<conclave_transaction::ChangeSpiller>>,
+    summary: Summary,
 }
 
 impl<'e, 'a> Changer<'e, 'a> {
@@ -61,6 +63,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             returns_rows: false,
             reads_afresh: false,
             spiller: None,
+            summary: Summary::default(),
         }
     }
 

@@ -130,8 +130,9 @@ impl Parents {
         let transaction = &mut executor.work.transaction;
         let key_in = |sought: &'k [u8]| &sought[..sought.len() - self.age_bytes];
         // The child has not expired, so neither has a parent that is no older.
-        let age_in =
-            |bytes: &[u8]| RowAge::split(&bytes[bytes.len() - self.age_bytes..]).map(|it| it.1);
+        let age_in = |bytes: &[u8]| {
+            RowAge::split(&bytes[bytes.len().saturating_sub(self.age_bytes)..]).map(|it| it.1)
+        };
         let serves =
             |stored: Option<&[u8]>, sought| stored.is_some_and(|it| age_in(it) >= age_in(sought));
         if !self.are_new {

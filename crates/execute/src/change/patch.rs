@@ -79,7 +79,7 @@ impl Changer<'_, '_> {
             let new = (!is_delete).then(|| modify.new_row(&frame.slots));
             new.map(|row| self.check_row(table, row)).transpose()?;
             loader.replace(old, new, self.executor).await?;
-            self.publish_in_bulk(table, old, new).await?;
+            self.note_in_bulk(table, old, new).await?;
             if let Some(rows) = &mut returned {
                 if self.executor.work.request.is_interactive {
                     self.writer().note_returned(table, old, new)?;

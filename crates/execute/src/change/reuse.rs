@@ -13,13 +13,14 @@ use conclave_plan::plan::{Modify, Node};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
+use conclave_transaction::RowAge;
 use conclave_types::codec;
-use conclave_value::Value;
+use conclave_value::{Context, Value};
 
 use crate::answers::{Hash, Hasher};
 use crate::executor::Executor;
 use crate::query::TableReader;
-use crate::replay::tape::{Built, Load, Positions};
+use crate::replay::tape::{Built, Load, Positions, Summary};
 use crate::sequence::Drawn;
 
 /// Each takes disk space until the commit. Beyond these, only those are kept that cannot be made again.
@@ -52,7 +53,10 @@ impl<'a> Recipe<'a> {
         let work = &mut *executor.work;
         let fits = |load: &&Load| {
             let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
+            let (least_age, horizon) = (load.summary.least_age, self.statement.0.table.horizon());
             (load.statement, load.recipe) == (statement, recipe)
+                && least_age.is_some() == horizon.is_some()
+                && least_age >= horizon
                 && drawn_from.all(|tree| {
                     let mut all = work.attempt.catalog.candidate_sequences();
                     let found = all.find(|own| own.tree == tree);
@@ -71,6 +75,7 @@ impl<'a> Recipe<'a> {
         &self,
         executor: &mut Executor<'_>,
         (built, logged): (&Built, &Option<conclave_transaction::SpilledChanges>),
+        summary: Summary,
         count: u64,
     ) -> Flow<()> {
         let work = &mut *executor.work;
@@ -91,6 +96,7 @@ impl<'a> Recipe<'a> {
             built,
             logged: logged.clone(),
             count,
+            summary,
             positions,
             drawn,
         });
@@ -99,6 +105,8 @@ impl<'a> Recipe<'a> {
 
     async fn hash(&self, executor: &mut Executor<'_>, built: &Built) -> Flow<Hash> {
         let (work, mut hasher) = (&executor.work, Hasher::default());
+        // No pattern has `..`, so that a new field cannot be forgotten.
+        let Self { statement, positions, drawn } = self;
         let (
             Modify {
                 table,
@@ -112,21 +120,24 @@ impl<'a> Recipe<'a> {
                 is_single: _,
             },
             arguments,
-        ) = &self.statement;
+        ) = statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
-        let mut buffer = codec::encode(&(statement, &self.positions, &self.drawn));
-        let (context, configuration) = (&work.context, &work.attempt.configuration);
-        let session = (&context.zone, context.now, context.is_called_with_name, configuration);
+        let mut buffer = codec::encode(&(statement, positions, drawn));
+        let Context { zone, now, interval_style, date_order, encoding, is_called_with_name } =
+            &work.context;
+        let context = (zone, now, interval_style, date_order, encoding, is_called_with_name);
+        let session = (context, work.attempt.configuration.as_statements_see_it());
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
         if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
             hasher.add(&buffer);
         }
-        // A load depends on no tree, and an earlier statement may make new ones in each run.
-        let mut definition = Table::clone(table);
-        table.paths().for_each(|path| definition.set_tree(path, Table::NO_TREE));
+        // A load depends on no tree, and an earlier statement may make new ones in each run. Nor does the daily
+        // rise of a horizon concern one whose rows are all above it.
+        let mut timeless = Table::clone(table);
+        timeless.retention.iter_mut().for_each(|it| it.horizon = RowAge::OLDEST);
         // A patch does not depend on the rows either: it is checked against them each time.
         let is_patch = matches!(built, Built::Patches(_));
-        hasher.add(&codec::encode(&(definition, is_patch, table.is_published())));
+        hasher.add(&codec::encode(&(timeless.definition(), is_patch)));
         let mut reader = TableReader::whole(table);
         while !is_patch && let Some(row) = reader.next(executor).await? {
             buffer.clear();

@@ -50,7 +50,7 @@ impl Changer<'_, '_> {
             }
             let new = matches!(modify.action, Action::Update { .. })
                 .then(|| modify.new_row(&frame.slots));
-            self.publish_in_bulk(table, Some(modify.before_image(&frame.slots)), new).await?;
+            self.note_in_bulk(table, Some(modify.before_image(&frame.slots)), new).await?;
             count += 1;
             self.executor.tick().await?;
         }
@@ -72,8 +72,7 @@ impl Changer<'_, '_> {
         self.executor.set_loading(true);
         let mut count = 0;
         while self.next_of_all(modify, staged.get(count), changes, frame).await? {
-            self.publish_in_bulk(&modify.table, Some(modify.before_image(&frame.slots)), None)
-                .await?;
+            self.note_in_bulk(&modify.table, Some(modify.before_image(&frame.slots)), None).await?;
             count += 1;
             self.executor.tick().await?;
         }

@@ -7,7 +7,7 @@ use conclave_plan::plan::{Choices, Expression, Modify, Node, Plan, Scan, Slot};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{Changed, Changes, Error, Round, Rows};
-use conclave_value::{Context, Value, key};
+use conclave_value::{Context, SqlState, Value, key};
 
 use super::Changer;
 use super::parents::Parents;
@@ -38,7 +38,13 @@ impl Changer<'_, '_> {
         let present = self.executor.adopt_circumstances(watch.circumstances.clone());
         let outcome = self.stands(watch, round).await;
         self.executor.adopt_circumstances(present);
-        outcome
+        match outcome {
+            // The row may be of a later definition of its table. If it is damaged, the next run finds that.
+            Err(Stop::Error(error)) if error.state == SqlState::DATA_CORRUPTED => {
+                Err(Error::Conflict.into())
+            }
+            outcome => outcome,
+        }
     }
 
     async fn stands(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {

@@ -275,7 +275,8 @@ impl RowWriter<'_, '_> {
         }
         let typed = new.map(|row| self.executor.check_row(table, row)).transpose()?;
         old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
-        new.or(old).inspect(|row| self.executor.work.note_row(table, row));
+        let is_deferred = self.executor.locking().defers_lock(self.returns_rows);
+        self.executor.work.note_row(table, (old, new), is_deferred);
         if new.is_some() && self.executor.work.is_draft() {
             self.executor.work.note_new_rows_in_draft(table);
         }
@@ -386,6 +387,7 @@ impl RowWriter<'_, '_> {
 
     pub(super) fn duplicate(&mut self, table: &Table, path: Path, lock: Lock) -> Stop {
         let error = table.duplicate_key(path, &lock.key, &self.executor.work.context);
+        self.executor.work.transaction.exempt_row_from_anchor(lock.tree, &lock.key);
         self.executor.locking().note_obstacle(table, lock);
         error.into()
     }

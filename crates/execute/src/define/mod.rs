@@ -163,11 +163,13 @@ impl Definer<'_, '_> {
             Statement::CreateTrigger(create) => (&create.table, true),
             _ => return,
         };
-        if let Some(table) = before.table(name).ok().filter(|it| self.executor.needs_locks(it)) {
+        if let Some(tree) =
+            before.table(name).ok().and_then(|it| self.executor.work.tree_to_lock(it))
+        {
             if !passes_readers {
-                self.executor.work.transaction.outwait_sharers_of(table.storage_id());
+                self.executor.work.transaction.outwait_sharers_of(tree);
             }
-            self.executor.work.transaction.outwait_lockers_of(table.storage_id());
+            self.executor.work.transaction.outwait_lockers_of(tree);
         }
     }
 

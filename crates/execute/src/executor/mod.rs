@@ -26,7 +26,7 @@ use conclave_plan::plan::{Expression, Query, Slot, Uses};
 use conclave_plan::protocol::{Client, Response, Severity};
 use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_runtime::Instant;
-use conclave_transaction::{Allowance, LockMode, Savepoint, TreeId};
+use conclave_transaction::{Allowance, KeptSnapshot, LockMode, Savepoint, TreeId};
 use conclave_value::{SqlError, Value, fuel};
 use futures::future::{BoxFuture, Either};
 
@@ -141,6 +141,8 @@ pub struct Frame {
     pub as_of: Option<Savepoint>,
     /// For a cursor, the schema that the catalog's tables show it.
     pub(crate) described: Option<Arc<Catalog>>,
+    /// For a cursor that other statements have left behind, the snapshot that it reads.
+    pub snapshot: Option<KeptSnapshot>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
     /// For the large values in it.
@@ -332,6 +334,7 @@ impl<'a> Executor<'a> {
         if self.work.request.is_interactive && !self.is_worker() {
             uses.tables.iter().for_each(|table| self.locking().note_reading(table));
         }
+        self.note_uses_for_promise(uses);
         if uses.locks_rows {
             self.begin_locking(&uses.locked_tables)?;
         }

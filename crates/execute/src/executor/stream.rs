@@ -76,6 +76,7 @@ impl Portal {
         }
         match self.stored {
             Some(_) => Ok(()),
+            None if self.frame.snapshot.is_some() => Ok(()),
             None => executor.require_schema_of_cursor(&self.plan.uses, &self.catalog),
         }
     }
@@ -143,6 +144,7 @@ impl Executor<'_> {
             let error = error!(PROGRAM_LIMIT_EXCEEDED, "the transaction has too many statements");
             return Err(Stop::Abort(Abort::Lost(error)));
         }
+        self.work.require_earlier_steps()?;
         self.relieve(false).await
     }
 
@@ -220,7 +222,7 @@ impl Executor<'_> {
         if self.holding().has_unsettled_absences() {
             Box::pin(self.holding().settle_absences()).await?;
         }
-        self.work.keep_to_first_query(self.engine, self.work.request.is_interactive).await?;
+        self.work.keep_promise(self.engine, self.work.request.is_interactive).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());
@@ -231,7 +233,7 @@ impl Executor<'_> {
             return Err(Stop::Abort(Abort::Lost(release_is_blocked())));
         }
         self.work.deliver(origin.client, true);
-        self.work.request.answered_steps = self.work.attempt.step;
+        self.work.settle_earlier_steps();
         self.await_client(|client| client.flush()).await?;
         self.check_interrupts()
     }

@@ -449,6 +449,11 @@ impl Work {
         self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if may_draw(it)));
     }
 
+    /// What nothing undoes is about to rest on the rows that its statements have found.
+    pub(crate) fn rely_on_watched_rows(&mut self) {
+        self.give_up_watches(0, |it| matches!(it, Concern::Condition(_) | Concern::Partnership(_)));
+    }
+
     /// A late row would be stamped with a time after the one that is now read.
     pub(crate) fn note_clock_in_draft(&mut self) {
         let stamps = |it: &Rebuild| it.filler.as_ref().is_some_and(Filler::reads_clock);

@@ -1,5 +1,6 @@
 //! Whether a statement may use a table as it is held, and reading single rows accordingly.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Exclusion, Hold, Table};
@@ -12,6 +13,7 @@ use conclave_value::Value;
 
 use super::oversight::Terms;
 use crate::executor::{Executor, timed_out};
+use crate::work::Work;
 
 /// How long a statement may wait for a lock.
 #[derive(Clone, Copy, Default)]
@@ -111,7 +113,7 @@ impl Executor<'_> {
         self.work.tape.holds.as_ref().map(|holds| holds.holder.token)
     }
 
-    /// Whether no other transaction can change the table's rows.
+    /// Whether no other transaction can change the rows in the table's tree. If that is fresh, they may still change its original's.
     pub fn is_held(&self, table: &Table) -> bool {
         self.work.is_fresh(table.storage_id()) || self.keeps_writers_out_of(table)
     }
@@ -125,9 +127,10 @@ impl Executor<'_> {
     /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
     /// itself, since a table whose rows have been written anew may keep its old indexes.
     pub(crate) fn is_still(&self, table: &Table) -> bool {
+        // What is read outside the transaction could not be compared with its anchor.
+        let is_held = || self.keeps_writers_out_of(table) && !self.work.transaction.has_anchor();
         let is_still = |tree| {
-            (self.work.is_fresh(tree) || self.keeps_writers_out_of(table))
-                && !self.work.transaction.has_changes_for(tree)
+            (self.work.is_fresh(tree) || is_held()) && !self.work.transaction.has_changes_for(tree)
         };
         table.trees().all(is_still) && !self.work.attempt.written.contains(&table.storage_id())
     }
@@ -204,10 +207,26 @@ impl Executor<'_> {
     pub(crate) fn is_overseen(&self) -> bool {
         self.terms().is_some()
     }
+}
 
-    /// Whether another session could use the table.
+impl Work {
+    /// Whether other sessions use the table under the same trees.
     #[inline]
-    pub fn needs_locks(&self, table: &Table) -> bool {
-        !self.work.is_fresh(table.storage_id()) && !table.is_temporary()
+    pub(crate) fn shares_trees_of(&self, table: &Table) -> bool {
+        !self.is_fresh(table.storage_id()) && !table.is_temporary()
+    }
+
+    /// The table as others have it, if the transaction has changed its definition or written it anew.
+    pub(crate) fn original_of(&self, table: &Table) -> Option<&Arc<Table>> {
+        self.attempt.originals.iter().find(|it| it.oid == table.oid)
+    }
+
+    /// The tree by which all sessions name their locks on the table. There is none if no other could use it.
+    #[inline]
+    pub(crate) fn tree_to_lock(&self, table: &Table) -> Option<TreeId> {
+        match self.shares_trees_of(table) {
+            true => Some(table.storage_id()),
+            false => self.original_of(table).map(|it| it.storage_id()),
+        }
     }
 }

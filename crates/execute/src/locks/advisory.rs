@@ -252,16 +252,18 @@ impl Locking<'_, '_> {
 
     /// What the lock's last holder has committed is not on a snapshot from before.
     fn catch_up_with_last_holder(&mut self) -> Flow<()> {
-        if self.executor.work.transaction.has_anchor() {
+        if self.executor.work.transaction.has_anchor()
+            && self.executor.work.has_asked_for_one_snapshot()
+        {
             return Ok(());
         }
         self.executor.leave_snapshot()?;
         let work = &mut *self.executor.work;
-        let is_report = work.transaction.is_on_snapshot() && !work.is_draft();
-        if !is_report || work.has_asked_for_one_snapshot() || !work.strategy.is_replayable {
+        if !work.is_report() || work.has_asked_for_one_snapshot() || !work.strategy.is_replayable {
             return Ok(());
         }
         self.executor.engine.runtime().probe("sql: a report that got a lock took a new snapshot");
+        work.transaction.forget_anchor();
         work.strategy.wants_snapshot = true;
         work.tape.spending.note_progress();
         Err(Stop::Retry(Retry::Again))

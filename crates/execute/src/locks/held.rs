@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::readers::{GivenNotice, Reader};
 use crate::Engine;
+use crate::replay::writes::AnsweredWrites;
 
 /// What one real lock takes, in its note, its ledger and its master's table.
 pub(super) const LOCK_BYTES: usize = 512;
@@ -46,10 +47,7 @@ pub struct TransactionLocks {
 pub struct LockChoices {
     /// The rows that were free for one that would not wait, each as a statement's number and a hash.
     taken: BTreeSet<(u32, u64)>,
-    /// The digest of the rows that the answered statements have written, if it covers them all.
-    pub(crate) writes: Option<u64>,
-    /// The same up to the last that has drawn, which counts whatever has followed.
-    pub(crate) writes_with_draws: Option<u64>,
+    pub(crate) writes: AnsweredWrites,
     /// The tables that it has read while open, each with the first statement that did.
     pub(super) read: Vec<(u32, TreeId)>,
 }

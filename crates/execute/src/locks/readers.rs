@@ -139,11 +139,11 @@ impl Work {
 impl Locking<'_, '_> {
     /// Must precede an open transaction's reading of the table.
     pub(crate) fn note_reading(&mut self, table: &Table) {
-        if !self.executor.needs_locks(table) {
-            return;
+        let (engine, work) = (self.executor.engine, &mut *self.executor.work);
+        let Some(tree) = work.tree_to_lock(table) else { return };
+        if work.is_read_committed() {
+            work.transaction.expect_to_forget_reads_of(tree);
         }
-        let (engine, work, tree) =
-            (self.executor.engine, &mut *self.executor.work, table.storage_id());
         // It is listed before it looks, so that it sees every notice that has not seen it.
         let is_new = work.locks.choices.read.iter().all(|it| it.1 != tree);
         if is_new && !engine.readers().has_notice_for(engine, tree) {

@@ -1,7 +1,7 @@
 //! Locks on rows: those of changes, and those of `FOR UPDATE` and its kin.
 
 use conclave_locks::{Claim, Taken};
-use conclave_plan::catalog::Table;
+use conclave_plan::catalog::{Path, Table};
 use conclave_plan::plan::{Expression, RowLock, Scan};
 use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_syntax::ast::LockWait;
@@ -23,6 +23,17 @@ pub(crate) fn lock_of_row(table: &Table, row: &[Value]) -> Lock {
     Lock::row(table.tree_for(&key), &key)
 }
 
+/// Whether equal rows have equal keys in these paths, of two definitions of one table.
+fn has_same_keys((old, old_path): (&Table, Path), (new, path): (&Table, Path)) -> bool {
+    let is_retyped = |&at: &usize| old.columns[at].declared.base != new.columns[at].declared.base;
+    let mut retyped = (0..old.columns.len()).filter(is_retyped);
+    match (old.index(old_path), new.index(path)) {
+        (None, None) => old.key == new.key && !retyped.any(|at| new.key.contains(&at)),
+        (Some(old), Some(new)) => old.oid == new.oid && !retyped.any(|at| new.reads(at)),
+        _ => false,
+    }
+}
+
 fn mode_of_obstacle(lock: &Lock) -> LockMode {
     if lock.kind == LockKind::Key { LockMode::FINDS_KEY } else { LockMode::FOR_KEY_SHARE }
 }
@@ -30,22 +41,53 @@ fn mode_of_obstacle(lock: &Lock) -> LockMode {
 impl Locking<'_, '_> {
     #[inline]
     pub fn note_table_lock(&mut self, table: &Table, mode: LockMode) {
-        if self.executor.needs_locks(table) {
-            self.executor.work.transaction.notes_mut().add_table(table.storage_id(), mode);
+        if let Some(tree) = self.executor.work.tree_to_lock(table) {
+            self.executor.work.transaction.notes_mut().add_table(tree, mode);
         }
+    }
+
+    /// A lock on one of the table's rows or keys, as others name it. There is none if no other could want it.
+    #[inline]
+    fn as_others_name(&mut self, table: &Table, lock: Lock) -> Option<Lock> {
+        match self.executor.work.shares_trees_of(table) {
+            true => Some(lock),
+            false => self.lock_in_original(table, lock),
+        }
+    }
+
+    /// Others still use a table that has been written anew, under its old trees. If its keys are no longer theirs,
+    /// it is locked whole.
+    #[cold]
+    fn lock_in_original(&mut self, table: &Table, lock: Lock) -> Option<Lock> {
+        let work = &*self.executor.work;
+        let original = work.original_of(table)?;
+        if work.transaction.notes().keeps_lockers_out_of(original.storage_id()) {
+            return None;
+        }
+        let path = table.paths().find(|&it| table.tree_of(it) == lock.tree)?;
+        let tree = original.paths().find(|&it| has_same_keys((original, it), (table, path)));
+        let tree = tree.map(|it| original.tree_of(it));
+        if tree.is_none() {
+            self.note_table_lock(table, LockMode::Exclusive);
+        }
+        Some(Lock { tree: tree?, ..lock })
+    }
+
+    /// Whether a change of a row leaves that unlocked until the commit.
+    #[inline]
+    pub fn defers_lock(&self, is_returned: bool) -> bool {
+        self.executor.work.attempt.configuration.defers_updates
+            && !(is_returned && self.executor.depth == 0)
     }
 
     /// For a row that is changed, or a key that is inserted. A draft that has done so to very many is a bulk change
     /// from then on, unless the statement returns its rows.
     #[inline]
     pub fn note_change(&mut self, table: &Table, lock: Lock, mode: LockMode, is_returned: bool) {
-        if !self.executor.needs_locks(table) {
-            return;
-        }
+        let Some(lock) = self.as_others_name(table, lock) else { return };
         let is_shown = is_returned && self.executor.depth == 0;
-        if self.executor.work.attempt.configuration.defers_updates
+        if self.defers_lock(is_returned)
             && (lock.kind == LockKind::Row || mode == LockMode::REMOVES_KEY)
-            && !is_shown
         {
             self.executor.work.transaction.notes_mut().defer(Note {
                 lock,
@@ -58,8 +100,9 @@ impl Locking<'_, '_> {
     }
 
     /// For a key or a row that stands in a change's way. If another is removing it, the outcome of that counts.
+    /// In a table that has been written anew, any change of that row has the transaction run again.
     pub fn note_obstacle(&mut self, table: &Table, lock: Lock) {
-        if self.executor.needs_locks(table) && !self.is_beyond_row_locks() {
+        if self.executor.work.shares_trees_of(table) && !self.is_beyond_row_locks() {
             let mode = mode_of_obstacle(&lock);
             self.executor.work.transaction.notes_mut().add(Note {
                 lock,
@@ -78,12 +121,12 @@ impl Locking<'_, '_> {
 
     /// For the row that a new child refers to. A bulk change only waits for its holders.
     pub fn note_parent(&mut self, parent: &Table, key: &[u8], is_bulk: bool) {
-        if self.executor.needs_locks(parent) {
-            self.note_table_lock(parent, LockMode::RowShare);
-            let (lock, mode) = (Lock::row(parent.tree_for(key), key), LockMode::FOR_KEY_SHARE);
+        self.note_table_lock(parent, LockMode::RowShare);
+        if let Some(lock) = self.as_others_name(parent, Lock::row(parent.tree_for(key), key)) {
+            let mode = LockMode::FOR_KEY_SHARE;
             let tenure = if is_bulk { Tenure::Momentary } else { Tenure::Lasting };
             match self.is_beyond_row_locks() {
-                true => _ = self.executor.work.draft().unlocked_parents.insert(parent.storage_id()),
+                true => _ = self.executor.work.draft().unlocked_parents.insert(lock.tree),
                 false => {
                     self.executor.work.transaction.notes_mut().add(Note { lock, mode, tenure })
                 }
@@ -101,7 +144,7 @@ impl Locking<'_, '_> {
             && !work.transaction.is_on_snapshot()
             && (!work.attempt.configuration.defers_updates
                 || (scan.is_locked && self.executor.depth == 0))
-            && self.executor.needs_locks(&scan.table)
+            && work.shares_trees_of(&scan.table)
             && !scan.filter.iter().any(Expression::has_task)
     }
 
@@ -114,13 +157,14 @@ impl Locking<'_, '_> {
     /// That of a row which a query has found, unless it needs none.
     fn lock_of_found(&mut self, table: &Table, row: &[Value]) -> Option<Lock> {
         // An outer join may give a row of nulls.
-        if table.key_positions().any(|at| row[at].is_null()) || !self.executor.needs_locks(table) {
+        if table.key_positions().any(|at| row[at].is_null()) {
             return None;
         }
         let key = &mut self.executor.work.key;
         table.encode_key(row, key);
         assert!(key.len() <= KEY_LENGTH_MAX, "a row that was found has a key that fits");
-        Some(Lock::row(table.tree_for(key), key))
+        let lock = Lock::row(table.tree_for(key), key);
+        self.as_others_name(table, lock)
     }
 
     /// [`Self::lock_row`], for a request that would wait.
@@ -183,7 +227,7 @@ impl Locking<'_, '_> {
             value.map(|it| table.decode(key, it, |_| true, &mut row)).transpose()?.is_some();
         let is_same = is_there && row.iter().zip(found).all(|(now, then)| now.is_identical(then));
         if !is_same {
-            self.executor.work.transaction.forget_reads_since(reads);
+            self.executor.work.forget_reads_since(self.executor.engine, reads).await?;
         }
         Ok(is_same)
     }

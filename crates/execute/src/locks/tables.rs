@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use conclave_locks::{Claim, Manner};
+use conclave_locks::{Claim, Manner, Taken};
 use conclave_plan::catalog::{Sequence, Table};
-use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail};
 use conclave_runtime::Bug;
 use conclave_transaction::{Lock, LockMode, TreeId};
 
@@ -17,8 +17,8 @@ use crate::locks::taking::Locking;
 impl Locking<'_, '_> {
     /// Waits for all who have an opposing lock, and keeps them out until the transaction ends.
     pub(crate) async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
-        if self.executor.needs_locks(table) {
-            Box::pin(self.lock_now(Lock::table(table.storage_id()), mode, true)).await?;
+        if let Some(tree) = self.executor.work.tree_to_lock(table) {
+            Box::pin(self.lock_now(Lock::table(tree), mode, true)).await?;
         }
         Ok(())
     }
@@ -26,8 +26,8 @@ impl Locking<'_, '_> {
     /// For `TRUNCATE` and `DROP`. The definition comes first, since its sharers may go on to write the table.
     pub(crate) async fn lock_to_remove(&mut self, table: &Table) -> Flow<()> {
         let mode = LockMode::AccessExclusive;
-        if self.executor.needs_locks(table) {
-            Box::pin(self.lock_now(Lock::definition(table.storage_id()), mode, true)).await?;
+        if let Some(tree) = self.executor.work.tree_to_lock(table) {
+            Box::pin(self.lock_now(Lock::definition(tree), mode, true)).await?;
         }
         self.lock_table(table, mode).await
     }
@@ -66,20 +66,27 @@ impl Locking<'_, '_> {
         mode: LockMode,
         waits: bool,
     ) -> Flow<()> {
+        let work = &*self.executor.work;
+        let tables =
+            &Vec::from_iter(tables.iter().map(|it| work.original_of(it).unwrap_or(it).clone()));
         let read =
             if mode == LockMode::AccessExclusive { self.with_readers(tables) } else { Vec::new() };
         if !read.is_empty() {
             self.have_readers_lock(&read).await?;
         }
+        let mut taken = Taken::Before;
         for table in tables {
-            match waits {
-                true => self.lock_table(table, mode).await?,
-                false => self.lock_table_or_fail(table, mode).await?,
-            }
+            taken = taken.max(self.lock_named_table(table, mode, waits).await?);
             // No notice finds a reader whose first answer is still on its way from a hub.
-            if mode == LockMode::AccessExclusive && self.executor.needs_locks(table) {
+            if mode == LockMode::AccessExclusive && self.executor.work.shares_trees_of(table) {
                 self.executor.work.transaction.outwait_sharers_of(table.storage_id());
             }
+        }
+        let work = &mut *self.executor.work;
+        if taken > Taken::Before && work.is_report() && !work.attempt.has_queried {
+            // Its first query must see what the last holder has committed.
+            work.tape.spending.note_progress();
+            return Err(Stop::Retry(Retry::Again));
         }
         if mode >= LockMode::Share {
             self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;
@@ -94,7 +101,7 @@ impl Locking<'_, '_> {
             work.answers.is_replaying()
                 || work.locks.cleared.contains(&(work.attempt.statement, tree, token))
         };
-        let shared = tables.iter().filter(|it| self.executor.needs_locks(it));
+        let shared = tables.iter().filter(|it| work.shares_trees_of(it));
         shared.map(|it| it.storage_id()).filter(|&tree| !is_cleared(tree)).collect()
     }
 
@@ -114,18 +121,25 @@ impl Locking<'_, '_> {
         Ok(())
     }
 
-    async fn lock_table_or_fail(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
-        if !self.executor.needs_locks(table) {
-            return Ok(());
-        }
-        let (lock, statement) =
-            (Lock::table(table.storage_id()), self.executor.work.attempt.statement);
-        let was_free = !self.executor.work.answers.is_replaying()
+    async fn lock_named_table(
+        &mut self,
+        table: &Table,
+        mode: LockMode,
+        waits: bool,
+    ) -> Flow<Taken> {
+        let Some(tree) = self.executor.work.tree_to_lock(table) else { return Ok(Taken::Before) };
+        let (lock, statement) = (Lock::table(tree), self.executor.work.attempt.statement);
+        let was_free = waits
+            || !self.executor.work.answers.is_replaying()
             || self.executor.work.locks.choices.was_taken(statement, &lock);
-        if !was_free || self.lock_now(lock.clone(), mode, false).await?.is_none() {
+        let taken =
+            if was_free { Box::pin(self.lock_now(lock.clone(), mode, waits)).await? } else { None };
+        let Some(taken) = taken else {
             fail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{}\"", table.name);
+        };
+        if !waits {
+            self.executor.work.locks.choices.note_taken(statement, &lock);
         }
-        self.executor.work.locks.choices.note_taken(statement, &lock);
-        Ok(())
+        Ok(taken)
     }
 }

@@ -3,6 +3,7 @@
 //! A comparison is made as soon as its columns are there, so most rows that fail one are left half
 //! read. It cannot fail itself, so making it early changes no answer.
 
+use conclave_plan::catalog::Table;
 use conclave_plan::plan::{Expression, Scan, Slot};
 use conclave_value::{Result, Type, Value, key, row};
 
@@ -11,8 +12,8 @@ const TESTS_MAX: usize = 32;
 enum Step {
     OpaqueKey(Slot),
     Key(Slot, Type),
-    /// With the value of rows that were written before the column was added.
-    Take(Slot, Value),
+    /// With the value of rows that were written before the column was added, and the number of later columns.
+    Take(Slot, Value, usize),
     Skip,
     Test(usize),
 }
@@ -26,7 +27,7 @@ pub(super) struct Decoder {
 impl Step {
     fn slot(&self) -> Option<Slot> {
         match *self {
-            Self::OpaqueKey(slot) | Self::Key(slot, _) | Self::Take(slot, _) => Some(slot),
+            Self::OpaqueKey(slot) | Self::Key(slot, _) | Self::Take(slot, ..) => Some(slot),
             Self::Skip | Self::Test(_) => None,
         }
     }
@@ -43,9 +44,13 @@ impl Decoder {
         }
         let keys = table.key[..through_last(&table.key)].iter();
         steps.extend(keys.map(|&at| Step::Key(scan.base + at, table.columns[at].declared.base)));
-        steps.extend(table.stored[..through_last(&table.stored)].iter().map(
-            |&at| match scan.wanted[at] {
-                true => Step::Take(scan.base + at, table.columns[at].missing.clone()),
+        steps.extend(table.stored[..through_last(&table.stored)].iter().zip(1..).map(
+            |(&at, count)| match scan.wanted[at] {
+                true => Step::Take(
+                    scan.base + at,
+                    table.columns[at].missing.clone(),
+                    table.stored.len() - count,
+                ),
                 false => Step::Skip,
             },
         ));
@@ -75,8 +80,11 @@ impl Decoder {
     ) -> Result<bool> {
         for step in &self.steps {
             match step {
-                Step::Take(slot, missing) if value.is_empty() => slots[*slot] = missing.clone(),
-                Step::Take(slot, _) => row::decode_into(&mut value, &mut slots[*slot])?,
+                Step::Take(slot, missing, _) if value.is_empty() => slots[*slot] = missing.clone(),
+                Step::Take(slot, _, later) => {
+                    row::decode_into(&mut value, &mut slots[*slot])?;
+                    Table::refuse_stray_age(value, *later)?;
+                }
                 Step::Skip if value.is_empty() => {}
                 Step::Skip => row::skip(&mut value)?,
                 Step::Key(slot, base) => slots[*slot] = key::decode(*base, &mut key)?,

@@ -237,7 +237,7 @@ async fn find_point_to_lock(
     let reads = executor.work.transaction.mark_reads();
     let is_found = read_row(executor, scan, &key, frame).await?;
     if scan.skips_locked {
-        executor.work.transaction.forget_reads_since(reads);
+        executor.work.forget_reads_since(executor.engine, reads).await?;
     }
     if !(is_found && executor.all_hold(&scan.filter, frame).await?) {
         return Ok(false);
@@ -510,11 +510,13 @@ async fn advance(
 ) -> Flow<bool> {
     let transaction = &mut executor.work.transaction;
     let reads = scan.skips_locked.then(|| transaction.mark_reads());
-    let excused = (scan.skips_locked && transaction.is_draft())
+    let excused = (scan.skips_locked && transaction.is_draft() && !transaction.has_anchor())
         .then(|| transaction.excuse(&Vec::from_iter(scan.table.trees())));
     let outcome = read_on(executor, scan, state, frame).await;
-    reads.inspect(|&reads| executor.work.transaction.forget_reads_since(reads));
     excused.inspect(|trees| _ = executor.work.transaction.excuse(trees));
+    if let Some(reads) = reads.filter(|_| outcome.is_ok()) {
+        executor.work.forget_reads_since(executor.engine, reads).await?;
+    }
     outcome
 }
 

@@ -4,7 +4,9 @@ use conclave_plan::protocol::ChangeStage;
 use conclave_plan::stop::{Flow, Retry, Stop};
 
 use super::order::Order;
+use super::promise::OldReads;
 use super::tape::Positions;
+use super::writes::Writes;
 use crate::executor::stream::FinishedPortals;
 use crate::executor::{Executor, Origin};
 use crate::locks::advisory::Claims;
@@ -15,6 +17,8 @@ use crate::work::Work;
 #[derive(Default)]
 pub struct Effects {
     pub(crate) order: Order,
+    /// Present if its snapshot is older than its statements may see.
+    pub(crate) old_reads: Option<OldReads>,
     pub(crate) sightings: crate::sequence::Sightings,
     /// How often it has slept, or asked for a lock by name.
     pub(crate) waits: usize,
@@ -37,19 +41,15 @@ pub struct BeforeStep {
     drawn: Drawn,
     locks: Option<Claims>,
     noted_locks: usize,
+    writes: (Writes, Option<Writes>),
 }
 
 impl Work {
     /// For a transaction that stays open, and whose answers are about to leave.
     pub fn settle_locks(&mut self) {
         self.locks.settle(self.transaction.notes_mut());
-        self.locks.choices.writes = self
-            .attempt
-            .effects
-            .order
-            .writes
-            .filter(|_| !self.transaction.notes().has_deferred_rows());
-        self.locks.choices.writes_with_draws = self.attempt.effects.order.writes_with_draws;
+        self.settle_writes();
+        self.age_snapshot();
     }
 
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
@@ -59,23 +59,18 @@ impl Work {
         if !self.answers.is_replaying() {
             self.locks.choices.forget_after(self.attempt.statement);
         }
-        let (then, now) = (&self.locks.choices, &self.attempt.effects.order);
-        let digests =
-            [then.writes.zip(now.writes), then.writes_with_draws.zip(now.writes_with_draws)];
-        if digests.iter().flatten().all(|(then, now)| then == now) {
-            Ok(())
-        } else {
-            Err(Stop::Retry(Retry::Diverged))
-        }
+        self.require_answered_writes()
     }
 
     pub fn before_step(&self) -> BeforeStep {
+        let order = &self.attempt.effects.order;
         BeforeStep {
             statement: self.attempt.statement + 1,
             positions: self.tape.draws.positions(),
             drawn: self.attempt.drawn.clone(),
             locks: self.attempt.effects.locks.clone(),
             noted_locks: self.transaction.notes().len(),
+            writes: (order.writes, order.writes_with_draws),
         }
     }
 
@@ -83,7 +78,8 @@ impl Work {
     pub fn forget_step(&mut self, before: BeforeStep) {
         self.tape.forget_since(&before.positions, before.statement);
         (self.attempt.drawn, self.attempt.effects.locks) = (before.drawn, before.locks);
-        self.attempt.effects.order.writes = None;
+        let order = &mut self.attempt.effects.order;
+        ((order.writes, order.writes_with_draws), order.has_drawn) = (before.writes, false);
         self.tape.signals.forget_from(before.statement);
         self.transaction.notes_mut().truncate(before.noted_locks);
         self.attempt.catalog.forget_unsettled_absences();
@@ -98,15 +94,19 @@ impl Executor<'_> {
         if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
             return Err(Stop::Retry(Retry::Diverged));
         }
+        self.give_cursors_their_snapshot();
         self.locking().require_locks()
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
-        !self.work.attempt.drawn.own.is_empty() || !self.catalog().changes.is_empty()
+        !self.work.attempt.drawn.own.is_empty()
+            || !self.catalog().changes.is_empty()
+            || self.catalog().has_holds()
     }
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
+        self.outwait_bars_on_forgotten_reads().await?;
         self.drawing().store_places()?;
         if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
     }

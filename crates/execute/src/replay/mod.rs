@@ -2,9 +2,11 @@
 
 pub mod effects;
 pub mod order;
+pub mod promise;
 pub mod read_committed;
 pub mod repeatable_read;
 pub mod sights;
 pub mod signal;
 pub mod spending;
 pub mod tape;
+pub mod writes;

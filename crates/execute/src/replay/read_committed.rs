@@ -1,16 +1,22 @@
-//! `READ COMMITTED`, for the sessions to which an administrator has given it as their default.
+//! `READ COMMITTED`, for the sessions to which an administrator has given it as their default, and for
+//! transactions that ask for it and cannot write.
 //!
 //! Once a statement is answered, what it has read need not stand any more: the rows that it has changed are locked.
 //! A conflict then has only the new statements run again. Whatever needs a replay of the whole transaction, such as
 //! becoming a draft, still gets one, and fails with 40001 if an earlier answer would differ.
+//!
+//! Until it writes, each request begins the transaction below anew. A cursor keeps the snapshot that it was opened on.
 
-use conclave_plan::stop::Retry;
-use conclave_plan::stop::{Flow, Stop};
-use conclave_transaction::TreeId;
+use std::sync::Arc;
+
+use conclave_plan::catalog::Catalog;
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_transaction::{KeptSnapshot, TreeId};
 
 use super::effects::BeforeStep;
 use crate::Engine;
 use crate::answers::Digest;
+use crate::executor::{Executor, HeldCursors, Portal};
 use crate::work::{Mark, Work};
 
 /// With writes there is no measure against the next conflict, so after these it is left to a replay.
@@ -24,16 +30,17 @@ pub struct StatementStart {
     statement: u32,
     /// Nothing in the transaction below has to be kept.
     is_empty: bool,
+    portals: usize,
+    held_cursors: Option<HeldCursors>,
     tries: u32,
 }
 
+/// What a transaction goes by, while one of its cursors reads another snapshot.
+pub struct Present(Option<KeptSnapshot>, Arc<Catalog>);
+
 impl Work {
     /// Must precede the new statements of an open transaction. Returns nothing if they cannot run again by themselves.
-    pub async fn forget_answered_reads(
-        &mut self,
-        engine: &Engine,
-        has_savepoints: bool,
-    ) -> Flow<Option<StatementStart>> {
+    pub async fn forget_answered_reads(&mut self, engine: &Engine) -> Flow<Option<StatementStart>> {
         // A change of schema rests on the rows that it has checked, and a deferred update on rows that are not locked.
         if !self.is_read_committed()
             || !self.attempt.is_mode_fixed
@@ -43,28 +50,68 @@ impl Work {
         {
             return Ok(None);
         }
-        let is_empty =
-            !self.transaction.has_writes() && !has_savepoints && self.attempt.portals.is_empty();
+        // All the rows of a cursor are of one instant, so those that it has given must stand until it has read the rest.
+        if self.attempt.portals.iter().any(|it| it.stored.is_none() && it.frame.snapshot.is_none())
+        {
+            return Ok(None);
+        }
+        let is_empty = !self.transaction.has_writes();
         if is_empty {
             self.transaction.rewind_keeping_notes();
             (self.strategy.wants_snapshot, self.strategy.expects_writes) = (false, false);
-            self.forget_catalog(engine);
-            self.read_catalog(engine).await?;
-        } else if self.transaction.is_on_snapshot()
-            || self.attempt.portals.iter().any(|it| it.stored.is_none())
-        {
-            // All the rows of a cursor are of one instant, so those that it has given must stand until it has read the rest.
-            return Ok(None);
+            self.attempt.effects.old_reads = None;
+            self.renew_catalog(engine).await?;
         } else {
             self.transaction.forget_reads_of_other_rows();
         }
-        Ok(self.attempt.portals.is_empty().then(|| self.statement_start(is_empty, 0)))
+        Ok(Some(self.statement_start(is_empty, 0)))
+    }
+
+    async fn renew_catalog(&mut self, engine: &Engine) -> Flow<()> {
+        self.forget_catalog(engine);
+        self.read_catalog(engine).await?;
+        self.attempt.renewed_catalog = Some(self.attempt.catalog.clone());
+        Ok(())
+    }
+
+    /// Must precede reading on in the portal, and [`Self::return_to`] must follow that.
+    pub async fn enter_snapshot_of(&mut self, portal: &Portal) -> Flow<Option<Present>> {
+        let own = portal.frame.snapshot.clone().filter(|_| portal.stored.is_none());
+        if own.is_none() {
+            return Ok(None);
+        }
+        // Answers may leave meanwhile, and on a snapshot nothing is validated.
+        Box::pin(self.transaction.confirm_midway()).await?;
+        Ok(Some(self.exchange(Present(own, portal.catalog.clone()))))
+    }
+
+    pub fn return_to(&mut self, present: Option<Present>) {
+        present.into_iter().for_each(|it| drop(self.exchange(it)));
+    }
+
+    fn exchange(&mut self, Present(snapshot, catalog): Present) -> Present {
+        let old =
+            Present(self.transaction.exchange_snapshot(snapshot), self.attempt.catalog.clone());
+        self.go_by(catalog);
+        self.follow_path();
+        old
     }
 
     fn statement_start(&mut self, is_empty: bool, tries: u32) -> StatementStart {
         let (before, answers, statement) =
             (self.before_step(), self.answers.mark(), self.attempt.statement);
-        StatementStart { mark: self.mark(), before, answers, statement, is_empty, tries }
+        let (portals, held_cursors) =
+            (self.attempt.portals.len(), self.attempt.held_cursors.clone());
+        StatementStart {
+            mark: self.mark(),
+            before,
+            answers,
+            statement,
+            is_empty,
+            portals,
+            held_cursors,
+            tries,
+        }
     }
 
     /// Goes back to `start` after `stop`. Returns false if the whole transaction must run again instead.
@@ -81,7 +128,10 @@ impl Work {
             }
             _ => return Ok(false),
         };
+        // One that was being read to its end is lost.
+        let portals = self.attempt.portals.iter().filter(|it| it.statement <= start.statement);
         let may_retry = (start.is_empty || (is_of_rows && start.tries < TRIES_WITH_WRITES))
+            && portals.count() == start.portals
             && self.tape.has_only_draws()
             && !self.attempt.catalog.is_private
             && !self.is_long_writer(engine);
@@ -91,9 +141,9 @@ impl Work {
         engine.runtime().probe("sql: ran only the new statements again");
         self.tape.spending.lose_attempt()?;
         self.roll_back_to(&start.mark);
-        let writes = self.attempt.effects.order.writes;
         self.forget_step(start.before.clone());
-        (self.attempt.statement, self.attempt.effects.order.writes) = (start.statement, writes);
+        self.attempt.statement = start.statement;
+        self.attempt.held_cursors.clone_from(&start.held_cursors);
         self.locks.choices.forget_after(start.statement);
         if start.is_empty {
             let notes = std::mem::take(self.transaction.notes_mut());
@@ -102,12 +152,53 @@ impl Work {
                 _ => self.transaction.rewind(),
             }
             *self.transaction.notes_mut() = notes;
-            self.forget_catalog(engine);
-            self.read_catalog(engine).await?;
+            self.renew_catalog(engine).await?;
         } else {
             self.transaction.forget_reads_of_other_rows();
         }
         *start = self.statement_start(start.is_empty, start.tries + 1);
         Ok(true)
+    }
+}
+
+impl Executor<'_> {
+    /// Not to one whose functions must see the latest rows, or may write.
+    #[inline]
+    pub(super) fn give_cursors_their_snapshot(&mut self) {
+        for position in 0..self.work.attempt.portals.len() {
+            let Portal { plan, frame, stored, .. } = &self.work.attempt.portals[position];
+            if self.work.is_read_committed()
+                && self.work.is_report()
+                && frame.snapshot.is_none()
+                && stored.is_none()
+                && self.reach().may_read_ahead(plan)
+                && !self.reach().may_write(&plan.uses.routines)
+            {
+                self.work.attempt.portals[position].frame.snapshot =
+                    self.work.transaction.keep_snapshot();
+            }
+        }
+    }
+
+    /// Must precede the commit. A draft that bars readers has its place in history already, and checks nothing that it
+    /// has read. So nobody who has read its table without its writes may commit before it (invariant 4).
+    pub(super) async fn outwait_bars_on_forgotten_reads(&mut self) -> Flow<()> {
+        let (transaction, catalog) = (&self.work.transaction, self.catalog());
+        if !transaction.has_writes()
+            || transaction.forgotten_trees().is_empty()
+            || self.work.is_draft()
+        {
+            return Ok(());
+        }
+        // Its own catalog would take this for a listing.
+        let latest = self.engine.latest_catalog();
+        let bar = (latest.tables())
+            .filter(|table| table.trees().any(|it| transaction.forgotten_trees().contains(&it)))
+            .filter_map(|table| catalog.hold_on(table.storage_id()))
+            .find(|&hold| self.bars(hold));
+        match bar {
+            Some(hold) => self.holding().wait_out(hold).await,
+            None => Ok(()),
+        }
     }
 }

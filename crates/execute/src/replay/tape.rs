@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 
 use conclave_plan::catalog::SequenceId;
 use conclave_plan::plan::LockRequest;
-use conclave_transaction::{FreshTree, Patch, TreeId};
+use conclave_transaction::{FreshTree, Patch, RowAge, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::sights::Sights;
 use super::signal::Signals;
 use super::spending::Spending;
+use super::writes::Writes;
 use crate::answers::{Hash, Hasher};
 use crate::executor::HeldCursors;
 use crate::locks::bars::VoidBars;
@@ -136,6 +137,14 @@ pub enum Built {
     Patches(Vec<Patch>),
 }
 
+/// What is known of the rows that a statement has changed in bulk.
+#[derive(Clone, Copy, Default)]
+pub struct Summary {
+    pub writes: Writes,
+    /// Of the new ones, if their table is aged.
+    pub least_age: Option<RowAge>,
+}
+
 /// What a later run may take as it is, if it would build it from the same.
 #[derive(Clone)]
 pub struct Load {
@@ -147,6 +156,7 @@ pub struct Load {
     /// Its rows as the feed gets them, if the table is published.
     pub logged: Option<conclave_transaction::SpilledChanges>,
     pub count: u64,
+    pub summary: Summary,
     /// As they were after it.
     pub positions: Positions,
     pub drawn: Drawn,

@@ -55,7 +55,10 @@ fn run_other<'s>(
             )
         }
         Body::Block(source) => Box::pin(run_block(executor, source)),
-        Body::Define(..) => Box::pin(async { Definer::new(executor).define(plan, frame).await }),
+        Body::Define(statement, _) => {
+            executor.work.note_effect(&format_args!("{statement:?}"));
+            Box::pin(async { Definer::new(executor).define(plan, frame).await })
+        }
         Body::Explain(lines) => Box::pin(async move {
             for line in lines {
                 rows.push([Value::text(line.as_str())], executor.engine)?;

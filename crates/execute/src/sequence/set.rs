@@ -322,13 +322,26 @@ impl Drawing<'_, '_> {
         self.require_current(sequence).await?;
         // A place that is worked out from an old snapshot would go back over all that others have drawn since.
         let definition = definition_of(sequence);
-        if self.executor.work.draft.as_ref().is_some_and(|it| !it.holds_first)
+        if self.executor.work.transaction.is_on_snapshot()
             && self.look_at(sequence).await?.has_given(&definition, place.next(&definition))
         {
-            self.executor.work.transaction.require_current_reads().await?;
+            self.executor.leave_snapshot()?;
+            self.require_latest_rows().await?;
         }
         self.executor.work.transaction.rely_on_reads();
         Ok(self.executor.work.transaction.confirm_midway().await?)
+    }
+
+    /// No run of a draft holds the tables that it only reads, so only the client can make those stand still.
+    async fn require_latest_rows(&mut self) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        work.rely_on_watched_rows();
+        let outcome = work.transaction.require_current_reads().await;
+        if outcome.is_err() && work.transaction.is_stale() && work.draft().has_lost_often() {
+            let detail = "It sets a sequence back, and reads tables that keep changing. LOCK them.";
+            return Err(Stop::Abort(Abort::Lost(not_serializable(detail))));
+        }
+        Ok(outcome?)
     }
 
     /// For a session that reserves values in two transactions, under an advisory lock.

@@ -11,7 +11,8 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Deferral, OnCommit, ReferentialAction, unqualified};
-use conclave_transaction::{Prefixer, TreeId};
+use conclave_transaction::{Prefixer, RowAge, TreeId};
+use conclave_types::codec;
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
@@ -531,11 +532,51 @@ impl Table {
         self.paths().map(|path| self.tree_of(path))
     }
 
-    /// All that a client can tell of it, in some encoding.
+    /// All of it but its trees, in some encoding. Its own encoding skips fields, and must not be used to compare tables.
     pub fn definition(&self) -> Vec<u8> {
-        let mut definition = self.clone();
-        self.paths().for_each(|path| definition.set_tree(path, Self::NO_TREE));
-        conclave_types::codec::encode(&(definition, self.retention, &self.publishing))
+        // No pattern has `..`, so that a new field cannot be forgotten.
+        let Self {
+            oid,
+            name,
+            tree: _,
+            columns,
+            key,
+            key_name,
+            key_oid,
+            stored,
+            indexes,
+            checks,
+            foreign_keys,
+            triggers,
+            grants,
+            on_commit,
+            retention,
+            publishing,
+            has_row_security,
+            // They are bound from the columns' formulas.
+            generated: _,
+        } = self;
+        let mut bytes = codec::encode(&(
+            (oid, name, columns, key, key_name, key_oid, stored, checks, foreign_keys, triggers),
+            (grants, *on_commit as u8, retention, publishing, has_row_security),
+        ));
+        for index in indexes {
+            let Index {
+                oid,
+                name,
+                tree: _,
+                columns,
+                expressions,
+                included,
+                predicate,
+                remarks,
+                is_unique,
+                is_constraint,
+            } = index;
+            let parts = (columns, expressions, included, predicate, remarks);
+            codec::encode_into(&(oid, name, parts, is_unique, is_constraint), &mut bytes);
+        }
+        bytes
     }
 
     pub fn set_tree(&mut self, path: Path, tree: TreeId) {
@@ -645,12 +686,30 @@ impl Table {
                 )?;
             }
         }
+        let mut after_wanted = usize::MAX;
         for &column in &self.stored {
             match (wanted(column), value.is_empty()) {
-                (true, false) => row::decode_into(&mut value, &mut values[column])?,
+                (true, false) => {
+                    row::decode_into(&mut value, &mut values[column])?;
+                    after_wanted = value.len();
+                }
                 (true, true) => values[column] = self.columns[column].missing.clone(),
                 (false, false) => row::skip(&mut value)?,
                 (false, true) => {}
+            }
+        }
+        if after_wanted < RowAge::SIZE { Self::refuse_stray_age(value, 0) } else { Ok(()) }
+    }
+
+    /// For what is left of a row after a value, with so many `columns` to come. Release 0.4.1 could leave an age at
+    /// the end of a row whose table has none, and a column that was added later must not be read from that.
+    #[inline(always)]
+    pub fn refuse_stray_age(mut rest: &[u8], columns: usize) -> Result<()> {
+        if rest.len() > columns && rest.len() < RowAge::SIZE {
+            (0..columns)
+                .try_for_each(|_| if rest.is_empty() { Ok(()) } else { row::skip(&mut rest) })?;
+            if !rest.is_empty() {
+                fail!(DATA_CORRUPTED, "a stored row is longer than its table's columns");
             }
         }
         Ok(())

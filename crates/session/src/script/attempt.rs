@@ -104,8 +104,11 @@ impl Script {
             .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
             .await?;
         vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
-        if matches!(ending, Ending::Stays | Ending::Committed) {
-            executor.work.keep_to_first_query(engine, ending == Ending::Stays).await?;
+        // An error, and the rows that precede it or a rollback, are answers too.
+        if matches!(ending, Ending::Stays | Ending::Committed)
+            || self.steps[self.first..].iter().any(|it| !it.is_framing() && !it.is_way_out())
+        {
+            executor.work.keep_promise(engine, ending == Ending::Stays).await?;
         }
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;

@@ -137,3 +137,45 @@ fn a_hold_that_the_last_release_has_left_behind_stops_nobody() {
         assert!(catalog.is_name_taken("t") && !catalog.has_holds());
     });
 }
+
+/// Release 0.4.1 could store a load in the layout that its table had had before a change of its retention column.
+#[test]
+fn rows_that_are_stored_for_another_retention_are_found_and_stop_no_instance() {
+    use conclave_transaction::{Horizons, RowAge};
+    const AGED: &str = "WITH (retention_column = day, retain_from = 5)";
+    const BY_KEY: &str = "SELECT day, fee FROM t WHERE id = 1";
+    for (options, age, answer) in [
+        (AGED, None, Err("XX001")),
+        (AGED, Some(500), Ok("9|0")),
+        (AGED, Some(4), Ok("")),
+        ("", Some(9), Err("XX001")),
+    ] {
+        simulate(0..1, move |world| async move {
+            let cluster = crate::start(&world, 1).await;
+            let (engine, mut client) =
+                (cluster.next_life(1).await.layers, crate::connect(&cluster, 1).await);
+            client
+                .run(&format!("CREATE TABLE t (id int PRIMARY KEY, day int NOT NULL) {options}"))
+                .await;
+            client.run("INSERT INTO t SELECT generate_series(1, 20000), 9").await;
+            assert_eq!(engine.check().await, Ok(Vec::new()));
+
+            let (mut transaction, mut horizons) = (engine.database().begin(), Horizons::default());
+            let tree = first_tree(&mut transaction).await;
+            let mut all = Cursor::prefix(tree, &[], Direction::Forward, Intent::Write);
+            let rows = transaction.scan(&mut all, 1).await.unwrap();
+            horizons.set(tree, age.and(Some(RowAge::OLDEST)));
+            transaction.heed_horizons(&horizons);
+            transaction.put_aged(tree, rows.get(0).unwrap().0, &[9], age.map(RowAge)).unwrap();
+            transaction.commit().await.unwrap();
+
+            let problems = engine.check().await.unwrap();
+            assert!(problems.iter().any(|it| it.starts_with("table t")), "{age:?}: {problems:?}");
+            client.run("ALTER TABLE t ADD fee int DEFAULT 0").await;
+            for query in [BY_KEY, "SELECT day, fee FROM t WHERE id * id = 1"] {
+                let outcome = client.query(query).await.map(|rows| rows.concat());
+                assert_eq!(outcome.as_deref().map_err(|it| &**it), answer, "{age:?}: {query}");
+            }
+        });
+    }
+}

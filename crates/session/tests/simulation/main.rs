@@ -4,6 +4,7 @@
 #![recursion_limit = "256"] // A session's future nests those of all the layers below.
 
 mod activity;
+mod answered_writes;
 mod batches;
 mod check;
 mod connection;

@@ -12,11 +12,12 @@ use crate::{Cluster, connect, pair};
 const TABLES: &str =
     "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0);
     CREATE TABLE copy (n int)";
-const GRANT: &str = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'read committed'";
+pub const GRANT: &str =
+    "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'read committed'";
 const ADD: &str = "UPDATE t SET n = n + 1 WHERE id < 2";
 
 /// With the defaults that are stored by now.
-async fn log_in(cluster: &Cluster<Engine>, node: u16) -> Connection {
+pub async fn log_in(cluster: &Cluster<Engine>, node: u16) -> Connection {
     let mut client = connect(cluster, node).await;
     let admission = cluster.next_life(node).await.layers.admit("conclave", None).await.unwrap();
     let user = User { name: "conclave".into(), is_administrator: true };
@@ -133,4 +134,112 @@ fn a_cursor_shows_no_half_of_a_transfer() {
             }
         });
     }
+}
+
+const WIDE: &str = "CREATE TABLE wide (id int PRIMARY KEY, n int, pad text);
+    INSERT INTO wide SELECT generate_series(1, 1000), 0, repeat('x', 900)";
+const POLL: &str = "SELECT n FROM t WHERE id = 1";
+const DECLARE: &str = "DECLARE c CURSOR FOR SELECT n FROM wide ORDER BY id";
+
+/// What may move a transaction to a snapshot, or tie it to one. A line is a request.
+fn distractions() -> [String; 6] {
+    [
+        String::new(),
+        "SAVEPOINT s".into(),
+        "SAVEPOINT s\nSELECT count(*) FROM wide\nROLLBACK TO s".into(),
+        format!("{DECLARE}\nFETCH c"),
+        format!("SAVEPOINT s; {DECLARE}; FETCH c\nDECLARE d CURSOR FOR TABLE wide\nFETCH d"),
+        "portal".into(),
+    ]
+}
+
+async fn distract(client: &mut Connection, requests: &str) {
+    for request in requests.lines() {
+        if request == "portal" {
+            let open = crate::connection::extended("SELECT n FROM wide", &[], 1);
+            client.send(open.into_iter().chain([conclave_session::Request::Sync])).await.unwrap();
+        } else {
+            client.run(request).await;
+        }
+    }
+}
+
+/// A transaction that cannot write overdraws nothing, so there asking is enough.
+#[test]
+fn no_savepoint_or_cursor_keeps_a_statement_from_the_latest_rows() {
+    simulate(0..2, |world| async move {
+        let (cluster, asker, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {GRANT}; {WIDE}")).await;
+        let (mut clients, mut count) = ([log_in(&cluster, 1).await, asker], 0);
+        for (client, begin) in [
+            (0, "BEGIN"),
+            (0, "BEGIN READ ONLY"),
+            (1, "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"),
+            (1, "BEGIN READ ONLY\nSET TRANSACTION ISOLATION LEVEL READ COMMITTED"),
+        ] {
+            let client = &mut clients[client];
+            for distraction in distractions() {
+                distract(client, begin).await;
+                for before in ["", &distraction, "", ""] {
+                    other.run(ADD).await;
+                    distract(client, before).await;
+                    other.run(&format!("{ADD}; CREATE TABLE new{count} ()")).await;
+                    let seen = client.run(&format!("{POLL}; TABLE new{count}")).await;
+                    count += 2;
+                    assert_eq!(seen, count.to_string(), "{begin}; {distraction}");
+                }
+                assert_eq!(
+                    client.run("SHOW transaction_isolation; COMMIT").await,
+                    "read committed"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_cursor_keeps_its_rows_while_other_statements_see_later_ones() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {GRANT}; {WIDE}")).await;
+        let mut client = log_in(&cluster, 1).await;
+        client.run(&format!("BEGIN; {DECLARE}; FETCH c")).await;
+        other.run("UPDATE wide SET n = 1 WHERE id IN (1, 500, 1000)").await;
+        assert_eq!(
+            client.run("SELECT n FROM wide WHERE id = 500; MOVE 498 IN c; FETCH c").await,
+            "1 0"
+        );
+        assert_eq!(client.run("UPDATE wide SET n = n + 1 WHERE id = 1000 RETURNING n").await, "2");
+        assert_eq!(
+            client.run("MOVE 499 IN c; FETCH c; COMMIT; SELECT sum(n) FROM wide").await,
+            "0 4"
+        );
+    });
+}
+
+/// One that may write stays serializable if it has only asked. Nor can large work, or a cursor's function, leave a snapshot.
+#[test]
+fn a_statement_that_cannot_have_the_latest_rows_gets_no_older_ones() {
+    simulate(0..2, |world| async move {
+        let (cluster, asker, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {GRANT}; {WIDE}")).await;
+        let mut clients = [log_in(&cluster, 1).await, asker];
+        let cases = distractions().map(|it| (1, it)).into_iter().chain([
+            (1, "SAVEPOINT s; SET TRANSACTION READ ONLY".into()),
+            (
+                0,
+                "DECLARE c CURSOR FOR SELECT current_setting('TimeZone') FROM wide; FETCH c".into(),
+            ),
+            (0, "LOCK copy".into()),
+        ]);
+        for (client, distraction) in cases {
+            let client = &mut clients[client];
+            distract(client, &format!("BEGIN ISOLATION LEVEL READ COMMITTED\n{distraction}")).await;
+            let latest = other.run(&format!("{ADD} RETURNING n")).await;
+            assert_eq!(client.run(POLL).await, latest, "{distraction}");
+            other.run(ADD).await;
+            assert_eq!(client.query(POLL).await, Err("40001".into()), "{distraction}");
+            client.run("ROLLBACK").await;
+        }
+    });
 }

@@ -141,3 +141,82 @@ fn those_whose_first_query_locks_a_busy_row_never_fail() {
         assert_eq!(first.run(READ).await, "40");
     });
 }
+
+#[test]
+fn skip_locked_skips_no_row_of_the_snapshot_that_nobody_holds() {
+    with_two(async |a, b| {
+        a.run("CREATE TABLE spare ()").await;
+        for before in ["SELECT 1", "LOCK spare; SELECT 1"] {
+            for condition in ["n = 0", "id = 1 AND n = 0"] {
+                for change in [ADD, "DELETE FROM t WHERE id = 1"] {
+                    b.run("DELETE FROM t; INSERT INTO t VALUES (1, 0), (2, 0)").await;
+                    a.run(&format!("{BEGIN}; {before}")).await;
+                    b.run(change).await;
+                    let take = format!("SELECT id FROM t WHERE {condition} FOR UPDATE SKIP LOCKED");
+                    assert_eq!(
+                        a.query(&take).await,
+                        Err("40001".into()),
+                        "{before}; {change}; {take}"
+                    );
+                    a.run("ROLLBACK").await;
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_report_that_loses_its_snapshot_is_not_given_another_in_silence() {
+    simulate(0..2, |world| async move {
+        let cluster = crate::large_work::start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        b.run("CREATE TABLE aged (id int PRIMARY KEY) WITH (retention_column = id)").await;
+        b.run(&format!("{TABLES}; INSERT INTO aged SELECT generate_series(1, 100)")).await;
+        a.run(&format!("BEGIN READ ONLY; {READ}")).await;
+        b.run("INSERT INTO aged SELECT generate_series(101, 2000)").await;
+        b.run("ALTER TABLE aged SET (retain_from = 51)").await;
+        assert_eq!(a.refusal("SELECT count(*) FROM aged WHERE id / 51 = 0").await, "40001");
+    });
+}
+
+#[test]
+fn no_lock_error_or_replay_shows_a_later_commit() {
+    const KEEP: &str =
+        "DO 'BEGIN PERFORM set_config(''app.n'', n::text, true) FROM t WHERE id = 1; END'";
+    with_two(async |a, b| {
+        for (first, then) in [
+            ("SELECT 1".to_owned(), "LOCK t IN SHARE MODE; SELECT sum(n) FROM t".to_owned()),
+            ("SELECT 1".into(), format!("{READ}; ROLLBACK")),
+            ("SELECT 1".into(), "SELECT 0 / (1 - n) FROM t WHERE id = 1".into()),
+            (
+                format!("{WRITE}; DECLARE c CURSOR WITH HOLD FOR {READ}"),
+                format!("{WRITE}; FETCH c"),
+            ),
+            (format!("{WRITE}; {KEEP}"), format!("{WRITE}; SHOW app.n")),
+        ] {
+            b.run("UPDATE t SET n = 0").await;
+            a.run(&format!("{BEGIN}; {first}")).await;
+            b.run(ADD).await;
+            let seen = a.query(&then).await.map_or_else(|state| state, |rows| rows.concat());
+            assert!(["0", "40001"].contains(&&*seen), "{first}; {then}: {seen}");
+            a.run("ROLLBACK").await;
+        }
+        a.run(&format!("{BEGIN}; {WRITE}")).await;
+        b.run("INSERT INTO t VALUES (3)").await;
+        assert_eq!(a.refusal("INSERT INTO t VALUES (3)").await, "23505");
+    });
+}
+
+#[test]
+fn a_report_sees_what_the_holder_of_its_table_has_committed() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(TABLES).await;
+        for begin in ["BEGIN READ ONLY".to_owned(), format!("{BEGIN} READ ONLY")] {
+            let latest = b.run(&format!("BEGIN; LOCK t; {ADD} RETURNING n")).await;
+            let report = format!("{begin}; LOCK t IN ACCESS SHARE MODE; {READ}");
+            assert_eq!(crate::waits_for(&world, a.run(&report), b.run("COMMIT")).await, latest);
+            a.run("COMMIT").await;
+        }
+    });
+}

@@ -24,7 +24,11 @@ fn after_race(statements: &[&str], change: &str, query: &str, expected: &str) {
                 a.run(statement).await;
             }
             b.run(&change).await;
-            a.run("COMMIT").await;
+            // It is lost if a load would have other rows than it had when it was answered.
+            if let Err(state) = a.query("COMMIT").await {
+                assert!(state == "40001" && !change.contains("unrelated"), "{state}");
+                a.run(&format!("TRUNCATE big RESTART IDENTITY; {}", statements.join("; "))).await;
+            }
             assert_eq!(a.run(&query).await, expected);
             assert_sound(&cluster, 2).await;
         }

@@ -111,7 +111,7 @@ impl Transaction {
     /// On a snapshot, the rows that exist of these ascending keys, as they are stored. They do not
     /// count as read: a draft must watch them in some other way.
     pub async fn look_up_all(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
-        Ok(self.look_up_with_ages(tree, keys).await?.kept_from(self.horizons.of(tree)))
+        self.look_up_with_ages(tree, keys).await?.kept_from(self.horizons.of(tree))
     }
 
     /// The same, but an aged tree's values still end with their ages, and some may have expired.

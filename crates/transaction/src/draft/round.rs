@@ -3,6 +3,7 @@
 //! The older snapshot's before-images name exactly those rows. None is missed, since a commit hands
 //! them in before its member's clock leaves its era, or else takes a new stamp.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_runtime::Bug;
@@ -63,7 +64,7 @@ impl Round {
             .to
             .look_up_all(&self.database, (tree, Fetch::Borrow), sought)
             .await?
-            .kept_from(horizon);
+            .kept_from(horizon)?;
         let (count, edge) = (rows_in_batch(&stored), end_of_batch(&stored));
         *keys =
             &keys[edge.map_or(sought.len(), |edge| sought.partition_point(|key| **key < *edge))..];
@@ -136,7 +137,7 @@ impl Changes {
         {
             after.append(found);
         }
-        let [before, after] = [before, after].map(|rows| rows.kept_from(self.horizon));
+        let (before, after) = (before.kept_from(self.horizon)?, after.kept_from(self.horizon)?);
         Ok(Some(Changed { keys, before, after }))
     }
 }
@@ -166,8 +167,28 @@ impl Transaction {
         self.check_footprint(&Round { database: self.database.clone(), from: earlier, to }).await
     }
 
+    /// Whether others have committed to one of the trees since its snapshot. It need not be a draft.
+    pub async fn is_any_written_since_snapshot(
+        &mut self,
+        trees: &BTreeSet<TreeId>,
+    ) -> Result<bool> {
+        if trees.is_empty() {
+            return Ok(false);
+        }
+        let round = self.open_round().await?;
+        for &tree in trees {
+            let mut changes = round.changes(tree, None);
+            while let Some(changed) = changes.next_keys().await? {
+                if !changed.keys.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     async fn open_round(&mut self) -> Result<Round> {
-        let from = self.attempt.snapshot.clone().expect("it is a draft");
+        let from = self.attempt.snapshot.clone().expect("it is on a snapshot");
         let opening = self.database.0.snapshots.open(from.coverage());
         let to = self.database.unless_blocked(opening).await?;
         Ok(Round { database: self.database.clone(), from, to })

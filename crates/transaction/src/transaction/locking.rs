@@ -1,5 +1,7 @@
 //! A transaction's noted locks, and what it must know of the real ones that the layer above takes for it.
 
+use std::collections::BTreeSet;
+
 use super::Transaction;
 use crate::commit::Proposal;
 use crate::{Claimant, Error, Lock, LockMode, Note, Notes, ReadMark, Tenure, TreeId};
@@ -13,6 +15,7 @@ pub(crate) struct Locking {
     pub holds_locks: bool,
     has_waited: bool,
     times_overtaken: u32,
+    forgotten_trees: BTreeSet<TreeId>,
 }
 
 impl Transaction {
@@ -93,10 +96,22 @@ impl Transaction {
     /// Forgets all that it has read, but for the fixed trees and the keys that it writes.
     pub fn forget_reads_of_other_rows(&mut self) {
         let Proposal { reads, writes, .. } = &mut self.attempt.proposal;
+        let trees = reads.wants().map(|it| it.tree).filter(|it| !TreeId::FIXED.contains(it));
+        self.locking.forgotten_trees.extend(trees);
         reads.keep_only(|tree, key| {
             TreeId::FIXED.contains(&tree) || writes.get(tree, key, None).is_some()
         });
         (self.attempt.changed_tree, self.attempt.leaves_scanned) = (None, 0);
+    }
+
+    /// For a tree that it is about to read, on a snapshot or in an attempt that it will not keep.
+    pub fn expect_to_forget_reads_of(&mut self, tree: TreeId) {
+        self.locking.forgotten_trees.insert(tree);
+    }
+
+    /// Those whose rows need not stand any more. They still count for its premise.
+    pub fn forgotten_trees(&self) -> &BTreeSet<TreeId> {
+        &self.locking.forgotten_trees
     }
 
     /// Makes a new transaction of one that has no writes, but for its locks.

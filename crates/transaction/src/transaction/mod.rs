@@ -22,6 +22,7 @@ use futures::FutureExt;
 use self::anchor::Anchor;
 use self::locking::Locking;
 pub use self::premise::Premise;
+pub use self::snapshot::KeptSnapshot;
 use crate::access_set::Landmarks;
 use crate::cold::Entry;
 use crate::commit::Proposal;
@@ -261,12 +262,12 @@ impl Transaction {
             }
         };
         self.account_for_memory()?;
-        if let Some(header) = self.stored(found, tree, key).and_then(Header::parse) {
+        if let Some(header) = self.stored(found, tree, key)?.and_then(Header::parse) {
             self.attempt.value =
                 Box::pin(self.read_pieces(tree, key, header, intent, as_of)).await?;
             found = Found::Copied;
         }
-        Ok(self.stored(found, tree, key))
+        self.stored(found, tree, key)
     }
 
     /// The same if it takes no wait and meets no error. Otherwise [`Self::get_as_of`] must be asked.
@@ -284,7 +285,7 @@ impl Transaction {
             (has_room && !self.is_on_snapshot()).then_some(())?;
             matches!(self.look_up_here(tree, key, None)?, Lead::Read).then_some(Found::Read)?
         };
-        Some(self.stored(found, tree, key)).filter(|stored| !stored.is_some_and(Header::is_one))
+        self.stored(found, tree, key).ok().filter(|stored| !stored.is_some_and(Header::is_one))
     }
 
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
@@ -462,14 +463,14 @@ impl Transaction {
     }
 
     #[inline(always)]
-    fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
+    fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Result<Option<&[u8]>> {
         let aged = match found {
             Found::Written(as_of) => self.attempt.proposal.writes.get(tree, key, as_of).flatten(),
             Found::Read => self.attempt.proposal.reads.last_value(),
-            Found::Copied => return Some(&self.attempt.value),
+            Found::Copied => return Ok(Some(&self.attempt.value)),
             Found::Nowhere => None,
         };
-        if_kept(aged?, self.horizons.of(tree))
+        aged.map_or(Ok(None), |it| if_kept(it, self.horizons.of(tree)))
     }
 
     /// Sets the value of `key`. The key must have been read by this transaction, or be known to be

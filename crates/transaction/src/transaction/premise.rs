@@ -58,7 +58,8 @@ impl Transaction {
     fn premise_stands(&self) -> bool {
         let Some(premise) = &self.attempt.premise else { return true };
         let proposal = &self.attempt.proposal;
-        let read = proposal.reads.wants().map(|it| it.tree);
+        let read =
+            proposal.reads.wants().map(|it| it.tree).chain(self.forgotten_trees().iter().copied());
         let assumed = proposal.assumptions.iter().map(|it| it.tree);
         premise.stands(&mut read.chain(assumed).chain(proposal.writes.iter().map(|it| it.tree)))
     }

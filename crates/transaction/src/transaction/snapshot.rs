@@ -9,6 +9,10 @@ use super::Anchor;
 use crate::snapshot::{Coverage, Snapshot};
 use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
 
+/// Keeps a snapshot for a reader that its transaction has left behind there.
+#[derive(Clone)]
+pub struct KeptSnapshot(Arc<Snapshot>);
+
 impl Transaction {
     /// Says that only these trees and the root will be read, which makes a snapshot much cheaper
     /// for writers. Reading another then costs a `Conflict`.
@@ -62,6 +66,17 @@ impl Transaction {
             parts.push((reader, cursor));
         }
         Ok((parts, forest.check_tasks()))
+    }
+
+    pub fn keep_snapshot(&self) -> Option<KeptSnapshot> {
+        self.attempt.snapshot.clone().map(KeptSnapshot)
+    }
+
+    /// Reads this snapshot from now on, or else the latest rows. Returns what it must be given back before it commits.
+    pub fn exchange_snapshot(&mut self, other: Option<KeptSnapshot>) -> Option<KeptSnapshot> {
+        assert!(!self.is_draft(), "invariant 3: a draft's reads are of one snapshot");
+        self.attempt.read_ahead = Default::default();
+        std::mem::replace(&mut self.attempt.snapshot, other.map(|it| it.0)).map(KeptSnapshot)
     }
 
     /// Whether its snapshot has been given up for lack of room.

@@ -295,10 +295,18 @@ fn no_copy_lacks_a_commit_that_was_seen_before_it_was_missed() {
             );
             let (steps, is_whole) = ([&*create, &rename, &wait, "COMMIT"], number == 0);
             world.sleep(Duration::from_secs_f64(pause())).await;
-            for step in
-                if is_whole { vec![steps.join("; ")] } else { steps.map(String::from).into() }
-            {
-                client.run(&step).await;
+            let mut has_committed = !is_whole;
+            for step in steps.into_iter().filter(|_| !is_whole) {
+                // An open one that has lost its place cannot have the rows that it has copied.
+                if let Err(state) = client.query(step).await {
+                    assert_eq!(state, "40001");
+                    has_committed = false;
+                    client.run("ROLLBACK").await;
+                    break;
+                }
+            }
+            if !has_committed {
+                client.run(&steps.join("; ")).await;
             }
         };
         let missed = [0; 3].map(std::cell::Cell::new);

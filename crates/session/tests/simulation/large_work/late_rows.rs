@@ -67,8 +67,8 @@ fn a_late_row_is_not_filled_beyond_a_mark_that_the_draft_has_taken() {
             ))
             .await;
             b.run("INSERT INTO t VALUES (0)").await;
-            a.run("COMMIT").await;
-            if b.run("SELECT count(*) FROM t, m WHERE filled > mark").await != "0" {
+            // A run that has the late row would store another mark.
+            if a.query("COMMIT").await != Err("40001".into()) {
                 beyond.push(mark);
             }
             a.run("DROP TABLE t, m").await;

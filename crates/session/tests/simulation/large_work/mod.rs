@@ -1,6 +1,7 @@
 //! Drafts, patches, batches and rewrites obey the rules that ordinary transactions do.
 
 mod barred_names;
+mod beside_migrations;
 mod gaps;
 mod holds;
 mod late_rows;
@@ -10,6 +11,8 @@ mod partners;
 mod progress;
 mod rebuilds;
 mod reruns;
+mod rewritten_tables;
+mod second_runs;
 mod serial_columns;
 mod shortcuts;
 mod space;

@@ -11,7 +11,6 @@ const SOURCE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
     INSERT INTO t SELECT i, i FROM generate_series(1, 200) i";
 const COPY: &str = "CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20)";
 const IS_LISTED: &str = "SELECT count(*) FROM pg_class WHERE relname = 'u'";
-const HAS_FIRST: &str = "SELECT count(*) > 0 FROM u WHERE id = 1";
 
 #[test]
 fn a_copy_that_somebody_has_missed_lacks_no_earlier_commit() {
@@ -29,10 +28,7 @@ fn a_copy_that_somebody_has_missed_lacks_no_earlier_commit() {
         // Its plan is older than the copy.
         "SET search_path = public, old; SELECT FROM u; RESET search_path",
     ] {
-        for (change, outcome) in [
-            ("UPDATE t SET id = 0 WHERE id = 1", Ok("f")),
-            ("DELETE FROM t WHERE id = 1", Err("40001")),
-        ] {
+        for change in ["UPDATE t SET id = 0 WHERE id = 1", "DELETE FROM t WHERE id = 1"] {
             simulate(0..1, move |world| async move {
                 let (cluster, mut a, mut b) = pair(&world).await;
                 a.run(&format!("{SOURCE}; CREATE SCHEMA old; CREATE TABLE old.u ()")).await;
@@ -40,14 +36,8 @@ fn a_copy_that_somebody_has_missed_lacks_no_earlier_commit() {
                 a.run(&format!("BEGIN; {COPY}")).await;
                 b.run(&format!("SET lock_timeout = 500; {change}")).await;
                 assert_ne!(b.query(look).await, Err("55P03".into()));
-                match outcome {
-                    Ok(has_first) => {
-                        a.run("COMMIT").await;
-                        assert_eq!(b.run(HAS_FIRST).await, has_first, "no serial order: {look}");
-                    }
-                    // Its client has been told how many rows it has.
-                    Err(state) => assert_eq!(a.refusal("COMMIT").await, state, "{look}"),
-                }
+                // It cannot keep its place, and at a later one it would have other rows.
+                assert_eq!(a.refusal("COMMIT").await, "40001", "{look}");
                 assert_sound(&cluster, 2).await;
             });
         }
@@ -79,7 +69,11 @@ fn a_report_does_not_miss_a_copy_that_has_committed_since_it_began() {
             b.run("DELETE FROM t WHERE id = 1").await;
             assert_eq!(b.run("BEGIN READ ONLY; SELECT count(*) FROM t").await, "199");
             a.run("COMMIT").await;
-            assert_eq!(b.run(look).await, "1", "no serial order");
+            assert_eq!(
+                b.query(look).await,
+                Err("40001".into()),
+                "its snapshot has no serial order"
+            );
         });
     }
 }

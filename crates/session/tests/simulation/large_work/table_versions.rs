@@ -21,7 +21,7 @@ const SCHEMA: &str = "
     CREATE VIEW rate AS SELECT 1 AS rate;
     CREATE PROCEDURE pay(int) LANGUAGE plpgsql AS $$ BEGIN
         UPDATE accounts SET balance = balance - fee() * (SELECT rate FROM rate) WHERE id = $1;
-        INSERT INTO payments SELECT -1 - count(*), $1, fee() FROM payments;
+        INSERT INTO payments SELECT -1 - count(*), $1, 1 FROM payments;
     END $$;
     CREATE SCHEMA first; CREATE ROLE bank LOGIN; GRANT SELECT, UPDATE ON accounts TO bank;
     INSERT INTO accounts VALUES (1, 100), (2, 100);

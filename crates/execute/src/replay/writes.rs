@@ -1,0 +1,182 @@
+//! A statement that has been answered commits what it has worked out, or nothing.
+//!
+//! No answer need show that. So each run of an open transaction sums up hashes of all that it changes, and one that
+//! repeats answered statements must come to the same sum. A change has the same hash in bulk as row by row, and in any
+//! order. **Nothing switches the sum off.** It lacks only the changes of rows that `defer_updates` has left
+//! unlocked, until a value is next drawn.
+
+use conclave_plan::catalog::Table;
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_types::{Level, codec};
+use conclave_value::Value;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::answers::Hasher;
+use crate::work::Work;
+
+/// The sums of one run, or of one load.
+#[derive(Clone, Copy, Default)]
+pub struct Writes {
+    changes: u64,
+    deferred: u64,
+    /// Of the rows' values alone, which is all that members compare below level 5.
+    values: u64,
+}
+
+/// The sums of the statements that have been answered.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct AnsweredWrites {
+    /// For other members. Below level 5 it is of the values, and absent if some are deferred.
+    shared: Option<u64>,
+    /// Below level 5, that of the values up to the last step that has drawn.
+    values_with_draws: Option<u64>,
+    /// Present if this member has given the answers.
+    #[serde(skip)]
+    own: Option<u64>,
+    /// Up to the request's `answered_steps`.
+    #[serde(skip)]
+    midway: u64,
+}
+
+type Columns<'a> = SmallVec<[(usize, &'a Value); 16]>;
+
+fn hash_of(subject: &impl Serialize) -> u64 {
+    let mut hasher = Hasher::default();
+    hasher.add(&codec::encode(subject));
+    u128::from_le_bytes(hasher.finish()) as u64
+}
+
+/// An opaque key is left out. It differs from run to run, and nothing depends on it.
+fn columns<'a>(table: &Table, row: &'a [Value], is_meant: impl Fn(usize) -> bool) -> Columns<'a> {
+    row.iter().take(table.columns.len()).enumerate().filter(|&(at, _)| is_meant(at)).collect()
+}
+
+/// An update stands for the columns that it changes. A bulk change locks no rows, so others may change the rest.
+fn hash_of_change(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> u64 {
+    let identity = old.map(|old| match table.key.is_empty() {
+        true => columns(table, old, |at| !old[at].is_null()),
+        false => columns(table, old, |at| table.key.contains(&at)),
+    });
+    let is_new =
+        |new: &[Value], at| !old.map_or(&Value::Null, |old| &old[at]).is_identical(&new[at]);
+    // A new table's oid differs from run to run.
+    hash_of(&(&table.name, identity, new.map(|new| columns(table, new, |at| is_new(new, at)))))
+}
+
+impl Writes {
+    pub(crate) fn of_change(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> Self {
+        Self { changes: hash_of_change(table, old, new), ..Self::default() }
+    }
+
+    pub(crate) fn include(&mut self, Self { changes, deferred, values }: Self) {
+        self.changes = self.changes.wrapping_add(changes);
+        self.deferred = self.deferred.wrapping_add(deferred);
+        self.values = self.values.wrapping_add(values);
+    }
+}
+
+impl Work {
+    /// Whether the running statement is, or has been, answered before the commit.
+    #[inline]
+    pub(crate) fn sums_writes(&self) -> bool {
+        self.request.is_interactive || self.answers.is_replaying()
+    }
+
+    /// Must follow each change of a single row.
+    #[inline]
+    pub(crate) fn note_row(
+        &mut self,
+        table: &Table,
+        (old, new): (Option<&[Value]>, Option<&[Value]>),
+        is_deferred: bool,
+    ) {
+        let Some(row) = new.or(old) else { return };
+        self.attempt.effects.sightings.note_row(row);
+        if !self.sums_writes() {
+            return;
+        }
+        let mut writes = Writes::of_change(table, old, new);
+        if is_deferred && old.is_some() {
+            writes.deferred = std::mem::take(&mut writes.changes);
+        }
+        writes.values = hash_of(&columns(table, row, |at| !row[at].is_null()));
+        self.attempt.effects.order.writes.include(writes);
+    }
+
+    /// The same for rows that are written in bulk.
+    pub(crate) fn note_bulk(&mut self, writes: Writes) {
+        self.attempt.effects.order.writes.include(writes);
+        self.attempt.effects.sightings.note_bulk();
+    }
+
+    /// The same for whatever else the commit will do, such as a change of schema or a notification.
+    pub(crate) fn note_effect(&mut self, effect: &impl Serialize) {
+        if self.sums_writes() {
+            let writes = Writes { changes: hash_of(effect), ..Writes::default() };
+            self.attempt.effects.order.writes.include(writes);
+        }
+    }
+
+    fn sum_of_writes(&self) -> u64 {
+        let order = &self.attempt.effects.order;
+        order.writes.changes.wrapping_add(order.writes_with_draws.map_or(0, |it| it.deferred))
+    }
+
+    /// For a transaction that stays open, and whose answers are about to leave.
+    pub(super) fn settle_writes(&mut self) {
+        let (own, order) = (Some(self.sum_of_writes()), &self.attempt.effects.order);
+        let answered = &mut self.locks.choices.writes;
+        *answered = AnsweredWrites { shared: own, own, ..AnsweredWrites::default() };
+        if self.transaction.level() < Level::V0_5 {
+            let are_final = !self.transaction.notes().has_deferred_rows();
+            answered.shared = are_final.then_some(order.writes.values);
+            answered.values_with_draws = order.writes_with_draws.map(|it| it.values);
+        }
+    }
+
+    /// For a replay that has come to the new steps.
+    pub(super) fn require_answered_writes(&self) -> Flow<()> {
+        let (then, order) = (self.locks.choices.writes, &self.attempt.effects.order);
+        let has_same_values = || {
+            let is_former = self.transaction.level() < Level::V0_5;
+            then.shared.map_or(is_former, |it| it == order.writes.values)
+                && (then.values_with_draws)
+                    .is_none_or(|it| Some(it) == order.writes_with_draws.map(|it| it.values))
+        };
+        let is_same = then.own.or(then.shared).unwrap_or(0) == self.sum_of_writes()
+            || (then.own.is_none() && has_same_values());
+        if is_same { Ok(()) } else { Err(Stop::Retry(Retry::Diverged)) }
+    }
+
+    /// For answers that leave in the middle of a request. The steps before the running one are then answered for good.
+    pub(crate) fn settle_earlier_steps(&mut self) {
+        self.request.answered_steps = self.attempt.step;
+        self.locks.choices.writes.midway = self.attempt.effects.order.sum_before_step;
+    }
+
+    /// Must precede each step.
+    #[inline]
+    pub(crate) fn require_earlier_steps(&mut self) -> Flow<()> {
+        if !self.request.is_interactive || self.attempt.step == 0 {
+            return Ok(());
+        }
+        let sum = self.sum_of_writes();
+        self.attempt.effects.order.sum_before_step = sum;
+        let is_same = self.attempt.step != self.request.answered_steps
+            || sum == self.locks.choices.writes.midway;
+        if is_same { Ok(()) } else { Err(Stop::Retry(Retry::Diverged)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_of_answered_writes() {
+        let writes =
+            AnsweredWrites { shared: Some(7), values_with_draws: None, own: Some(8), midway: 9 };
+        assert_eq!(codec::encode(&writes), b"\x01\x07\0");
+    }
+}

@@ -1,0 +1,109 @@
+//! A statement that has been answered commits what it has worked out, or nothing.
+
+use conclave_simulator::simulate;
+
+use crate::connect;
+use crate::large_work::start;
+
+const SETUP: &str = "DROP TABLE IF EXISTS rate, booked, refused, account, heap, upload, new;
+    CREATE TABLE rate AS SELECT 1 AS n, 0 AS unread; CREATE TABLE heap AS SELECT generate_series(1, 2) id, 0 AS n;
+    CREATE TABLE booked (id int PRIMARY KEY, n int); INSERT INTO booked VALUES (1, 0), (2, 0);
+    CREATE TABLE refused (LIKE booked); CREATE TABLE upload (id serial PRIMARY KEY, n int);
+    CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0)";
+const COPY_RATE: &str = "INSERT INTO booked SELECT 3, n FROM rate";
+const UPLOAD: &str = "INSERT INTO upload (n) SELECT 1 FROM generate_series(1, 1000)";
+
+fn either(first: &str, second: &str) -> String {
+    format!("DO $$ BEGIN IF (SELECT n FROM rate) = 1 THEN {first}; ELSE {second}; END IF; END $$")
+}
+
+/// Each transaction is run again at its commit. That must succeed exactly if the rate is still the same.
+fn assert_bound_to_the_rate(transactions: fn() -> Vec<Vec<String>>) {
+    simulate(0..2, move |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        for statements in transactions() {
+            for (column, error) in [("unread", None), ("n", Some("40001"))] {
+                a.run(SETUP).await;
+                a.run("BEGIN").await;
+                for statement in &statements {
+                    let outcome = a.query(statement).await;
+                    assert_eq!(outcome.is_err(), statement.contains("pg_sleep"), "{statement}");
+                }
+                b.run(&format!("UPDATE rate SET {column} = 2")).await;
+                assert_eq!(a.query("COMMIT").await.err().as_deref(), error, "{statements:?}");
+                std::mem::swap(&mut a, &mut b);
+            }
+        }
+    })
+    .assert_reached(&["sql: replayed an interactive transaction"]);
+}
+
+#[test]
+fn the_same_values_are_not_taken_for_the_same_change() {
+    assert_bound_to_the_rate(|| {
+        let branches = [
+            ("INSERT INTO booked VALUES (3, 10)", "INSERT INTO refused VALUES (3, 10)"),
+            ("UPDATE booked SET n = 0 WHERE id = 1", "DELETE FROM booked WHERE id = 1"),
+            ("UPDATE booked SET id = 3 WHERE id = 1", "UPDATE booked SET id = 3 WHERE id = 2"),
+            ("UPDATE heap SET id = 3 WHERE id = 1", "UPDATE heap SET id = 3 WHERE id = 2"),
+            ("INSERT INTO heap VALUES (1, 0)", "DELETE FROM heap WHERE id = 1"),
+            ("TRUNCATE refused", "TRUNCATE booked"),
+            ("NULL", "DROP TABLE booked"),
+            ("NOTIFY payments, 'booked'", "NOTIFY payments, 'refused'"),
+        ];
+        branches
+            .map(|(first, second)| vec!["DELETE FROM account".to_owned(), either(first, second)])
+            .into()
+    });
+}
+
+#[test]
+fn no_other_statement_switches_the_check_off() {
+    assert_bound_to_the_rate(|| {
+        let others: [&[&str]; 6] = [
+            &["CREATE TEMP TABLE scratch (n int) ON COMMIT DROP"],
+            &["CREATE TABLE new (n int)"],
+            &["ALTER TABLE account ALTER n TYPE bigint"],
+            &[UPLOAD],
+            &["SET LOCAL defer_updates = on", "UPDATE account SET n = n + 1"],
+            &["SAVEPOINT s; SET statement_timeout = 50", "SELECT pg_sleep(1)", "ROLLBACK TO s"],
+        ];
+        let orders =
+            |it: &[&'static str]| [[it, &[COPY_RATE]].concat(), [&[COPY_RATE], it].concat()];
+        let all = others.into_iter().flat_map(orders);
+        all.map(|texts| texts.into_iter().map(str::to_owned).collect()).collect()
+    });
+}
+
+#[test]
+fn rows_in_bulk_and_in_new_tables_count_too() {
+    assert_bound_to_the_rate(|| {
+        let last = [
+            "INSERT INTO upload (n) SELECT n FROM rate, generate_series(1, 1000)",
+            "UPDATE upload SET n = (SELECT n + 5 FROM rate)",
+            "UPDATE upload SET n = (SELECT n + 5 FROM rate) WHERE id > 1",
+            "DELETE FROM upload WHERE id % 2 = (SELECT n - 1 FROM rate)",
+            "CREATE TABLE new AS SELECT n FROM rate",
+        ];
+        last.map(|it| vec![UPLOAD.to_owned(), it.to_owned()]).into()
+    });
+}
+
+/// Its tag has left with the rows of the query that follows it in the same message.
+#[test]
+fn a_statement_whose_answer_has_left_early_is_bound_too() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run(SETUP).await;
+        let text = format!(
+            "BEGIN; {COPY_RATE}; SELECT generate_series(1, 1000); SELECT pg_sleep(2); TABLE account"
+        );
+        let change = async {
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            b.run("UPDATE rate SET n = 2").await
+        };
+        assert_eq!(futures::future::join(a.refusal(&text), change).await.0, "40001");
+    });
+}
