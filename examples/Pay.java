@@ -12,14 +12,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Set;
 
 public class Pay {
     record Payment(int bank, long reference, long payer, long payee, long cents) {}
 
-    // These had no effect. After class 08, a lost connection included, the outcome is unknown.
-    // Sending again is safe either way, because the key lets only one attempt in.
-    static final Set<String> NO_EFFECT = Set.of("40001", "40P01", "57P03");
+    // These may pass. Sending again is safe whatever has happened, because the key lets only one attempt in.
+    static final String TRY_AGAIN = "08...|25006|40...|53...|55P03|57...";
+    // The ledger's own rules. It applies them only to a payment that it has not booked. No other error shows that.
+    static final String BROKEN_RULES = "22...|23514|P0001";
 
     static PreparedStatement prepare(Connection connection, String sql, Payment payment) throws SQLException {
         PreparedStatement statement = connection.prepareStatement(sql);
@@ -31,6 +31,22 @@ public class Pay {
         return statement;
     }
 
+    static boolean finds(Connection connection, String sql, Payment payment) throws SQLException {
+        try (var lookup = prepare(connection, sql, payment); ResultSet rows = lookup.executeQuery()) {
+            return rows.next();
+        }
+    }
+
+    static boolean isBooked(Connection connection, Payment payment) throws SQLException {
+        try {
+            return finds(connection, "SELECT FROM transfers WHERE (bank, reference, payer, payee, amount) = (?, ?, ?, ?, ?)", payment);
+        } catch (SQLException error) {
+            if (!"42501".equals(error.getSQLState())) throw error;
+        }
+        // A bank's role has a function for this (docs/security.md).
+        return finds(connection, "SELECT WHERE is_booked(?, ?, ?, ?, ?)", payment);
+    }
+
     static String attempt(Connection connection, Payment payment) throws SQLException {
         try (var call = prepare(connection, "CALL settle(?, ?, ?, ?, ?)", payment)) {
             call.execute();
@@ -39,22 +55,25 @@ public class Pay {
             if (!"23505".equals(error.getSQLState())) throw error;
         }
         // An earlier attempt got through, unless the key has been used for another payment.
-        String same = "SELECT FROM transfers WHERE (bank, reference, payer, payee, amount) = (?, ?, ?, ?, ?)";
-        try (var lookup = prepare(connection, same, payment); ResultSet booked = lookup.executeQuery()) {
-            return booked.next() ? "settled" : "refused: the reference is taken";
-        }
+        return isBooked(connection, payment) ? "settled" : "refused: the reference is taken";
     }
 
     static String pay(String instances, Payment payment) throws InterruptedException {
         String url = "jdbc:postgresql://" + instances + "/" + System.getenv("PGDATABASE")
                 + "?loadBalanceHosts=true&connectTimeout=2&socketTimeout=15";
+        boolean isInDoubt = false;
         for (Instant deadline = Instant.now().plusSeconds(60); Instant.now().isBefore(deadline); ) {
+            boolean isSent = false;
             try (var connection = DriverManager.getConnection(url, System.getenv("PGUSER"), System.getenv("PGPASSWORD"))) {
+                isSent = true;
                 return attempt(connection, payment);
             } catch (SQLException error) {
                 String state = String.valueOf(error.getSQLState());
-                if (!NO_EFFECT.contains(state) && !state.startsWith("08")) return "refused: " + error.getMessage();
-                System.err.println("trying again: " + error.getMessage());
+                // An attempt with an unknown outcome may take effect even after a later one has been refused.
+                isInDoubt |= isSent && state.startsWith("08");
+                if (state.matches(BROKEN_RULES) && isSent && !isInDoubt) return "refused: " + error.getMessage();
+                System.err.println(error.getMessage());
+                if (!state.matches(TRY_AGAIN)) break;
                 Thread.sleep(50 + (long) (200 * Math.random()));
             }
         }

@@ -12,9 +12,19 @@ import time
 
 import psycopg
 
-# The first three had no effect. After the last the outcome is unknown, as it is when the
-# connection is lost. Sending again is safe either way, because the key lets only one attempt in.
-TRY_AGAIN = {"40001", "40P01", "57P03", "08007"}
+# These may pass. Sending again is safe whatever has happened, because the key lets only one attempt in.
+TRY_AGAIN = ("08", "25006", "40", "53", "55P03", "57")
+# The ledger's own rules. It applies them only to a payment that it has not booked. No other error shows that.
+BROKEN_RULES = ("22", "23514", "P0001")
+
+
+def is_booked(connection, payment):
+    same = "SELECT FROM transfers WHERE (bank, reference, payer, payee, amount) = (%s, %s, %s, %s, %s)"
+    try:
+        return connection.execute(same, payment).rowcount > 0
+    except psycopg.errors.InsufficientPrivilege:
+        # A bank's role has a function for this (docs/security.md).
+        return connection.execute("SELECT WHERE is_booked(%s, %s, %s, %s, %s)", payment).rowcount > 0
 
 
 def attempt(connection, payment):
@@ -23,24 +33,27 @@ def attempt(connection, payment):
         return "settled"
     except psycopg.errors.UniqueViolation:
         # An earlier attempt got through, unless the key has been used for another payment.
-        booked = connection.execute(
-            "SELECT payer, payee, amount FROM transfers WHERE bank = %s AND reference = %s", payment[:2]
-        ).fetchone()
-        return "settled" if booked == payment[2:] else "refused: the reference is taken"
+        return "settled" if is_booked(connection, payment) else "refused: the reference is taken"
 
 
 def pay(instances, payment, patience_seconds=60):
-    deadline = time.monotonic() + patience_seconds
+    deadline, is_in_doubt = time.monotonic() + patience_seconds, False
     while time.monotonic() < deadline:
         # In a new order each time, or an instance that is cut off would be asked for ever.
-        hosts = ",".join(random.sample(instances, len(instances)))
+        hosts, is_sent = ",".join(random.sample(instances, len(instances))), False
         try:
             with psycopg.connect(f"postgresql://{hosts}", autocommit=True, connect_timeout=2) as connection:
+                is_sent = True
                 return attempt(connection, payment)
         except psycopg.Error as error:
-            if error.sqlstate is not None and error.sqlstate not in TRY_AGAIN:
+            state = error.sqlstate or "08006"  # The connection has failed.
+            # An attempt with an unknown outcome may take effect even after a later one has been refused.
+            is_in_doubt |= is_sent and state.startswith("08")
+            if state.startswith(BROKEN_RULES) and is_sent and not is_in_doubt:
                 return f"refused: {error.diag.message_primary}"
-            print(f"trying again: {error}", file=sys.stderr)
+            print(error, file=sys.stderr)
+            if not state.startswith(TRY_AGAIN):
+                break
             time.sleep(random.uniform(0.05, 0.25))
     return "unknown: send it again later, with the same reference"
 

@@ -208,6 +208,38 @@ fn the_examples_fail_over_and_pay_once() {
     assert_eq!(psql(&cluster, 2, "select count(*), sum(amount) from transfers"), "2|200");
 }
 
+#[test]
+fn the_examples_never_call_a_booked_payment_refused() {
+    let cluster = start_cluster(false);
+    open_accounts(&cluster);
+    let schema = include_str!("../../../../workload/schema.sql");
+    let settle = schema.split_once("CREATE PROCEDURE settle").unwrap().1;
+    let settle = settle.replace("LANGUAGE", "SECURITY DEFINER LANGUAGE");
+    psql(&cluster, 1, &format!("create or replace procedure settle{settle}"));
+    psql(&cluster, 1, "create user bank password 'secret'; call settle(1, 7, 1, 2, 100)");
+    let answers = |cents| {
+        [&[PYTHON, "examples/pay.py"][..], &["java", JDBC_DRIVER, "examples/Pay.java"]].map(
+            |program| {
+                let payment = [&cluster.sql_address(1).to_string(), "1", "7", "1", "2", cents];
+                let said = run(
+                    &cluster,
+                    1,
+                    "env",
+                    &[&["PGUSER=bank", "PGPASSWORD=secret"], program, &payment].concat(),
+                );
+                said.split(':').next().unwrap().to_owned()
+            },
+        )
+    };
+    assert_eq!(answers("100"), ["unknown"; 2]);
+    run(&cluster, 1, "psql", &["-X", "--set=ON_ERROR_STOP=1", "--file=examples/is_booked.sql"]);
+    psql(&cluster, 1, "grant execute on function is_booked to bank");
+    assert_eq!(answers("100"), ["settled"; 2]);
+    assert_eq!(answers("101"), ["refused"; 2]);
+    psql(&cluster, 1, "revoke execute on procedure settle from public");
+    assert_eq!(answers("100"), ["unknown"; 2]);
+}
+
 fn start_bank() -> Testbed {
     let cluster = start_cluster(false);
     let script = format!("--file={DRIVER_CHECKS}/bank.sql");
