@@ -64,6 +64,17 @@ pub struct Answers {
     /// Of what has left, or of as much of that as this run has produced again.
     transcript: Option<Box<Transcript>>,
     is_replaying: bool,
+    /// How many bytes have left, of any kind.
+    released: usize,
+    framing: Option<Box<Framing>>,
+}
+
+/// What has left after the last result, in answer to the new steps. Another run must not send it again.
+#[derive(Default)]
+struct Framing {
+    given: Transcript,
+    /// As much of it as this run has produced again, until that is all.
+    repeated: Option<Transcript>,
 }
 
 /// The responses in `bytes`, which [`Answers`] encoded, each with its encoding.
@@ -84,8 +95,13 @@ impl Answers {
 
     /// For the next transaction.
     pub(crate) fn clear(&mut self) {
-        self.given = None;
+        (self.given, self.released, self.framing) = (None, 0, None);
         self.restart();
+    }
+
+    /// Must precede new steps. The framing steps before them are not run again.
+    pub fn forget_framing(&mut self) {
+        self.framing = None;
     }
 
     pub fn given(&self) -> Option<Digest> {
@@ -93,16 +109,13 @@ impl Answers {
     }
 
     pub fn mark(&self) -> (Option<Digest>, usize) {
-        (self.given(), self.held().len())
+        (self.given(), self.released + self.held().len())
     }
 
-    /// Takes back those since the mark, unless some have left. Returns whether it did.
-    pub fn take_back(&mut self, (given, held): (Option<Digest>, usize)) -> bool {
-        let is_whole = self.given() == given;
-        if is_whole {
-            self.truncate(held);
-        }
-        is_whole
+    /// Takes back those since the mark that have not left. Returns whether that is all of them.
+    pub fn take_back(&mut self, (given, position): (Option<Digest>, usize)) -> bool {
+        self.truncate(position.saturating_sub(self.released));
+        self.given() == given && position >= self.released
     }
 
     pub fn held(&self) -> &[u8] {
@@ -127,18 +140,19 @@ impl Answers {
         self.held.clear();
         self.transcript = None;
         self.is_replaying = self.given.is_some();
+        self.framing.iter_mut().for_each(|it| it.repeated = Some(Transcript::default()));
     }
 
     /// Gives up what is held and what is owed, for a transaction that is ending.
     pub fn abandon(&mut self) {
         self.held.clear();
-        self.is_replaying = false;
+        (self.is_replaying, self.framing) = (false, None);
     }
 
     pub fn put(&mut self, response: &Response) -> Flow<()> {
         codec::encode_into(response, &mut self.held);
         if !self.is_replaying {
-            return Ok(());
+            return if self.owes_framing() { self.repeat_framing() } else { Ok(()) };
         }
         let transcript = self.transcript.get_or_insert_default();
         if response.is_result() {
@@ -153,6 +167,22 @@ impl Answers {
         Ok(())
     }
 
+    #[inline]
+    fn owes_framing(&self) -> bool {
+        self.framing.as_ref().is_some_and(|it| it.repeated.is_some())
+    }
+
+    #[cold]
+    fn repeat_framing(&mut self) -> Flow<()> {
+        let Some(Framing { given, repeated }) = self.framing.as_deref_mut() else { return Ok(()) };
+        repeated.get_or_insert_default().add(&self.held);
+        self.held.clear();
+        match repeated.take_if(|it| it.length >= given.length) {
+            Some(all) if all.digest() != given.digest() => Err(Stop::Retry(Retry::Diverged)),
+            _ => Ok(()),
+        }
+    }
+
     /// Takes over a response that another instance encoded.
     pub fn put_encoded(&mut self, bytes: &[u8]) {
         self.held.extend_from_slice(bytes);
@@ -160,7 +190,11 @@ impl Answers {
 
     /// Fails unless this run has produced all that the client has seen.
     pub fn require_caught_up(&self) -> Flow<()> {
-        if self.is_replaying { Err(Stop::Retry(Retry::Diverged)) } else { Ok(()) }
+        if self.is_replaying || self.owes_framing() {
+            Err(Stop::Retry(Retry::Diverged))
+        } else {
+            Ok(())
+        }
     }
 
     /// Lets the held answers leave, once the transaction has been confirmed or has committed.
@@ -179,12 +213,21 @@ impl Answers {
 
     /// The same, for answers that leave by some other way.
     pub fn release(&mut self, goes_on: bool, mut send: impl FnMut(Response)) {
+        let mut framing_bytes = 0;
         for (response, bytes) in responses(&self.held) {
             if goes_on && response.is_result() {
                 self.transcript.get_or_insert_default().add(bytes);
+                (self.framing, framing_bytes) = (None, 0);
+            } else if goes_on {
+                framing_bytes += bytes.len();
             }
             send(response);
         }
+        if framing_bytes > 0 {
+            let framing = &self.held[self.held.len() - framing_bytes..];
+            self.framing.get_or_insert_default().given.add(framing);
+        }
+        self.released += self.held.len();
         self.held.clear();
         self.held.shrink_to(1 << 20);
         if goes_on {

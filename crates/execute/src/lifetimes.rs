@@ -28,8 +28,6 @@ pub struct Request {
     /// Only its last step runs anything.
     pub is_one_statement: bool,
     pub answered_steps: usize,
-    /// The client has been asked for the data of a `COPY`.
-    pub has_copied: bool,
 }
 
 /// How the next attempt is to be made: what the earlier ones have taught.

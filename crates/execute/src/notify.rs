@@ -185,7 +185,11 @@ pub(crate) async fn listen(executor: &mut Executor<'_>, channel: &str) -> Flow<(
     if executor.work.attempt.configuration.channels.len() >= CHANNELS_MAX {
         fail!(PROGRAM_LIMIT_EXCEEDED, "a session can listen on at most {CHANNELS_MAX} channels");
     }
-    let start = end_of_queue(executor.engine).await?;
+    // An `UNLISTEN` takes effect only with the commit, so this one has never stopped.
+    let start = match executor.work.initial_configuration().channels.get(channel) {
+        Some(&start) => start,
+        None => end_of_queue(executor.engine).await?,
+    };
     change_channels(executor, |all| _ = all.entry(channel.to_owned()).or_insert(start))
 }
 

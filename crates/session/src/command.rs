@@ -18,7 +18,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{TransactionControl, TransactionModes};
 use conclave_value::{SqlError, Type, Value};
 
-use crate::respond::Responder;
+use crate::respond::{Responder, drop_portal};
 use crate::script::Ending;
 use crate::step::{Arguments, Execute, Sent, Step, Surroundings, result_fields};
 
@@ -130,6 +130,7 @@ impl Block {
         if !step.is_way_out() {
             executor.give_way_between_steps().await?;
         }
+        let is_query = step.is_query();
         match step {
             Step::Execute(run) => {
                 executor.work.attempt.statement += 1;
@@ -150,9 +151,8 @@ impl Block {
                             "this statement can only be used in transaction blocks"
                         )
                     }
-                    Some(planned) => {
-                        executor.work.attempt.has_queried |=
-                            !matches!(planned, ast::Statement::Lock { .. });
+                    Some(_) => {
+                        executor.work.attempt.has_queried |= is_query;
                         run_planned(run, executor).await?;
                         if executor.work.attempt.continuation.is_none() {
                             return Ok(());
@@ -168,6 +168,10 @@ impl Block {
                 Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await
             }
             Step::Continue(run, rest, _) => Box::pin(self.go_on(run, rest, executor)).await,
+            Step::Drop { portal, was_open } => {
+                *was_open = drop_portal(executor.work, *portal);
+                Ok(())
+            }
             Step::Fail(error) => {
                 executor.work.attempt.statement += 1;
                 Err(error.clone().into())
@@ -196,7 +200,7 @@ impl Block {
         executor.begin_statement()?;
         executor.heed_revocations().await?;
         let (plan, _) = run.bound.as_ref().expect("it has been run");
-        Responder::new(executor).answer_rest(plan, rest, &run.formats).await?;
+        Responder::new(executor).answer_rest(plan, rest, &run.formats, run.limit).await?;
         self.end_for_routine(executor).await
     }
 

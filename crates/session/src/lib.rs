@@ -17,6 +17,8 @@
 //! - **7. Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!   that nothing happened, or after the layer below has proved as much. **A session's transactions take effect in the
 //!   order in which they were sent:** it has one chain under way, at one hub, and begins nothing else until that is answered.
+//! - **17. No savepoint is lost in silence.** PostgreSQL loses one only with its connection, and drivers rely on that. Once a
+//!   transaction is lost with its savepoints, its `ROLLBACK TO` and its `COMMIT` fail with the reason. (`failure`)
 
 // The future of a request nests those of all the layers below.
 #![recursion_limit = "256"]
@@ -24,6 +26,7 @@
 mod chain;
 mod command;
 mod deposit;
+mod failure;
 mod forward;
 mod listen;
 mod names;
@@ -34,6 +37,7 @@ mod script;
 mod server;
 mod step;
 mod sweeper;
+mod told;
 
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -59,12 +63,11 @@ pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 pub use conclave_plan::protocol::*;
 pub use conclave_plan::replication;
-use conclave_plan::stop::{Abort, Stop, blames_a_failure, not_serving};
+use conclave_plan::stop::{Abort, Stop, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
-use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
 use conclave_transaction::{AccessSet, Error, SessionId};
-use conclave_value::{SqlError, SqlState, fuel, timestamp_of};
+use conclave_value::{SqlError, fuel, timestamp_of};
 
 use self::chain::Chaining;
 pub use self::chain::{CallForm, CallPart, Chain, PortalCall};
@@ -73,6 +76,7 @@ use self::names::{Names, Reader};
 use self::script::{Ending, Script};
 pub use self::server::start;
 use self::step::Step;
+use self::told::Told;
 
 /// One client's prepared statements, settings and open transaction. It is tied to an [`Engine`]
 /// only while a transaction is open, so a connection can outlive an eviction. Dropping it rolls
@@ -106,8 +110,8 @@ enum State {
     Orphaned {
         is_explicit: bool,
     },
-    /// A transaction block that only waits to be ended.
-    Failed,
+    /// A transaction block that only waits to be ended. It has the reason if its client may not know that all is lost.
+    Failed(Option<SqlError>),
 }
 
 /// What came of some steps.
@@ -115,8 +119,6 @@ enum State {
 struct Progress {
     /// Which of them failed. Those after it were not run.
     failed: Option<usize>,
-    /// Whether the client was asked for the data of a `COPY`.
-    has_copied: bool,
     /// The failure says nothing about the statement: the instance could not serve it.
     is_refusal: bool,
     /// The last has yet to end.
@@ -275,11 +277,13 @@ impl Session {
         };
         let query_start = self.resolve(engine, requests, &mut steps);
         if self.chaining.is_next_fatal() {
-            steps.retain(Step::is_framing);
+            steps.truncate(steps.iter().take_while(|step| step.is_framing()).count());
             steps.push(Step::Fail(Stop::from(Error::Fatal).into_error()));
         }
         let limited = engine.filter(|engine| engine.role().is_some());
         let opens_block = Step::leave_block_open(&steps);
+        let savepoints =
+            Vec::from_iter((0..steps.len()).filter(|&at| steps[at].concerns_savepoint()));
         let is_paid = match limited {
             Some(engine) => self.pay(engine, &mut steps, client).await,
             None => true,
@@ -297,18 +301,24 @@ impl Session {
         // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
         let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
         let closes = query_start.is_some() || (has_sync && !expects_copy);
-        let Progress { failed, has_copied, is_refusal, .. } =
-            self.run_steps(engine, &mut steps, closes, client).await?;
+        let mut told = Told::new(client);
+        let Progress { failed, is_refusal, .. } =
+            self.run_steps(engine, &mut steps, closes, &mut told).await?;
+        let Told { to_copy: has_copied, error, .. } = told;
         // A client may go on after an error. What it meant for one block must not commit piece by piece.
         if opens_block && (is_refusal || !is_paid) && matches!(self.state, State::Idle) {
-            self.state = State::Failed;
+            self.state = State::Failed(error.filter(|_| !savepoints.is_empty()));
+        } else if let Some(error) = error
+            && failed.is_some_and(|failed| savepoints.contains(&failed))
+        {
+            Box::pin(self.lose_savepoints(error, client)).await;
         }
         engine.inspect(|engine| self.identity.activity.end(self.status(), engine.runtime().now()));
         steps.shrink_to(64);
         self.steps = steps;
         self.names.settle(
             failed,
-            matches!(self.state, State::Idle | State::Failed),
+            matches!(self.state, State::Idle | State::Failed(_)),
             limited.is_some(),
         );
 
@@ -319,17 +329,19 @@ impl Session {
         self.is_skipping = !is_ready && failed.is_some();
         self.end_trial();
         if is_ready {
-            self.chaining.count_answered(1);
-            if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
-                // Its own come before the end of its request, as in PostgreSQL. An error here would pass for the request's.
-                if let Err(error) = Box::pin(self.hear(engine, client)).await {
-                    self.identity.canceller.terminate_with(|| error);
-                }
-            }
-            self.report_changes(client);
-            client.ready(self.status());
+            self.end_request(engine, client).await;
         }
         Ok(())
+    }
+
+    async fn end_request(&mut self, engine: Option<&Engine>, client: &mut dyn Client) {
+        self.chaining.count_answered(1);
+        if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
+            // Its own come before the end of its request, as in PostgreSQL.
+            Box::pin(self.hear_in_request(engine, client)).await;
+        }
+        self.report_changes(client);
+        client.ready(self.status());
     }
 
     /// Turns requests into steps, until one fails. Returns where those of a `Query` start.
@@ -353,6 +365,11 @@ impl Session {
                 None => Interrupts::Unserved(&identity.canceller, clock.zip(deadline)),
             };
             self.names.resolve(request.in_utf8(encoding), Reader { engine, interrupts }, steps);
+        }
+        for portal in self.names.dropped.drain(..) {
+            if let State::Open(_, script) = &mut self.state {
+                script.drop_portal(portal);
+            }
         }
         query_start
     }
@@ -416,11 +433,22 @@ impl Session {
         client: &mut dyn Client,
     ) -> Result<Progress, Disconnected> {
         const TRANSACTIONS_PER_YIELD: usize = 8;
-        let (mut done, mut transactions, mut has_copied) = (0, 0, false);
+        let (mut done, mut transactions) = (0, 0);
         let mut rest = steps.drain(..);
         while rest.len() > 0 || (closes && self.is_in_implicit_transaction()) {
-            let end = rest.as_slice().iter().position(Step::ends_transaction);
-            let length = end.map_or(rest.len(), |end| end + 1);
+            let ends = |step: &Step| step.ends_transaction() || step.commits_at_once();
+            let length = rest.as_slice().iter().position(ends).map_or(rest.len(), |end| end + 1);
+            let (segment, is_idle) =
+                (&rest.as_slice()[..length], matches!(self.state, State::Idle));
+            // To prepare a statement begins no transaction, which would be as old as that when it is run.
+            let closes = closes
+                || segment.last().is_some_and(Step::commits_at_once)
+                || (is_idle && segment.iter().all(Step::only_prepares));
+            if let Some(engine) = engine.filter(|_| is_idle && self.listening_period().is_some())
+                && segment.iter().any(Step::stops_listening)
+            {
+                Box::pin(self.hear_in_request(engine, client)).await;
+            }
             let segment = rest.by_ref().take(length);
             let mut progress = match (engine, &self.state) {
                 (Some(engine), State::Idle | State::Open(..)) => {
@@ -440,9 +468,8 @@ impl Session {
                 .await?;
                 progress.failed = progress.failed.map(|it| it + length - 1);
             }
-            has_copied |= progress.has_copied;
             if let Some(failed) = progress.failed {
-                return Ok(Progress { failed: Some(done + failed), has_copied, ..progress });
+                return Ok(Progress { failed: Some(done + failed), ..progress });
             }
             done += length;
             // Each transaction counts its own work, and one that reads nothing never waits.
@@ -454,14 +481,13 @@ impl Session {
                     client.send(Response::Error(reason));
                     return Ok(Progress {
                         failed: Some(done),
-                        has_copied,
                         is_refusal: true,
                         continuation: None,
                     });
                 }
             }
         }
-        Ok(Progress { has_copied, ..Progress::default() })
+        Ok(Progress::default())
     }
 
     fn new_script(&self, engine: &Engine) -> Box<Script> {
@@ -501,8 +527,7 @@ impl Session {
         };
         script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
-        let (has_copied, mut is_refusal) = (take(&mut script.work.request.has_copied), false);
-        let mut is_released = true;
+        let (mut is_refusal, mut is_released, mut loss) = (false, true, None);
         let (mut ending, mut failed) = match result {
             Ok(ended) => {
                 let released = self.identity.locks.settle(&script.work.attempt.effects.locks);
@@ -512,21 +537,10 @@ impl Session {
             }
             Err(Stop::Abort(Abort::Disconnected)) => return Err(Disconnected),
             Err(stop) => {
-                let mut error = script.work.explained(script.work.redacted(stop.into_error()));
-                is_refusal = blames_a_failure(&error);
-                if is_refusal
-                    && let [Step::Continue(.., commits)] = script.steps[..]
-                    && !engine.runtime().planted(conclave_runtime::Bug::RoutineIsRefusedAfterCommit)
-                {
-                    error = self.refusal_of_a_part(error, commits);
-                }
-                self.was_blocked = is_refusal
-                    && engine.runtime().now() - began >= engine.settings().request_limit / 2;
-                if self.was_blocked {
-                    script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
-                }
-                client.send(Response::Error(error));
-                (script.ending_when_lost(), Some(script.unanswered()))
+                let error;
+                (error, is_refusal) = self.reason_of_loss(engine, &script, stop, began);
+                client.send(Response::Error(error.clone()));
+                (script.ending_when_lost(loss.insert(error)), Some(script.unanswered()))
             }
         };
         if ending == Ending::Committed && !script.work.attempt.catalog.changes.is_empty() {
@@ -534,7 +548,7 @@ impl Session {
         }
         if ending == Ending::Stays && !is_released && failed.is_none() {
             script.work.deliver(client, true);
-            ending = script.ending_when_lost();
+            ending = script.ending_when_lost(loss.insert(release_is_blocked()));
         }
         let mut continuation = None;
         if ending == Ending::Stays {
@@ -542,27 +556,16 @@ impl Session {
             self.state = State::Open(engine.clone(), script);
         } else {
             is_released &= self.end_transaction(engine, &mut script.work, ending, client).await;
+            if ending == Ending::Failed {
+                self.state = State::Failed(loss.filter(|_| script.has_savepoints));
+            }
             if !is_released && failed.is_none() {
                 client.send(Response::Error(release_is_blocked()));
                 (failed, is_refusal) = (Some(script.new_steps().len()), true);
             }
             continuation = script.take_continuation().filter(|_| failed.is_none()).map(Box::new);
         }
-        Ok(Progress { failed, has_copied, is_refusal, continuation })
-    }
-
-    /// A routine has made so many `commits`, so its client must not take it that nothing has happened.
-    #[cold]
-    fn refusal_of_a_part(&self, error: SqlError, commits: u64) -> SqlError {
-        if self.identity.canceller.reason().is_none_or(|it| it.state != error.state) {
-            return Stop::from(Error::Unknown).into_error();
-        }
-        let message = format!(
-            "canceling a routine after its commit number {commits}, because this instance is stopping"
-        );
-        SqlError::new(SqlState::QUERY_CANCELED, message).with_hint(
-            "Nothing after that commit has taken effect. Do the rest on another instance.",
-        )
+        Ok(Progress { failed, is_refusal, continuation })
     }
 
     /// Returns whether the locks have been released in time.
@@ -603,10 +606,8 @@ impl Session {
         work.locks.release_all();
         let released = self.identity.locks.end_transaction().and(work.locks.take_releases());
         let is_released = self.await_release(engine, released).await;
-        match (ending, work.attempt.lasting.take()) {
-            (Ending::Committed, Some(lasting)) => self.configuration = lasting,
-            (Ending::Failed, _) => self.state = State::Failed,
-            _ => {}
+        if let Some(lasting) = work.attempt.lasting.take().filter(|_| has_committed) {
+            self.configuration = lasting;
         }
         if !Arc::ptr_eq(&self.configuration, &work.attempt.configuration) {
             self.configuration = self.configuration.knowing_names_of(&work.attempt.configuration);
@@ -614,56 +615,11 @@ impl Session {
         is_released
     }
 
-    /// Answers steps that cannot be run, for want of an engine or of a sound transaction.
-    fn refuse(
-        &mut self,
-        engine: Option<&Engine>,
-        steps: Vec<Step>,
-        client: &mut dyn Client,
-    ) -> Progress {
-        let is_failed = matches!(self.state, State::Failed);
-        let is_in_block = is_failed || matches!(self.state, State::Orphaned { is_explicit: true });
-        // A Sync alone must not pass for the commit of an implicit transaction that was lost.
-        let mut failed = steps.is_empty().then(|| (0, not_serving()));
-        for (position, step) in steps.iter().enumerate() {
-            let refusal = match (step, step.control()) {
-                (Step::Fail(error), _) if engine.is_some() => error.clone(),
-                (Step::Fail(_), _) => not_serving(),
-                (Step::Execute(_), Some(RollbackTo(name))) if is_failed => {
-                    command::no_such_savepoint(name)
-                }
-                // A commit that finds its transaction lost must say so.
-                (Step::Execute(_), Some(Commit | RollbackTo(_))) if !is_failed => not_serving(),
-                _ if is_in_block && step.is_way_out() => {
-                    step.answer_without_transaction(client);
-                    continue;
-                }
-                _ if is_failed && engine.is_some() => command::in_failed_transaction(),
-                _ => not_serving(),
-            };
-            failed = Some((position, refusal));
-            break;
-        }
-        let is_reached = |position| failed.as_ref().is_none_or(|(failed, _)| position <= *failed);
-        let has_ended = steps.iter().position(Step::ends_transaction).is_some_and(is_reached);
-        self.state = match &failed {
-            _ if has_ended || !is_in_block => State::Idle,
-            Some(_) => State::Failed,
-            None => replace(&mut self.state, State::Idle),
-        };
-        let is_refusal = failed.as_ref().is_some_and(|(_, error)| blames_a_failure(error));
-        let failed = failed.map(|(position, error)| {
-            client.send(Response::Error(error));
-            position
-        });
-        Progress { failed, has_copied: false, is_refusal, continuation: None }
-    }
-
     fn is_in_implicit_transaction(&self) -> bool {
         match &self.state {
             State::Open(_, script) => !script.block.is_explicit,
             State::Orphaned { is_explicit } => !is_explicit,
-            State::Idle | State::Failed => false,
+            State::Idle | State::Failed(_) => false,
         }
     }
 
@@ -672,7 +628,7 @@ impl Session {
             State::Idle => TransactionStatus::Idle,
             State::Open(_, script) if script.block.is_failed => TransactionStatus::Failed,
             State::Open(..) | State::Orphaned { .. } => TransactionStatus::Open,
-            State::Failed => TransactionStatus::Failed,
+            State::Failed(_) => TransactionStatus::Failed,
         }
     }
 
@@ -754,7 +710,7 @@ impl Session {
         if let State::Open(_, script) = &mut self.state {
             self.identity.keep_cursors(&mut script.work, false);
             self.state = match script.block.is_failed {
-                true => State::Failed,
+                true => State::Failed(Some(not_serving())),
                 false => State::Orphaned { is_explicit: script.block.is_explicit },
             };
         }

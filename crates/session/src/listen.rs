@@ -31,6 +31,13 @@ impl Session {
         }
     }
 
+    /// An error would pass for the request's, so it ends the session.
+    pub(super) async fn hear_in_request(&mut self, engine: &Engine, client: &mut dyn Client) {
+        if let Err(error) = self.hear(engine, client).await {
+            self.identity.canceller.terminate_with(|| error);
+        }
+    }
+
     async fn read_queue(&mut self, engine: &Engine, client: &mut dyn Client) -> Flow<()> {
         let channels = &self.configuration.channels;
         let (Some(&first), State::Idle) = (channels.values().min(), &self.state) else {

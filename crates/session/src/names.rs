@@ -36,6 +36,8 @@ pub(super) struct Names {
     undo: Vec<(usize, Name, Option<Arc<Prepared>>)>,
     portals: Vec<(Bytes, Portal)>,
     portal_count: u64,
+    /// The portals that this batch has dropped before it runs anything.
+    pub dropped: Vec<u64>,
     lifter: Lifter,
     shapes: HashMap<Name, Arc<Prepared>>,
     /// Kept only to be used again.
@@ -50,15 +52,19 @@ struct Portal {
     formats: Formats,
     /// Absent once it has been executed.
     arguments: Option<Arguments>,
+    /// It has been run with a row limit, so its transaction may keep the rest.
+    is_limited: bool,
 }
 
 impl Portal {
-    fn first_run(&mut self) -> Option<Execute> {
+    fn first_run(&mut self, limit: Option<u32>) -> Option<Execute> {
         let run = Execute::simple(self.prepared.clone(), self.arguments.take()?);
+        self.is_limited = limit.is_some();
         Some(Execute {
             formats: self.formats.clone(),
             sent: Sent::AsPortal,
             portal: Some(self.id),
+            limit: limit.map(|rows| (self.id, rows)),
             ..run
         })
     }
@@ -126,6 +132,12 @@ fn leading_begin(source: &str) -> Option<Step> {
 impl Names {
     /// Adds the steps for one message. If the last is a failure, no more may follow.
     pub fn resolve(&mut self, request: Request, reader: Reader, steps: &mut Vec<Step>) {
+        match &request {
+            Request::Close(Target::Portal(name)) => self.drop_portal(name, steps),
+            Request::Bind(bind) if bind.portal.is_empty() => self.drop_portal(b"", steps),
+            Request::Query(_) => self.drop_portal(b"", steps),
+            _ => {}
+        }
         let position = steps.len();
         self.add_steps(request, reader, steps);
         if steps.get(position).is_some_and(|it| !it.is_framing() && !it.is_way_out()) {
@@ -136,14 +148,23 @@ impl Names {
         }
     }
 
+    fn drop_portal(&mut self, name: &[u8], steps: &mut Vec<Step>) {
+        let gone = self.portals.extract_if(.., |(own, _)| own == name).next();
+        match gone.filter(|(_, portal)| portal.is_limited) {
+            Some((_, Portal { id, .. })) if steps.iter().all(Step::is_framing) => {
+                self.dropped.push(id)
+            }
+            Some((_, portal)) => steps.push(Step::Drop { portal: portal.id, was_open: false }),
+            None => {}
+        }
+    }
+
     /// A query reads as of its `Bind`, and so begins before any other statement that comes after that.
     fn open_bound_queries(&mut self, steps: &mut Vec<Step>, position: usize) {
         let mut openings = Vec::new();
         for (_, portal) in self.portals.iter_mut().filter(|(name, _)| !name.is_empty()) {
             if portal.arguments.is_some() && portal.prepared.statement.is_unchanging_query() {
-                let limit = Some((portal.id, 0));
-                openings
-                    .extend(portal.first_run().map(|run| Step::Execute(Execute { limit, ..run })));
+                openings.extend(portal.first_run(Some(0)).map(Step::Execute));
             }
         }
         let later = self.undo.iter_mut().rev().take_while(|(at, ..)| *at >= position);
@@ -188,10 +209,7 @@ impl Names {
             Request::Close(Target::Statement(name)) => {
                 self.replace(&name, None, position).map(|()| Step::Close)
             }
-            Request::Close(Target::Portal(name)) => {
-                self.portals.retain(|(own, _)| *own != name);
-                Ok(Step::Close)
-            }
+            Request::Close(Target::Portal(_)) => Ok(Step::Close),
             Request::Invalid(error) => Err(error),
         };
         steps.push(step.unwrap_or_else(Step::Fail));
@@ -344,7 +362,6 @@ impl Names {
         if !bind.parameter_formats.fits(bind.parameters.len()) {
             fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of parameter formats");
         }
-        self.portals.retain(|(name, _)| !name.is_empty() || !bind.portal.is_empty());
         if self.portals.iter().any(|(name, _)| *name == bind.portal) {
             fail!(DUPLICATE_CURSOR, "portal \"{}\" already exists", shown(&bind.portal));
         }
@@ -358,6 +375,7 @@ impl Names {
             prepared: prepared.clone(),
             formats: bind.result_formats,
             arguments,
+            is_limited: false,
         };
         self.portals.push((bind.portal, portal));
         Ok(Step::Bind(prepared))
@@ -365,10 +383,9 @@ impl Names {
 
     fn execute(&mut self, name: &[u8], limit: u32, position: usize) -> Result<Step> {
         let portal = self.portal(name)?;
-        let Some(mut run) = portal.first_run() else {
+        let Some(run) = portal.first_run((limit > 0).then_some(limit)) else {
             return Ok(Step::Resume { portal: portal.id, limit });
         };
-        run.limit = (limit > 0).then_some((portal.id, limit));
         self.name_statements(run, position).map(Step::Execute)
     }
 
@@ -460,6 +477,9 @@ impl Names {
             Some(ast::Statement::Deallocate(None) | ast::Statement::DiscardAll) => {
                 let named = self.statements.extract_if(|name, _| !name.is_empty());
                 self.undo.extend(named.map(|(name, before)| (position, name, Some(before))));
+            }
+            Some(ast::Statement::Close(None)) => {
+                self.portals.retain(|it| Some(it.1.id) == run.portal)
             }
             Some(ast::Statement::DiscardPlans) => {
                 for (name, prepared) in &mut self.statements {

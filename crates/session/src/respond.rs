@@ -7,11 +7,17 @@ use conclave_execute::executor::{Executor, Frame, HeldCursor, HeldCursors, Porta
 use conclave_execute::lowered;
 use conclave_execute::query::Cursor;
 use conclave_execute::routine::run_statement;
+use conclave_execute::work::Work;
 use conclave_plan::plan::{Body, Plan, Query};
 use conclave_plan::protocol::{Field, Format, Formats, Outcome, Response};
 use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_value::copy::{CopyEncoder, CopyOptions};
 use conclave_value::{Context, Value};
+
+/// Returns whether the portal was open.
+pub(crate) fn drop_portal(work: &mut Work, id: u64) -> bool {
+    work.attempt.portals.extract_if(.., |portal| portal.id == id).next().is_some()
+}
 
 /// Answers one of a client's statements.
 pub(crate) struct Responder<'e, 'a> {
@@ -89,17 +95,23 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// For a `CALL` or a `DO` that has ended a transaction.
     pub async fn answer_rest(
         &mut self,
-        plan: &Plan,
+        plan: &Arc<Plan>,
         rest: &conclave_execute::routine::Continuation,
         formats: &Formats,
+        limit: Option<(u64, u32)>,
     ) -> Flow<()> {
         let mut rows = RowStore::default();
         rest.run(self.executor, &mut rows).await?;
         if self.executor.work.attempt.continuation.is_some() {
             return Ok(());
         }
+        let outcome = Outcome::of(if matches!(plan.body, Body::Call(_)) { "CALL" } else { "DO" });
+        if let Some(limit) = limit.filter(|_| plan.fields.is_some()) {
+            let stored = Some((rows, 0, outcome));
+            return self.keep_portal(limit, plan, formats, Frame::default(), stored).await;
+        }
         self.put_rows(plan.fields.as_deref().unwrap_or_default(), formats, &rows).await?;
-        self.complete(Outcome::of(if matches!(plan.body, Body::Call(_)) { "CALL" } else { "DO" }))
+        self.complete(outcome)
     }
 
     pub fn complete(&mut self, outcome: Outcome) -> Flow<()> {
@@ -245,8 +257,22 @@ impl<'e, 'a> Responder<'e, 'a> {
             let mut rows = RowStore::default();
             let outcome =
                 run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
+            if self.executor.work.attempt.continuation.is_some() {
+                return Ok(());
+            }
             (frame, stored) = (Frame::default(), Some((rows, 0, outcome)));
         }
+        self.keep_portal((id, limit), plan, formats, frame, stored).await
+    }
+
+    async fn keep_portal(
+        &mut self,
+        (id, limit): (u64, u32),
+        plan: &Arc<Plan>,
+        formats: &Formats,
+        frame: Frame,
+        stored: Option<(RowStore, usize, Outcome)>,
+    ) -> Flow<()> {
         let (statement, plan, formats) =
             (self.executor.work.attempt.statement, plan.clone(), formats.clone());
         let catalog = self.executor.work.attempt.catalog.clone();
@@ -556,7 +582,11 @@ impl Responder<'_, '_> {
     pub fn close_cursor(&mut self, name: Option<&str>) -> Flow<&'static str> {
         name.map(|name| self.cursor_fields(name)).transpose()?;
         let stays = |own: &String| name.is_some_and(|name| name != own);
-        self.executor.work.attempt.portals.retain(|portal| portal.name.as_ref().is_none_or(stays));
+        self.executor
+            .work
+            .attempt
+            .portals
+            .retain(|it| it.name.as_ref().map_or(name.is_some(), stays));
         self.held()?.retain(|own, _| stays(own));
         Ok(if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" })
     }

@@ -33,6 +33,11 @@ pub(super) enum Step {
     /// Acknowledges a `Bind`.
     Bind(Arc<Prepared>),
     Close,
+    /// Lets go of a portal that has lost its name. It has no answer, and a replay needs it only if that `was_open`.
+    Drop {
+        portal: u64,
+        was_open: bool,
+    },
     /// Describes a portal with these result formats, or else the statement itself.
     Describe(Arc<Prepared>, Option<Formats>),
     Execute(Execute),
@@ -157,7 +162,11 @@ impl Step {
                 prepared.statement.tree.as_ref()
             }
             Self::Execute(run) => run.prepared.statement.tree.as_ref(),
-            Self::Close | Self::Resume { .. } | Self::Continue(..) | Self::Fail(_) => None,
+            Self::Close
+            | Self::Drop { .. }
+            | Self::Resume { .. }
+            | Self::Continue(..)
+            | Self::Fail(_) => None,
         }
     }
 
@@ -198,6 +207,11 @@ impl Step {
         })
     }
 
+    /// Whether an implicit transaction commits after it, whatever follows.
+    pub fn commits_at_once(&self) -> bool {
+        matches!((self, self.tree()), (Self::Execute(_), Some(ast::Statement::DiscardAll)))
+    }
+
     /// Whether the client means to be in a block after these. It may prepare a `BEGIN` before it runs it.
     pub fn leave_block_open(steps: &[Self]) -> bool {
         use TransactionControl::{Begin, Start};
@@ -211,7 +225,37 @@ impl Step {
 
     /// Whether it only prepares for or describes a statement, and so need not be run again.
     pub fn is_framing(&self) -> bool {
-        matches!(self, Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Describe(..))
+        matches!(
+            self,
+            Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Drop { .. } | Self::Describe(..)
+        )
+    }
+
+    /// Whether it leaves nothing in its transaction.
+    pub fn only_prepares(&self) -> bool {
+        self.is_framing() && !matches!(self, Self::Bind(_))
+    }
+
+    /// Whether PostgreSQL takes a snapshot for it.
+    pub fn is_query(&self) -> bool {
+        let Self::Execute(run) = self else { return false };
+        run.prepared
+            .statement
+            .planned()
+            .is_some_and(|it| !matches!(it, ast::Statement::Lock { .. }))
+    }
+
+    pub fn is_empty_query(&self) -> bool {
+        matches!(self, Self::Execute(run) if run.sent == Sent::AsQuery) && self.tree().is_none()
+    }
+
+    pub fn concerns_savepoint(&self) -> bool {
+        use TransactionControl::{Release, RollbackTo, Savepoint};
+        matches!(self.control(), Some(Savepoint(_) | Release(_) | RollbackTo(_)))
+    }
+
+    pub fn stops_listening(&self) -> bool {
+        matches!(self.tree(), Some(ast::Statement::Unlisten(_) | ast::Statement::DiscardAll))
     }
 
     /// Whether it is known to change nothing.
@@ -236,7 +280,8 @@ impl Step {
     /// Whether a transaction that has failed accepts it.
     pub fn is_way_out(&self) -> bool {
         use TransactionControl::{Commit, Rollback, RollbackTo};
-        matches!(self, Self::Close | Self::Fail(_))
+        matches!(self, Self::Close | Self::Drop { .. } | Self::Fail(_))
+            || self.is_empty_query()
             || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
     }
 
@@ -292,6 +337,7 @@ impl Step {
                     formats.is_none().then(|| Response::ParameterDescription(types.clone()));
                 [parameters, Some(fields.map_or(Response::NoData, columns))]
             }
+            Self::Drop { .. } => [None, None],
             _ => [Some(Response::CloseComplete), None],
         };
         Ok(answers.into_iter().flatten())
@@ -317,6 +363,7 @@ impl Step {
     /// Answers a way out of a transaction that is already gone.
     pub fn answer_without_transaction(&self, client: &mut dyn Client) {
         match self {
+            _ if self.is_empty_query() => client.send(Response::EmptyQuery),
             Self::Execute(_) => client.send(Response::Complete("ROLLBACK")),
             _ => self
                 .frame(&Catalog::default(), &Context::default())

@@ -38,6 +38,7 @@ pub(crate) async fn serve(
     let end = match outcome {
         Ok((mut socket, session)) => {
             socket.canceller = session.canceller().clone();
+            socket.take_turns();
             session.set_client_address(&peer);
             if let Some((_, throttle)) = &registration.role {
                 socket.large_messages = throttle.large_messages.clone();
@@ -107,6 +108,7 @@ impl Connection {
                 }
             };
             self.socket.note_request()?;
+            self.socket.expect_answers(&self.batch);
             if self.socket.replication.is_some() {
                 Box::pin(self.answer_replication_command()).await?;
             }
@@ -186,7 +188,9 @@ impl Connection {
     async fn read_batch(&mut self) -> Result<(Next, usize), End> {
         let mut bytes = 0;
         loop {
-            let Message { tag, body } = self.next_message().await?;
+            let Some(Message { tag, body }) = self.next_message().await? else {
+                return Ok((Next::Run, bytes));
+            };
             bytes += HEADER_BYTES + body.len();
             let next = decode::add_to_batch(tag, body, &mut self.batch)?;
             if next != Next::ReadMore
@@ -198,11 +202,12 @@ impl Connection {
         }
     }
 
-    async fn next_message(&mut self) -> Result<Message, End> {
+    async fn next_message(&mut self) -> Result<Option<Message>, End> {
         let size_limit = self.registration.shared.settings.message_bytes_max;
+        let has_begun = !self.batch.is_empty();
         // The rest of a pipeline has usually arrived with its first message.
-        if !self.batch.is_empty()
-            && let Some(message) = self.socket.message(size_limit).now_or_never()
+        if has_begun
+            && let Some(message) = self.socket.message_of_batch(size_limit, true).now_or_never()
         {
             return message;
         }
@@ -210,17 +215,15 @@ impl Connection {
             self.require_welcome()?;
             let idle_limit = self.session.idle_limit();
             let message = async {
-                let Some(limit) = idle_limit else { return self.socket.message(size_limit).await };
+                let message = self.socket.message_of_batch(size_limit, has_begun);
+                let Some(limit) = idle_limit else { return message.await };
                 let idle = || {
                     SqlError::new(
                         SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                         "terminating connection due to idle-in-transaction timeout",
                     )
                 };
-                self.runtime
-                    .timeout(limit, self.socket.message(size_limit))
-                    .await
-                    .map_err(|_| idle())?
+                self.runtime.timeout(limit, message).await.map_err(|_| idle())?
             };
             tokio::select! {
                 biased;

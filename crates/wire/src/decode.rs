@@ -171,8 +171,8 @@ pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Re
         b'F' => Request::Invalid(SqlError::unsupported("the function call message")),
         b'H' => return Ok(Next::Run),
         b'X' => return Ok(Next::RunAndClose),
-        // The rest of a copy that has already failed.
-        b'd' | b'c' | b'f' => return Ok(Next::ReadMore),
+        // The rest of a copy that has already failed. One that has yet to run ends its batch before these.
+        _ if is_of_copy(tag) => return Ok(Next::ReadMore),
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),
     };
     let (awaits_ready, is_invalid) =
@@ -182,6 +182,10 @@ pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Re
         batch.push(Request::Sync);
     }
     Ok(if awaits_ready { Next::Run } else { Next::ReadMore })
+}
+
+pub(crate) fn is_of_copy(tag: u8) -> bool {
+    matches!(tag, b'd' | b'c' | b'f')
 }
 
 /// `None` for the messages that a copy passes over.

@@ -24,6 +24,7 @@
 //! 8. Nothing is run after an answer of 08007, which the call that got it could still overtake. The connection
 //!    is closed as in a drain.
 //! 9. Only a role with the right `REPLICATION` is sent the feed, and for at most a second after it has lost that. (`replication`)
+//! 10. No message leaves out of turn. One that would is a bug, and closes its connection with 08007. (`turns`)
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.
 
@@ -40,6 +41,7 @@ mod server;
 mod socket;
 mod throttle;
 mod tls;
+mod turns;
 
 use std::time::Duration;
 

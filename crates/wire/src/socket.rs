@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Keepalive, Runtime, Stream};
 use conclave_session::{
-    Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Response,
+    Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Request, Response,
     TransactionStatus,
 };
 use conclave_value::{SqlError, SqlState};
@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::server::Shared;
 use crate::tls::Link;
+use crate::turns::Turns;
 use crate::{decode, encode};
 
 /// What a connection keeps for each direction while it is idle. A payment fits several times.
@@ -106,6 +107,12 @@ pub(crate) struct Socket {
     pub output: Vec<u8>,
     /// How much of `output` has been written.
     written: usize,
+    /// Present once the client has logged in.
+    turns: Option<Turns>,
+    /// How much of `output` those have passed.
+    checked: usize,
+    /// They have not, so the connection ends with what is in `output`.
+    is_out_of_turn: bool,
     /// Set while a message is awaited that may not take for ever, and while output is stuck.
     read_deadline: Option<Instant>,
     write_deadline: Option<Instant>,
@@ -136,6 +143,9 @@ impl Socket {
             received_bytes: 0,
             output: Vec::new(),
             written: 0,
+            turns: None,
+            checked: 0,
+            is_out_of_turn: false,
             read_deadline: None,
             write_deadline: None,
         }
@@ -204,7 +214,18 @@ impl Socket {
 
     /// For messages that have been answered straight from the [input](Self::input).
     pub fn pass_over(&mut self, bytes: usize) {
+        self.turns.iter_mut().for_each(|turns| turns.expect_calls(&self.input[..bytes]));
         self.input.advance(bytes);
+    }
+
+    /// Ends the login. From now on only what the client waits for may leave.
+    pub fn take_turns(&mut self) {
+        (self.turns, self.checked) = (Some(Turns::default()), self.output.len());
+    }
+
+    /// Must precede the answers to a batch.
+    pub fn expect_answers(&mut self, batch: &[Request]) {
+        self.turns.iter_mut().for_each(|turns| turns.expect_batch(batch));
     }
 
     /// Takes in what the client has sent so far, and returns how many bytes are yet to be looked at.
@@ -256,6 +277,19 @@ impl Socket {
         let tag = self.input[0];
         self.input.advance(HEADER_BYTES);
         Ok(Message { tag, body: self.input.split_to(size - HEADER_BYTES).freeze() })
+    }
+
+    /// The next message of a batch. One of a copy ends a batch that `has_begun`, and is left for the `COPY` that may be in it.
+    pub async fn message_of_batch(
+        &mut self,
+        limit: usize,
+        has_begun: bool,
+    ) -> Result<Option<Message>, End> {
+        self.fill(1).await?;
+        if has_begun && decode::is_of_copy(self.input[0]) {
+            return Ok(None);
+        }
+        self.message(limit).await.map(Some)
     }
 
     /// Charges a role for all that the connection holds, and for `coming` bytes more.
@@ -326,6 +360,25 @@ impl Socket {
     }
 
     pub async fn write_out(&mut self) -> Result<(), Disconnected> {
+        self.check_turns();
+        self.write_checked().await?;
+        if self.is_out_of_turn { Err(Disconnected) } else { Ok(()) }
+    }
+
+    fn check_turns(&mut self) {
+        if self.is_out_of_turn {
+            self.output.truncate(self.checked);
+        } else if let Some(turns) = &mut self.turns
+            && let Err(amiss) = turns.check(&mut self.output, self.checked)
+        {
+            tracing::error!(amiss, "closed a connection whose answer was out of turn");
+            self.is_out_of_turn = true;
+            debug_assert!(!self.is_out_of_turn, "invariant 10: {amiss}");
+        }
+        self.checked = self.output.len();
+    }
+
+    async fn write_checked(&mut self) -> Result<(), Disconnected> {
         if self.output.is_empty() {
             return Ok(());
         }
@@ -343,7 +396,7 @@ impl Socket {
                 && matches!(self.stream.flush().now_or_never(), Some(Ok(())))
             {
                 self.output.clear();
-                (self.written, self.write_deadline) = (0, None);
+                (self.written, self.checked, self.write_deadline) = (0, 0, None);
                 return Ok(());
             }
         }
@@ -370,14 +423,19 @@ impl Socket {
             return Err(Disconnected);
         };
         self.output.clear();
-        (self.written, self.write_deadline) = (0, None);
+        (self.written, self.checked, self.write_deadline) = (0, 0, None);
         Ok(())
     }
 
     /// Says why the connection ends, if there is a reason to give.
     pub async fn close(&mut self, end: &End) {
         if let End::Fatal(error) = end {
+            // It may come at any time.
+            self.check_turns();
             encode::fatal(error, &mut self.output);
+            if !self.is_out_of_turn {
+                self.checked = self.output.len();
+            }
             _ = self.write_out().await;
         }
         _ = self.runtime.timeout(self.shared.settings.login_timeout, self.stream.shutdown()).await;

@@ -238,6 +238,59 @@ fn copies() {
 }
 
 #[test]
+fn a_copy_takes_all_the_rows_that_follow_its_execute() {
+    let mut comparison = with_table();
+    let rows = |keys: std::ops::Range<u32>| {
+        Vec::from_iter(keys.flat_map(|key| message(b'd', format!("{key:90}\n").as_bytes())))
+    };
+    let (copy, done) = (run("copy t (k) from stdin", &[]), message(b'c', b""));
+    for data in [
+        vec![rows(100..20_000)],
+        vec![rows(10..15), message(b'H', b""), rows(15..20)],
+        vec![rows(20..25)],
+        vec![rows(25..30), done.clone(), copy.clone(), rows(30..35)],
+        vec![rows(1..3), done.clone(), copy.clone(), rows(35..40)],
+    ] {
+        let messages = [copy.clone(), data.concat(), done.clone(), sync()];
+        comparison.exactly("a copy", |peer| peer.exchange(&messages));
+        comparison.statement("select count(*), sum(k) from t");
+    }
+}
+
+#[test]
+fn a_copy_that_fails_at_its_commit_is_not_called_complete() {
+    let mut comparison = with_table();
+    comparison.statement("create table e (k int references t deferrable initially deferred)");
+    let copy = [query("copy e from stdin"), message(b'd', b"9\n"), message(b'c', b"")];
+    compare(&mut comparison, b'Z', &copy);
+}
+
+#[test]
+fn a_call_that_ends_transactions_is_answered_once_under_a_row_limit() {
+    let mut comparison = with_table();
+    comparison.statement(
+        "create procedure book(inout k int) language plpgsql as $$ begin
+             update t set n = n + 1; commit; update t set n = 0; rollback; k := 10 / k;
+         end $$",
+    );
+    for (limit, k) in [(0, 1), (1, 1), (2, 1), (1, 0)] {
+        let call = parse("", &format!("call book({k})"), &[]);
+        let call = [call, bind("", "", &[], false), describe("P"), execute("", limit), sync()];
+        compare(&mut comparison, b'Z', &call);
+    }
+    comparison.statement("select sum(n) from t");
+}
+
+#[test]
+fn discard_all_stands_whatever_follows_it() {
+    let mut comparison = with_table();
+    comparison.statement("set app.bank = 'first'");
+    let batch = [run("discard all", &[]), run("select 1 / (k - 1) from t", &[]), sync()];
+    compare(&mut comparison, b'Z', &batch);
+    comparison.statement("show app.bank");
+}
+
+#[test]
 fn a_cancel_request_needs_the_key_and_ends_only_the_statement() {
     let cluster = start_cluster(false);
     let mut peer = Peer::log_in(&cluster, 1);

@@ -532,7 +532,6 @@ impl Changer<'_, '_> {
         // In a later run the client has had this already.
         if !self.executor.work.answers.held().is_empty() {
             self.executor.pass_on().await?;
-            self.executor.work.request.has_copied = true;
         }
         Ok(())
     }

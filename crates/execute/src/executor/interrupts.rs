@@ -54,7 +54,8 @@ impl<'a> Executor<'a> {
     /// Must precede each step. Many never tick, such as a `SET` or a `Describe`, and a batch may have thousands.
     #[inline]
     pub async fn give_way_between_steps(&mut self) -> Flow<()> {
-        const STEP_FUEL: usize = 256;
+        // Each may read a row from a disk. So some hundreds are long by nature.
+        const STEP_FUEL: usize = EFFORT_PER_PAUSE / 512;
         self.pacing.effort_since_pause += fuel::take() + STEP_FUEL;
         if self.is_forwarded() && self.count_step_on_hub() {
             return Box::pin(self.pause_on_hub()).await;
@@ -64,6 +65,7 @@ impl<'a> Executor<'a> {
         self.pacing.effort_since_pause = 0;
         let identity = self.identity()?;
         identity.deadline.lift();
+        identity.deadline.note_progress();
         self.engine.runtime().yield_now().await;
         identity
             .canceller

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_execute::Engine;
 use conclave_execute::answers::responses;
-use conclave_plan::protocol::{Client, Response, TransactionStatus};
+use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop, blames_a_failure};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Outcome, Terms};
@@ -15,6 +15,7 @@ use conclave_value::SqlError;
 
 use super::compose::{Pending, Used};
 use super::{CALLS_MAX, CALLS_MIN, Chain};
+use crate::failure::is_interruption;
 use crate::forward::message::Reply;
 use crate::forward::{HUBS_MAX, HUBS_OF_ROLE_MAX, keeping_locks, time_left_for_hub};
 use crate::step::{Sent, result_fields};
@@ -82,7 +83,10 @@ impl Session {
                 for call in chain.calls().skip(answered).take(count) {
                     self.frame(chain, &call[0], client);
                     client.send(Response::Error(error.clone()));
-                    client.ready(TransactionStatus::Idle);
+                    if is_interruption(&error) && chain.statement_of(&call[0]).control().is_some() {
+                        self.state = State::Failed(None);
+                    }
+                    client.ready(self.status());
                 }
                 answered += count;
             }
@@ -187,7 +191,7 @@ impl Session {
             if matches!(response, Response::Error(_))
                 && chain.statement_of(&call[0]).control().is_some()
             {
-                self.state = State::Failed;
+                self.state = State::Failed(None);
             }
             if self.configuration.wants(&response) {
                 client.send(response);

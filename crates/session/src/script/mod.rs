@@ -24,10 +24,13 @@ use conclave_execute::work::Work;
 use conclave_plan::protocol::Client;
 use conclave_plan::stop::Stop;
 use conclave_transaction::Error;
+use conclave_value::SqlError;
 
 use crate::command::Block;
+use crate::failure::is_interruption;
 use crate::forward::ForwardedRequest;
 use crate::remote::RemoteSession;
+use crate::respond::drop_portal;
 use crate::step::Step;
 
 /// A role's turns for quicker runs compete with others' as any load does.
@@ -45,6 +48,8 @@ pub(super) struct Script {
     patience: Patience,
     /// The answers that had left before the new steps, if there was a savepoint then.
     guarded: Option<Digest>,
+    /// Its client may count on a savepoint to outlast a failure of the new steps.
+    pub has_savepoints: bool,
     /// What a chain has spent in vain of the first new statement's timeout.
     pub time_in_chain: Duration,
     pub site: Site,
@@ -127,6 +132,7 @@ impl Script {
             closes: false,
             patience: Patience::default(),
             guarded: None,
+            has_savepoints: false,
             time_in_chain: Duration::ZERO,
             site: Site::Local(None),
             phase: Phase::Running,
@@ -154,13 +160,14 @@ impl Script {
             closes,
             patience,
             guarded,
+            has_savepoints,
             time_in_chain,
             phase,
             work: _,
             site: _,
         } = self;
         std::mem::swap(steps, new);
-        (*block, *first, *patience, *guarded, *time_in_chain) = Default::default();
+        (*block, *first, *patience, *guarded, *has_savepoints, *time_in_chain) = Default::default();
         (*closes, *phase) = (true, Phase::Behind);
     }
 
@@ -168,6 +175,9 @@ impl Script {
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
+        self.work.answers.forget_framing();
+        self.has_savepoints =
+            self.block.has_savepoints() || self.new_steps().iter().any(Step::concerns_savepoint);
         let is_one_statement = self.new_steps().iter().rev().skip(1).all(Step::is_framing);
         self.work.request = Request { is_one_statement, ..Request::default() };
         (self.work.tape.naps, self.work.tape.spending) = Default::default();
@@ -177,6 +187,15 @@ impl Script {
             .answers
             .given()
             .filter(|_| self.block.has_savepoints() && !self.block.is_failed);
+    }
+
+    /// Between two batches, so that the next is judged without the portal.
+    pub fn drop_portal(&mut self, portal: u64) {
+        let was_open = drop_portal(&mut self.work, portal);
+        if was_open && self.work.strategy.is_replayable {
+            self.steps.push(Step::Drop { portal, was_open });
+            self.work.step_bytes += size_of::<Step>();
+        }
     }
 
     /// What follows the transaction, if a routine has ended it.
@@ -213,13 +232,15 @@ impl Script {
     }
 
     /// For a transaction that cannot go on. Its client sees an error in place of all the answers
-    /// that were held, and a block stays failed unless those steps would have ended it.
-    pub fn ending_when_lost(&mut self) -> Ending {
+    /// that were held, and a block stays failed unless the `error` can pass for that of its end.
+    pub fn ending_when_lost(&mut self, error: &SqlError) -> Ending {
         self.work.answers.abandon();
         self.work.attempt.drawn.forget_private_values();
         self.work.attempt.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
-        let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
+        let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction)
+            && (self.work.request.is_one_statement
+                || !(self.has_savepoints || is_interruption(error)));
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
     }
 
@@ -241,7 +262,10 @@ impl Script {
         Step::announce(answered, &self.work.attempt.catalog);
         failed.inspect(|_| self.work.tape.failures.note_failure(self.work.attempt.statement));
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
-        self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
+        let is_spent = |step: &mut Step| {
+            step.is_framing() && !matches!(step, Step::Drop { was_open: true, .. })
+        };
+        self.steps.extract_if(self.first.., is_spent).for_each(drop);
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
         if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {

@@ -221,8 +221,19 @@ impl Script {
             Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
             Phase::Behind => 0,
             _ if self.work.has_given_up_tables() && !only_rolls_back => self.begin_again(engine),
+            _ if self.has_early_snapshot() => self.begin_again(engine),
             Phase::Running => self.first,
         }
+    }
+
+    /// Whether its first query would read a snapshot that was taken for a `Parse` or a `SAVEPOINT`.
+    fn has_early_snapshot(&self) -> bool {
+        let work = &self.work;
+        !work.attempt.has_queried
+            && work.transaction.is_on_snapshot()
+            && !work.is_draft()
+            && work.strategy.is_replayable
+            && self.new_steps().iter().any(Step::is_query)
     }
 
     /// Returns the step to begin with.

@@ -31,6 +31,11 @@ pub struct Inbox {
     pub status: Option<TransactionStatus>,
     pub flushes: usize,
     pub notices: usize,
+    /// How many `ParseComplete` and `RowDescription` there have been.
+    pub parsed: usize,
+    pub described: usize,
+    /// It is used as soon as a `COPY` asks for data.
+    pub cancels_copy: Option<Canceller>,
     /// The payloads of all notifications so far.
     pub heard: Vec<String>,
     pub has_gone: bool,
@@ -47,6 +52,9 @@ impl Client for Inbox {
             }
             Response::Complete(tag) => self.tags.push(tag.to_owned()),
             Response::PortalSuspended => self.tags.push("suspended".to_owned()),
+            Response::ParseComplete => self.parsed += 1,
+            Response::RowDescription(..) => self.described += 1,
+            Response::CopyIn { .. } => self.cancels_copy.iter().for_each(Canceller::cancel),
             Response::Notice(..) => self.notices += 1,
             Response::Notification { payload, .. } => self.heard.push(payload.to_owned()),
             Response::Error(error) => {

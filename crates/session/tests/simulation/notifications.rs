@@ -47,6 +47,24 @@ fn notifications_and_channels_follow_their_transactions() {
 }
 
 #[test]
+fn listening_again_and_ceasing_to_drop_nothing_that_came_before() {
+    simulate(0..3, async |world| {
+        let (_cluster, mut sender, mut listener) = pair(&world).await;
+        listener.run("LISTEN jobs").await;
+        listener.run("BEGIN").await;
+        sender.run("NOTIFY jobs, 'a'").await;
+        listener.run("UNLISTEN *").await;
+        sender.run("NOTIFY jobs, 'b'").await;
+        listener.run("LISTEN jobs; COMMIT").await;
+        sender.run("NOTIFY jobs, 'c'").await;
+        listener.run("UNLISTEN jobs").await;
+        sender.run("NOTIFY jobs, 'unheard'").await;
+        listener.run("LISTEN jobs").await;
+        assert_eq!(hear(&mut listener).await.unwrap(), "a b c");
+    });
+}
+
+#[test]
 fn bursts_are_heard_as_the_queue_wraps_but_not_by_one_who_falls_behind() {
     simulate(0..2, async |world| {
         let settings = Settings {

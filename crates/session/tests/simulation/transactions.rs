@@ -210,9 +210,15 @@ fn a_portal_gives_the_rows_of_the_time_when_it_was_opened() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100); BEGIN").await;
         a.run("COMMIT; BEGIN").await;
-        let open = || extended("SELECT id FROM t", &[], 2).into_iter().chain([Request::Sync]);
-        let more =
-            |row_limit| [Request::Execute { portal: Bytes::new(), row_limit }, Request::Sync];
+        let portal = || Bytes::from("rows");
+        let more = |row_limit| [Request::Execute { portal: portal(), row_limit }, Request::Sync];
+        let open = || {
+            let [parse, Request::Bind(bind), ..] = extended("SELECT id FROM t", &[], 0) else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            let bind = conclave_session::Bind { portal: portal(), ..bind };
+            [parse, Request::Bind(bind)].into_iter().chain(more(2))
+        };
         assert_eq!(a.send(open()).await.unwrap(), ["1", "2"]);
         b.run("DELETE FROM t WHERE id > 50 OR id = 1").await;
         assert_eq!(a.send(more(1)).await.unwrap(), ["3"]);

@@ -1,0 +1,248 @@
+//! Every way to lose a transaction, in every state of a session: what is stored is what a driver has said.
+
+use std::time::Duration;
+
+use conclave_session::{Engine, Request, TransactionStatus};
+use conclave_simulator::{World, simulate};
+use futures::future::join;
+
+use crate::connection::{Connection, Outcome, extended};
+use crate::{Cluster, connect, pair};
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0), (2, 0);
+    CREATE TABLE payments (id int PRIMARY KEY);
+    CREATE PROCEDURE two() LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO payments VALUES (1); COMMIT; INSERT INTO payments VALUES (2);
+    END $$";
+const FIRST: &str = "SELECT n FROM accounts WHERE id = 1; INSERT INTO payments VALUES (1)";
+const SECOND: &str = "INSERT INTO payments VALUES (2) RETURNING id";
+
+/// It strikes while the second payment waits for a rival, unless it has struck before.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Loss {
+    Conflict,
+    ConflictBefore,
+    Cancel,
+    StatementTimeout,
+    LockTimeout,
+    Deadlock,
+    Eviction,
+    EvictionBefore,
+}
+
+const LOSSES: [Loss; 8] = {
+    use Loss::*;
+    [
+        Conflict,
+        ConflictBefore,
+        Cancel,
+        StatementTimeout,
+        LockTimeout,
+        Deadlock,
+        Eviction,
+        EvictionBefore,
+    ]
+};
+
+/// How the second payment is sent.
+#[derive(Clone, Copy, Debug)]
+enum Form {
+    Query,
+    Portal,
+    BesideCursor,
+    Copy,
+    ExtendedCopy,
+    /// With the rest of its transaction, as a simple query or under one `Sync`.
+    WithCommit,
+    Pipeline,
+}
+
+struct Scene<'a> {
+    world: &'a World,
+    cluster: &'a Cluster<Engine>,
+    loss: Loss,
+    rival: Connection,
+}
+
+impl<'a> Scene<'a> {
+    async fn set(world: &'a World, cluster: &'a Cluster<Engine>, loss: Loss) -> (Self, Connection) {
+        let (mut client, mut rival) = (connect(cluster, 2).await, connect(cluster, 1).await);
+        rival.run("DELETE FROM payments").await;
+        rival.run(&format!("BEGIN; {SECOND}")).await;
+        match loss {
+            Loss::StatementTimeout => client.run("SET statement_timeout = 700").await,
+            Loss::LockTimeout => client.run("SET lock_timeout = 700").await,
+            _ => String::new(),
+        };
+        (Self { world, cluster, loss, rival }, client)
+    }
+
+    async fn evict(&self) {
+        self.cluster.node(2).pause();
+        self.world.sleep(Duration::from_secs(5)).await;
+        self.cluster.node(2).resume();
+        self.world.sleep(Duration::from_secs(2)).await;
+        self.cluster.whole().await;
+    }
+
+    async fn conflict(&self) {
+        connect(self.cluster, 1).await.run("UPDATE accounts SET n = n + 1").await;
+    }
+
+    async fn strike_before(&self, client: &mut Connection) {
+        match self.loss {
+            Loss::ConflictBefore => self.conflict().await,
+            Loss::EvictionBefore => self.evict().await,
+            _ => {}
+        }
+        self.follow(client).await;
+    }
+
+    async fn follow(&self, client: &mut Connection) {
+        client.engine = connect(self.cluster, 2).await.engine;
+    }
+
+    async fn strike(
+        &mut self,
+        client: &mut Connection,
+        request: impl AsyncFnOnce(&mut Connection) -> Outcome,
+    ) -> Outcome {
+        let canceller = client.session.canceller().clone();
+        let fault = async {
+            self.world.sleep(Duration::from_millis(500)).await;
+            match self.loss {
+                Loss::Conflict => self.conflict().await,
+                Loss::Cancel => canceller.cancel(),
+                Loss::Deadlock => _ = self.rival.query("INSERT INTO payments VALUES (1)").await,
+                Loss::Eviction => self.evict().await,
+                _ => {}
+            }
+            self.world.sleep(Duration::from_secs(2)).await;
+            self.rival.run("ROLLBACK").await;
+        };
+        let (outcome, ()) = join(request(client), fault).await;
+        self.follow(client).await;
+        outcome
+    }
+
+    async fn stored(mut self) -> String {
+        self.rival.run("SELECT id FROM payments ORDER BY id").await
+    }
+}
+
+async fn under_one_sync(client: &mut Connection, texts: &[&str], row_limit: u32) -> Outcome {
+    let requests = texts.iter().flat_map(|text| extended(text, &[], row_limit));
+    let outcome = client.send(requests.chain([Request::Sync])).await;
+    if client.inbox.status.is_none() {
+        return outcome.and(client.send([Request::Sync]).await);
+    }
+    outcome
+}
+
+async fn pay_second(client: &mut Connection, form: Form) -> Outcome {
+    let (copy, rest) = ("COPY payments FROM STDIN", [SECOND, "RELEASE s", "COMMIT"]);
+    client.supply(["2".to_owned()].into_iter(), true);
+    client.query("SAVEPOINT s").await?;
+    match form {
+        Form::Query => client.query(SECOND).await,
+        Form::Portal => under_one_sync(client, &[SECOND], 1).await,
+        Form::BesideCursor => {
+            client.query(&format!("DECLARE c CURSOR FOR TABLE accounts; FETCH c; {SECOND}")).await
+        }
+        Form::Copy => client.query(copy).await,
+        Form::ExtendedCopy => under_one_sync(client, &[copy], 0).await,
+        Form::WithCommit => client.query(&rest.join(";")).await,
+        Form::Pipeline => under_one_sync(client, &rest, 0).await,
+    }
+}
+
+/// As a driver does, it heeds neither an error of `ROLLBACK TO` nor the tag of `COMMIT`, and uses one name for all savepoints.
+#[test]
+fn a_commit_that_succeeds_has_stored_every_payment_that_was_not_skipped() {
+    use Form::*;
+    for form in [Query, Portal, BesideCursor, Copy, ExtendedCopy, WithCommit, Pipeline] {
+        simulate(0..1, move |world| async move {
+            let (cluster, mut first, _) = pair(&world).await;
+            first.run(SCHEMA).await;
+            for loss in LOSSES {
+                let (mut scene, mut client) = Scene::set(&world, &cluster, loss).await;
+                client.run(&format!("BEGIN; SAVEPOINT s; {FIRST}")).await;
+                scene.strike_before(&mut client).await;
+                let second = scene.strike(&mut client, async |it| pay_second(it, form).await).await;
+                if second.is_err() {
+                    _ = client.query("ROLLBACK TO s").await;
+                }
+                let told = match (client.query("COMMIT").await, &second) {
+                    (Ok(_), Ok(_)) => "1 2",
+                    (Ok(_), Err(_)) => "1",
+                    (Err(_), _) => "",
+                };
+                assert!(second.is_err() || loss == Loss::Deadlock, "{form:?} was spared {loss:?}");
+                assert_eq!(scene.stored().await, told, "{form:?}, {loss:?}, {second:?}");
+                assert_eq!(client.inbox.status, Some(TransactionStatus::Idle));
+            }
+        });
+    }
+}
+
+#[test]
+fn an_eviction_after_an_error_is_not_hidden_by_going_back_to_a_savepoint() {
+    simulate(0..1, async |world| {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(SCHEMA).await;
+        let (scene, mut client) = Scene::set(&world, &cluster, Loss::EvictionBefore).await;
+        client.refusal(&format!("BEGIN; {FIRST}; SAVEPOINT s; SELECT 1 / 0")).await;
+        scene.strike_before(&mut client).await;
+        for text in ["ROLLBACK TO s", "COMMIT"] {
+            assert_eq!(client.refusal(text).await, "57P03");
+        }
+    });
+}
+
+#[test]
+fn a_routine_that_has_committed_is_never_said_to_have_had_no_effect() {
+    simulate(0..1, async |world| {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(SCHEMA).await;
+        for loss in LOSSES {
+            let (mut scene, mut client) = Scene::set(&world, &cluster, loss).await;
+            scene.strike_before(&mut client).await;
+            let call = async |it: &mut Connection| under_one_sync(it, &["CALL two()"], 1).await;
+            let outcome = scene.strike(&mut client, call).await;
+            let expected = match loss {
+                Loss::Cancel | Loss::StatementTimeout => Some("57014"),
+                Loss::LockTimeout => Some("55P03"),
+                Loss::Eviction => Some("08007"),
+                _ => None,
+            };
+            assert_eq!(outcome.err().as_deref(), expected, "{loss:?}");
+            assert_eq!(scene.stored().await, expected.map_or("1 2", |_| "1"), "{loss:?}");
+        }
+    });
+}
+
+#[test]
+fn a_whole_block_that_is_interrupted_stays_failed() {
+    simulate(0..2, async |world| {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(SCHEMA).await;
+        let block = |id| format!("BEGIN; INSERT INTO payments VALUES ({id}); COMMIT");
+        for loss in [Loss::Cancel, Loss::StatementTimeout, Loss::LockTimeout] {
+            for way in ["query", "pipeline", "chain"] {
+                let (mut scene, mut client) = Scene::set(&world, &cluster, loss).await;
+                for id in 3..9 {
+                    client.call(&block(id)).await.unwrap();
+                }
+                let send = async |it: &mut Connection| match way {
+                    "query" => it.query(&block(2)).await,
+                    "chain" => it.call(&block(2)).await,
+                    _ => under_one_sync(it, &["BEGIN", SECOND, "COMMIT"], 0).await,
+                };
+                scene.strike(&mut client, send).await.unwrap_err();
+                assert_eq!(client.refusal(FIRST).await, "25P02", "{loss:?}, {way}");
+                assert_eq!(scene.stored().await, "3 4 5 6 7 8");
+            }
+        }
+    });
+}

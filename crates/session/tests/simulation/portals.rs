@@ -1,0 +1,126 @@
+//! What a driver prepares and closes leaves no trace in the transactions that follow.
+
+use bytes::Bytes;
+use conclave_session::{Request, Target, TransactionStatus};
+use conclave_simulator::simulate;
+
+use crate::connection::{Connection, extended};
+use crate::read_committed::{GRANT, log_in};
+use crate::{pair, waits_for};
+
+const TABLE: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 1000), 0";
+const CREDIT: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
+const BALANCE: &str = "SELECT n FROM t WHERE id = 1";
+
+async fn fetch_one(client: &mut Connection, text: &str, closes: bool) {
+    let close = closes.then(|| Request::Close(Target::Portal(Bytes::new())));
+    client
+        .send(extended(text, &[], 1).into_iter().chain(close).chain([Request::Sync]))
+        .await
+        .unwrap();
+}
+
+#[test]
+fn read_committed_sees_past_a_portal_that_has_lost_its_name() {
+    simulate(0..2, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLE}; {GRANT}")).await;
+        let mut client = log_in(&cluster, 1).await;
+        for first in ["SELECT count(*) FROM t", "SELECT n FROM t WHERE id = 2", BALANCE] {
+            for ending in ["close", "bind", "query"] {
+                client.run("BEGIN").await;
+                fetch_one(&mut client, first, ending == "close").await;
+                for _ in 0..2 {
+                    let committed = other.query(CREDIT).await;
+                    let portal = extended(BALANCE, &[], 1).into_iter().chain([Request::Sync]);
+                    let read = match ending {
+                        "bind" => client.send(portal).await,
+                        _ => client.query(BALANCE).await,
+                    };
+                    assert_eq!(read, committed, "{first}, {ending}");
+                }
+                client.run("COMMIT").await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_closed_portal_is_not_read_on_nor_opened_again_by_a_replay() {
+    let coverage = simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        client.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {CREDIT}")).await;
+        fetch_one(&mut client, "SELECT n FROM t ORDER BY id", true).await;
+        other.run("UPDATE t SET n = 9 WHERE id = 900").await;
+        client.run(&format!("{CREDIT}; COMMIT")).await;
+
+        let exists = "SELECT id FROM t WHERE id = 900";
+        client.run(&format!("BEGIN; {CREDIT}")).await;
+        for _ in 0..1001 {
+            let two = [extended(exists, &[], 1), extended(exists, &[], 1)].concat();
+            client.send(two.into_iter().chain([Request::Sync])).await.unwrap();
+        }
+        other.run("UPDATE t SET n = 10 WHERE id = 900").await;
+        client.run(&format!("{exists}; DECLARE c CURSOR FOR SELECT 1; COMMIT")).await;
+    });
+    coverage.assert_reached(&["sql: replayed an interactive transaction"]);
+}
+
+#[test]
+fn a_report_reads_as_of_its_first_query_whatever_precedes_that() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        client.run("SET default_transaction_read_only = on").await;
+        client.run("SET idle_in_transaction_session_timeout = 500").await;
+        for before in ["", "BEGIN", "BEGIN; SAVEPOINT s", "BEGIN; PREPARE p AS TABLE t"] {
+            let [parse, rest @ ..] = extended(BALANCE, &[], 0);
+            client.run(before).await;
+            client.send([parse]).await.unwrap();
+            let is_idle = client.session.idle_limit().is_none() && !client.session.holds_engine();
+            assert_eq!(is_idle, before.is_empty());
+            let committed = other.query(CREDIT).await;
+            assert_eq!(client.send(rest.into_iter().chain([Request::Sync])).await, committed);
+            if !before.is_empty() {
+                other.run(CREDIT).await;
+                assert_eq!(client.query(&format!("{BALANCE}; COMMIT")).await, committed);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_copy_that_is_cancelled_as_it_begins_passes_over_its_first_sync() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        client.inbox.cancels_copy = Some(client.session.canceller().clone());
+        for before in ["", "BEGIN", "BEGIN; SAVEPOINT s"] {
+            client.run(before).await;
+            let copy = extended("COPY t FROM STDIN", &[], 0).into_iter().chain([Request::Sync]);
+            assert_eq!(client.send(copy).await.unwrap_err(), "57014");
+            assert_eq!(client.inbox.status, None);
+            client.send([Request::Sync]).await.unwrap();
+            assert_eq!(client.inbox.status == Some(TransactionStatus::Idle), before.is_empty());
+            client.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn framing_that_has_left_is_not_sent_again_by_another_run() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(TABLE).await;
+        other.run(&format!("BEGIN; {CREDIT}")).await;
+        let [parse, ..] = extended(BALANCE, &[], 0);
+        let many = std::iter::repeat_n(parse, 5000).chain(extended(CREDIT, &[], 0));
+        (client.inbox.parsed, client.inbox.described) = (0, 0);
+        let sent = waits_for(&world, client.send(many.chain([Request::Sync])), other.run("COMMIT"));
+        assert_eq!(sent.await.unwrap(), ["2"]);
+        assert!(client.inbox.flushes > 0);
+        assert_eq!((client.inbox.parsed, client.inbox.described), (5001, 1));
+    });
+}
