@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Stack;
 use crate::admin::Error;
 use crate::role::Role;
+use crate::scrub::records;
 
 /// What a check looked at, and what it found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +99,7 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     let problems = report.unless_damaged(("tables", repair), stack.engine.check().await)?;
     problems.into_iter().flatten().for_each(|problem| report.note("tables", problem, false));
     done("tables");
+    check_records(stack, repair, &mut report).await?;
     stack.runtime.probe("check: the logs are next");
     check_redo(stack, repair, &mut report).await?;
     report.unchecked_disks.extend(stack.group.disks_left_out_since(&outset).await?);
@@ -123,6 +125,31 @@ async fn check_runs(
     (report.runs, report.run_bytes, report.unlisted_runs) = (runs.runs, runs.bytes, runs.unlisted);
     report.entries += runs.entries;
     runs.problems.into_iter().for_each(|it| report.note("runs", it.description, it.is_repaired));
+    Ok(())
+}
+
+async fn check_records(stack: &Stack, repair: bool, report: &mut CheckReport) -> Result<(), Error> {
+    for file in stack.group.list().await? {
+        let name = &file.name;
+        match records::check(&stack.database, (&file, records::WHOLE_FILE), repair).await {
+            Ok(flaws) => {
+                if let damaged @ 1.. = flaws.damaged {
+                    report.note(
+                        "stream",
+                        format!("{damaged} blocks of {name:?} have a damaged copy"),
+                        repair,
+                    );
+                }
+                if flaws.has_gap {
+                    report.note("stream", records::describe_gap(&file), false);
+                }
+            }
+            Err(error) if report.sound => return Err(unfinished("stream", repair)(error)),
+            Err(error) => {
+                report.note("stream", format!("{name:?} cannot be checked: {error}"), false)
+            }
+        }
+    }
     Ok(())
 }
 

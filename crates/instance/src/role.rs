@@ -8,7 +8,7 @@ use conclave_types::NodeId;
 use crate::scrub::BOOKMARK_FILE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
+pub enum Role {
     /// One of `conclave fs`.
     Plain,
     Pages,

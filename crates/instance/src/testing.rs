@@ -16,6 +16,7 @@ use conclave_types::{ClusterId, Level, NodeId};
 use parking_lot::Mutex;
 
 use crate::config::{Config, DiskConfig, Layout};
+pub use crate::role::Role;
 use crate::status::Status;
 use crate::{Deployment, Instance, Settings, Stack, Stop};
 

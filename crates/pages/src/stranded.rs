@@ -4,22 +4,15 @@
 //! checkpoint, and to drop the redo would lose the page. So it moves from the logs to a file, with as many
 //! copies as a log. Each incarnation appends to one of its own, and any member reads them all.
 //!
-//! A file is a row of *parcels*, each of whole blocks. The last may be torn, but then its redo is still in the logs.
-//!
-//! | bytes | field                                 |
-//! |-------|---------------------------------------|
-//! | 0..4  | how many blocks of its parcel follow  |
-//! | 4..8  | how many precede                      |
-//! | 8..   | part of a list of [`Stranded`]        |
-//! | last 4| see [`write_once_checksum`]           |
+//! A file is a row of records, each a list of [`Stranded`]. The last may be torn, but then its redo is still in the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use conclave_storage::{
-    BlockFormat, DiskGroup, Error, File, Options, Priority, Purpose, write_once_checksum,
+    BlockFormat, DiskGroup, Error, File, Flaws, Options, Purpose, Verdict, room_for_record,
 };
-use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
+use conclave_types::{Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -31,12 +24,6 @@ use crate::witness::Mark;
 
 /// Begins the name of each such file. The number is the version of the format.
 pub const STRANDED_PREFIX: &str = "db/stranded1-";
-
-const BLOCK: u64 = BLOCK_SIZE as u64;
-const HEADER_BYTES: usize = 8;
-const CHECKSUM_BYTES: usize = 4;
-const PART_BYTES: usize = BLOCK_SIZE - HEADER_BYTES - CHECKSUM_BYTES;
-const READ_BLOCKS: u64 = 256;
 
 /// What one recovery knew of one page.
 #[derive(Clone, Serialize, Deserialize)]
@@ -118,59 +105,61 @@ impl StrandedRedo {
     }
 
     async fn append(&self, parcel: &[Stranded]) -> Result<(), Error> {
-        let (name, payloads) = (name_of(self.context.me), payloads_of(&codec::encode(&parcel)));
-        let (file, first) = self.make_room(&name, payloads.len() as u64).await?;
-        let (seed, mut blocks) = (self.seed_of(&name), Vec::new());
-        for (place, payload) in (first..).zip(payloads) {
-            blocks.extend_from_slice(&payload);
-            blocks.extend(write_once_checksum(seed, place, &payload));
-        }
-        file.write(first * BLOCK, blocks.into(), Priority::Read).await?;
+        let (name, record) = (name_of(self.context.me), codec::encode(&parcel));
+        let (file, offset) = self.make_room(&name, room_for_record(record.len())).await?;
+        file.write_record(offset, &record).await?;
         self.group.raise_stamp().await
     }
 
-    /// Adds `count` blocks to this member's file, and returns the place of the first.
-    async fn make_room(&self, name: &str, count: u64) -> Result<(File, u64), Error> {
+    /// Adds some `bytes` to this member's file, and returns their offset.
+    async fn make_room(&self, name: &str, bytes: u64) -> Result<(File, u64), Error> {
         match self.group.open_file(name).await {
             Err(Error::NotFound(_)) => {
                 let format = BlockFormat::WriteOnce { seed: self.seed_of(name) };
                 let options = Options::on_vote_disks(format);
-                Ok((self.group.create(name, count * BLOCK, options).await?, 0))
+                Ok((self.group.create(name, bytes, options).await?, 0))
             }
             file => {
                 let file = file?;
                 let size = file.size();
-                self.group.extend(name, size + count * BLOCK).await?;
-                Ok((file, size / BLOCK))
+                self.group.extend(name, size + bytes).await?;
+                Ok((file, size))
             }
         }
     }
 
-    /// Visits what the whole parcels of a file hold. Returns false if damage may hide more.
+    /// Visits what the whole records of a file hold. Returns false if damage may hide more.
     async fn read(&self, name: &str, mut visit: impl FnMut(Stranded)) -> Result<bool, Error> {
-        let mut parcels = Parcels { is_whole: true, ..Parcels::default() };
         let read = async {
-            let (file, seed) = (self.group.open_file(name).await?, self.seed_of(name));
-            let end = file.size() / BLOCK;
-            for first in (0..end).step_by(READ_BLOCKS as usize) {
-                let count = READ_BLOCKS.min(end - first) as usize;
-                let copies =
-                    file.read_copies(first * BLOCK, count * BLOCK_SIZE, Priority::Read).await?;
-                for (index, place) in (0..count).zip(first..) {
-                    let sound = copies.of_block(index).find_map(|it| payload(seed, place, it));
-                    let is_unwritten = || copies.of_block(index).flatten().all(|byte| *byte == 0);
-                    parcels.is_whole &= sound.is_some() || copies.complete && is_unwritten();
-                    parcels.push(sound).into_iter().for_each(&mut visit);
+            let (mut records, mut is_whole) =
+                (self.group.open_file(name).await?.records(0, <[u8]>::len), true);
+            loop {
+                match records
+                    .next(|it| Some(codec::decode_prefix::<Vec<Stranded>>(it).ok()?.0))
+                    .await?
+                {
+                    Verdict::Sound(parcel) => parcel.into_iter().for_each(&mut visit),
+                    verdict => {
+                        is_whole &= matches!(verdict, Verdict::Unwritten);
+                        if !records.skip().await? {
+                            return Ok(is_whole);
+                        }
+                    }
                 }
             }
-            Ok(())
         };
         match read.await {
-            Ok(()) => Ok(parcels.is_whole),
             // It is deleted only once nothing in it is needed.
             Err(Error::NotFound(_)) => Ok(false),
-            Err(error) => Err(error),
+            outcome => outcome,
         }
+    }
+
+    /// Looks at every copy of a file. What it has lost shows as a page that cannot be rebuilt.
+    pub async fn check(&self, name: &str, repair: bool) -> Result<Flaws, Error> {
+        let file = self.group.open_file(name).await?;
+        let blocks = 0..file.size() / conclave_types::BLOCK_SIZE as u64;
+        Ok(Flaws { has_gap: false, ..file.check_copies(blocks, repair).await? })
     }
 
     /// Deletes the files of former members, if every page in them is on all its mirrors again.
@@ -225,73 +214,4 @@ fn writer_of(name: &str) -> Option<Member> {
     let (node, incarnation) = name.strip_prefix(STRANDED_PREFIX)?.split_once('-')?;
     let (node, incarnation) = (NodeId(node.parse().ok()?), Incarnation(incarnation.parse().ok()?));
     Some(Member { node, incarnation })
-}
-
-/// The blocks of a parcel, but for their checksums.
-fn payloads_of(parcel: &[u8]) -> Vec<Vec<u8>> {
-    let last = parcel.len().div_ceil(PART_BYTES) - 1;
-    let payload = |(before, part): (usize, &[u8])| {
-        let counts = [last - before, before].map(|it| (it as u32).to_le_bytes());
-        let mut payload = [counts.as_flattened(), part].concat();
-        payload.resize(BLOCK_SIZE - CHECKSUM_BYTES, 0);
-        payload
-    };
-    parcel.chunks(PART_BYTES).enumerate().map(payload).collect()
-}
-
-/// All of a block but its checksum, if that is right.
-fn payload(seed: u32, place: u64, block: &[u8]) -> Option<&[u8]> {
-    let (payload, checksum) = block.split_at(BLOCK_SIZE - CHECKSUM_BYTES);
-    (checksum == write_once_checksum(seed, place, payload)).then_some(payload)
-}
-
-/// Puts parcels together from a file's blocks, in order. A block that is bad costs only its own.
-#[derive(Default)]
-struct Parcels {
-    bytes: Vec<u8>,
-    is_whole: bool,
-}
-
-impl Parcels {
-    /// Returns the parcel that this block ends, if any.
-    fn push(&mut self, payload: Option<&[u8]>) -> Vec<Stranded> {
-        let Some(payload) = payload else {
-            self.bytes.clear();
-            return Vec::new();
-        };
-        let number = |at: usize| u32::from_le_bytes(*payload[at..].first_chunk().expect("a block"));
-        let (after, before) = (number(0), number(4) as usize);
-        if self.bytes.len() != before * PART_BYTES {
-            self.bytes.clear();
-            return Vec::new();
-        }
-        self.bytes.extend_from_slice(&payload[HEADER_BYTES..]);
-        if after > 0 {
-            return Vec::new();
-        }
-        let bytes = std::mem::take(&mut self.bytes);
-        codec::decode_prefix(&bytes).expect("a parcel that passed its checksums is malformed").0
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_bad_block_costs_only_its_parcel() {
-        let blocks_of = |page: u64| {
-            let (page, entries) = (PageId(page), vec![7; 2 * PART_BYTES]);
-            let stranded =
-                Stranded { page, mark: Mark::default(), last_version: Version(1), entries };
-            payloads_of(&codec::encode(&vec![stranded]))
-        };
-        let blocks = [1, 2, 3].map(blocks_of).concat();
-        for bad in 0..blocks.len() {
-            let mut parcels = Parcels::default();
-            let sound = blocks.iter().enumerate().map(|(at, it)| (at != bad).then_some(&it[..]));
-            let found = sound.flat_map(|it| parcels.push(it)).map(|it| it.page.0);
-            assert!(found.eq((1..=3).filter(|page| *page != bad as u64 / 3 + 1)));
-        }
-    }
 }

@@ -218,13 +218,18 @@ impl Service {
 
     /// Readers must not have to wait for a relay to come and have a batch finished.
     async fn keep_whole(self) {
-        let mut next = Ok(self.membership().view());
+        let (mut next, mut epoch) = (Ok(self.membership().view()), Epoch(0));
         while let Ok(view) = next {
             let is_ours = view.role() == Role::Standby && view.control == self.0.database.me();
             let Some(followed) = view.timeline.parent.filter(|_| is_ours) else {
                 next = self.membership().view_after(view.epoch).await;
                 continue;
             };
+            if let Ok(mut follower) = self.0.follower.try_lock() {
+                // A disk may have come back with what the inbox lacked.
+                let is_new = std::mem::replace(&mut epoch, view.epoch) != view.epoch;
+                follower.take_if(|it| is_new && it.is_stuck());
+            }
             if self.0.follower.try_lock().is_ok_and(|it| it.is_none())
                 && let Err(error) = self.run_errand(followed, Errand::Look).await
             {

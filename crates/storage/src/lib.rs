@@ -104,7 +104,7 @@ pub use blocks::{
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::{Priority, WHOLE_BATCH_BLOCKS};
 pub use error::{Error, Room};
-pub use file::{Copies, File};
+pub use file::{Copies, File, Flaws, Records, Verdict, room_for_record};
 pub use group::{DiskGroup, format};
 pub use headroom::{Purpose, RUN_FILE_PREFIX};
 pub use import::{DiskWrite, Import};

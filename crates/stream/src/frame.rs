@@ -88,15 +88,9 @@ impl Frame {
         Ok((head, appendix, Packed(self.0.slice_ref(body))))
     }
 
-    /// With zeros up to the end of a block.
-    pub fn padded(&self) -> Bytes {
-        let mut blocks = self.0.to_vec();
-        blocks.resize(self.padded_length() as usize, 0);
-        blocks.into()
-    }
-
-    pub fn padded_length(&self) -> u64 {
-        self.0.len().next_multiple_of(conclave_types::BLOCK_SIZE) as u64
+    /// The most that it takes of a file.
+    pub fn room(&self) -> u64 {
+        conclave_storage::room_for_record(self.0.len())
     }
 }
 

@@ -9,7 +9,7 @@
 //! | `cursors` | how far each node's logs have been followed |
 //! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
-//! | `spool`, `register` | the segments and the readers, on the disks |
+//! | `spool`, `register`, `register_file` | the segments and the readers, on the disks |
 //! | `collector`, `service` | the control node's part, and every member's |
 //! | `apply` | writing rows in large sorted batches |
 //!
@@ -29,6 +29,8 @@
 //!    its ring wraps. Segments and attached runs are kept for the readers only while there is room. (`collector`)
 //! 6. **Without a reader nothing is done,** but that the control node is asked before a run is deleted.
 //! 7. **Applying commits again does no harm,** if all later ones follow. Rows are written blindly. (`apply`)
+//! 8. **Nothing is given up while a disk that is away may have it.** The vote disks say how far the spool has been shown.
+//!    A collector goes on only from there, or once every copy has been heard. (`collector::takeover`, `register_file`)
 
 mod apply;
 mod attachment;
@@ -39,6 +41,7 @@ mod frame;
 mod merge;
 mod rank;
 mod register;
+mod register_file;
 mod segment;
 mod service;
 mod spool;
@@ -55,7 +58,7 @@ pub use cursors::{Cursors, Rings, rings_of};
 pub use dating::Time;
 pub use register::{Kind, Reader, Status, position_at};
 pub use segment::{Commit, Link, NO_TREE, Segment};
-pub use service::{Delivery, Request, Stream, is_whole};
+pub use service::{Delivery, Request, Stream, check_file};
 pub use spool::Place;
 
 /// Begins the names of the stream's files in the disk group.

@@ -1,18 +1,11 @@
-//! Who reads the stream, in a file of two blocks that only the control node writes.
-//!
-//! Each block has a frame whose head is a [`Register`]. They are written in turn, so one that is torn leaves
-//! the other. Readers keep their own places too, and an old register at worst breaks them.
+//! Who reads the stream. Readers keep their own places too.
 
 use std::collections::BTreeMap;
 
-use conclave_storage::{DiskGroup, Error, Options, Priority};
 use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Frame;
 use crate::{Break, Link, Time};
-
-const FILE: &str = "db/stream/readers";
 
 pub(crate) const NAME_BYTES_MAX: usize = 400;
 /// The most that a reader takes beside its name, and the register beside its readers.
@@ -95,29 +88,6 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    pub async fn load(group: &DiskGroup) -> Result<Self, Error> {
-        let file = match group.open_file(FILE).await {
-            Err(Error::NotFound(_)) => return Ok(Self::default()),
-            file => file?,
-        };
-        let copies = file.read_copies(0, 2 * BLOCK_SIZE, Priority::Read).await?.current;
-        let blocks = copies.iter().flat_map(|copy| [copy.clone(), copy.slice(BLOCK_SIZE..)]);
-        let sound = blocks.filter_map(|block| Frame::first_of(&block).ok()?.open::<Self>().ok());
-        Ok(sound.map(|(register, _)| register).max_by_key(|it| it.version).unwrap_or_default())
-    }
-
-    pub async fn save(&mut self, group: &DiskGroup) -> Result<(), Error> {
-        let size = 2 * BLOCK_SIZE as u64;
-        let file = match group.open_file(FILE).await {
-            Err(Error::NotFound(_)) => group.create(FILE, size, Options::database()).await?,
-            file => file?,
-        };
-        self.version += 1;
-        let block = Frame::seal(self, &[]).padded();
-        assert_eq!(block.len(), BLOCK_SIZE, "the readers fit a block");
-        file.write(self.version % 2 * BLOCK_SIZE as u64, block, Priority::Read).await
-    }
-
     pub fn has_room_for(&self, name: &str) -> bool {
         let names = || self.status.readers.keys().map(String::as_str).chain([name]);
         let add = |sum, name: &str| sum + name.len() + ENTRY_BYTES_MAX;
@@ -172,6 +142,7 @@ impl Register {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame::Frame;
 
     fn example(names: impl IntoIterator<Item = String>, number: u64) -> Register {
         let reader = Reader {
@@ -204,7 +175,7 @@ mod tests {
             assert!(
                 register(most - 1).has_room_for(&name(0)) && !register(most).has_room_for(&name(0))
             );
-            assert_eq!(Frame::seal(&register(most), &[]).padded().len(), BLOCK_SIZE);
+            assert!(Frame::seal(&register(most), &[]).bytes().len() <= BLOCK_SIZE);
         }
     }
 

@@ -1,20 +1,26 @@
 //! Every member's part: answering ticks, and serving readers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_runs::RunMeta;
+use conclave_storage::Flaws;
 use conclave_transaction::{Database, TreeId};
 use conclave_types::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::collector::{Collector, Location};
+use crate::register_file::RegisterFile;
 use crate::tick::{self, Round};
 use crate::{Break, Error, Link, Order, Place, Result, Settings, Status, Time};
 use crate::{attachment, for_now, spool};
+
+const LOOKS_AT_THE_REGISTER: usize = 30;
+const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(70);
 
 /// What a reader asks of any member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,14 +162,34 @@ impl Stream {
     }
 }
 
-/// Whether the disks that are online have all of the stream's file with this `name`. The register always
-/// passes: while there are readers, it is written again every few seconds.
-pub async fn is_whole(database: &Database, name: &str) -> Result<bool> {
-    let Some(file) = spool::SpoolFile::of(name) else { return Ok(true) };
-    match ask::<Option<Link>>(database.membership(), Order::Mark).await? {
-        Some(tip) => spool::is_whole(database.forest().pages().group(), file, tip.number).await,
-        None => Ok(true),
-    }
+/// Looks at every copy of what counts in the spool's or the register's file with this `name`.
+pub async fn check_file(database: &Database, name: &str, repair: bool) -> Result<Flaws> {
+    let (group, membership) = (database.forest().pages().group(), database.membership());
+    let load = async || RegisterFile::load(group).await.map_err(for_now);
+    let (stored, register, shown) = load().await?;
+    let Some(file) = spool::SpoolFile::of(name) else {
+        // It may be no more than a write under way.
+        let mut is_flawed = stored.is_flawed;
+        for _ in 0..LOOKS_AT_THE_REGISTER {
+            if is_flawed {
+                database.runtime().sleep(PAUSE_BETWEEN_LOOKS).await;
+                is_flawed = load().await?.0.is_flawed;
+            }
+        }
+        if repair {
+            // No reader has this name, so the collector only writes the file anew.
+            pass_on(membership, Order::Unsubscribe(String::new())).await?;
+        }
+        return Ok(Flaws { checked: 1, damaged: is_flawed.into(), has_gap: false });
+    };
+    let Some(released) = register.released().filter(|_| register.spool == Some(file.spool)) else {
+        return Ok(Flaws::default());
+    };
+    let tip = match shown.filter(|it| it.spool == file.spool) {
+        Some(shown) => shown.segment,
+        None => ask::<Option<Link>>(membership, Order::Mark).await?.map_or(0, |tip| tip.number),
+    };
+    spool::check(group, file, (released, tip), repair).await
 }
 
 async fn ask<T: DeserializeOwned>(membership: &Membership, order: Order) -> Result<T> {

@@ -1,29 +1,20 @@
 //! The segments that some reader has yet to copy, in mirrored files on the data disks.
 //!
-//! A file holds an [`Opening`] and then segments, each padded to whole blocks. One collector writes it, once, from
+//! A file holds an [`Opening`] and then segments, each as a record. One collector writes it, once, from
 //! its start. The next collector goes on after the last sound segment, in a file of its own. So no place is ever
 //! given two contents, and whatever lies beyond the segment before a later file's first does not count.
 
 use std::collections::BTreeMap;
 
-use bytes::{Buf, Bytes};
 use conclave_runs::RunId;
-use conclave_runtime::{Bug, Runtime};
-use conclave_storage::{DiskGroup, File, Options, Priority};
-use conclave_types::BLOCK_SIZE;
-use futures::{StreamExt, stream};
+use conclave_storage::{DiskGroup, File, Flaws, Priority, Records, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
 use crate::segment::Progress;
-use crate::{Break, Link, Result, Segment, for_now};
+use crate::{Break, Flaw, Link, Result, Segment, for_now};
 
-const PREFIX: &str = "db/stream/spool-";
-
-/// The least that is read at a time, and the most that is written in one piece.
-const PIECE_BYTES: usize = 256 << 10;
-/// Redo may have to wait behind these. But the collector waits for them too, so they hold a usual segment.
-const PIECES_AT_ONCE: usize = 4;
+pub(crate) const PREFIX: &str = "db/stream/spool-";
 
 /// No more segments are added to an answer that has this much.
 const DELIVERY_BYTES: usize = 8 << 20;
@@ -56,6 +47,10 @@ impl SpoolFile {
         Ok(names.iter().filter_map(|name| Self::of(name)).collect())
     }
 
+    pub async fn open(self, group: &DiskGroup) -> Result<File> {
+        group.open_file(&self.name()).await.map_err(for_now)
+    }
+
     pub async fn delete(self, group: &DiskGroup) -> Result<()> {
         match group.delete(&self.name()).await {
             Err(conclave_storage::Error::NotFound(_)) => Ok(()),
@@ -84,42 +79,12 @@ impl Opening {
             .extend(segment.header.attached.iter().map(|(_, run)| (run.id, self.link.number)));
     }
 
-    /// Where the stream stands at the end of `file`, unless its writer did not even open it.
-    pub async fn after(
-        runtime: &Runtime,
-        group: &DiskGroup,
-        file: SpoolFile,
-    ) -> Result<Option<Self>> {
-        let mut frames = Frames::open(group, Place { file, offset: 0 }).await?;
-        let Some(frame) = frames.next().await? else { return Ok(None) };
-        let (mut opening, period, body) = frame.open_with::<Self, _>().map_err(|_| Break::Lost)?;
+    pub fn of(frame: &Frame) -> Result<Self, Flaw> {
+        let (mut opening, period, body) = frame.open_with::<Self, _>()?;
         opening.progress.dating.period = period;
-        let body = body.unpack().map_err(|_| Break::Lost)?;
-        opening.offset = body.first_chunk().map_or(1 << 32, |it| u64::from_le_bytes(*it));
-        let mut last = (0, frame);
-        while let (offset, Some(frame)) = (frames.place.offset, frames.next().await?) {
-            let segment = Segment::of(frame).map_err(|_| Break::Lost)?;
-            segment.link_after(opening.link).map_err(|_| Break::Lost)?;
-            let span = segment.span().map_err(|_| Break::Lost)?;
-            opening
-                .pass(&segment, if runtime.planted(Bug::FeedPositionsRestart) { 0 } else { span });
-            last = (offset, segment.frame);
-        }
-        // Its writer may have died before all copies had it.
-        write(&frames.file, last.0, &last.1).await?;
-        Ok(Some(opening))
+        opening.offset = body.unpack()?.first_chunk().map_or(1 << 32, |it| u64::from_le_bytes(*it));
+        Ok(opening)
     }
-}
-
-async fn write(file: &File, offset: u64, frame: &Frame) -> Result<()> {
-    let blocks = frame.padded();
-    let write = |start: usize| {
-        let piece = blocks.slice(start..blocks.len().min(start + PIECE_BYTES));
-        file.write(offset + start as u64, piece, Priority::Read)
-    };
-    let writes = stream::iter((0..blocks.len()).step_by(PIECE_BYTES)).map(write);
-    let outcomes: Vec<_> = writes.buffer_unordered(PIECES_AT_ONCE).collect().await;
-    outcomes.into_iter().collect::<Result<(), _>>().map_err(for_now)
 }
 
 /// Where a frame begins.
@@ -147,84 +112,97 @@ impl Appender {
             &opening.progress.dating.period,
             &opening.offset.to_le_bytes(),
         );
-        let size = (frame.padded_length() + room).next_multiple_of(group.extent_size());
+        let size = (frame.room() + room).next_multiple_of(group.extent_size());
         let place = Place {
             file: SpoolFile { spool, index, first: opening.link.number + 1, size },
             offset: 0,
         };
         let name = place.file.name();
-        let file = group.create(&name, size, Options::database()).await.map_err(for_now)?;
+        let options = group.options_for_records().map_err(for_now)?;
+        let file = group.create(&name, size, options).await.map_err(for_now)?;
         Self { file, place }.append(&frame).await
     }
 
     pub fn has_room_for(&self, frame: &Frame) -> bool {
-        self.place.offset + frame.padded_length() <= self.place.file.size
+        self.place.offset + frame.room() <= self.place.file.size
     }
 
     /// After a failure the file takes no more.
     pub async fn append(mut self, frame: &Frame) -> Result<Self> {
-        write(&self.file, self.place.offset, frame).await?;
-        self.place.offset += frame.padded_length();
+        let writing = self.file.write_record(self.place.offset, frame.bytes());
+        self.place.offset = writing.await.map_err(for_now)?;
         Ok(self)
     }
 }
 
-/// Reads a file's frames, each from whichever copy has it sound.
-struct Frames {
-    file: File,
-    place: Place,
-    /// What one copy has from there on.
-    buffer: Bytes,
-    /// Whether every copy was heard where the frames ended.
-    is_end_certain: bool,
+/// Reads the sound frames of a file, and passes over the others if it can.
+pub(crate) struct Frames {
+    pub records: Records,
+    /// Where the last one began.
+    pub start: u64,
+    /// Whether a copy was away at any place that had no sound frame.
+    pub is_in_doubt: bool,
+    /// Whether the last such place is as a writer's death may leave it.
+    pub looks_unfinished: bool,
 }
 
 impl Frames {
-    async fn open(group: &DiskGroup, place: Place) -> Result<Self> {
-        let file = group.open_file(&place.file.name()).await.map_err(for_now)?;
-        Ok(Self { file, place, buffer: Bytes::new(), is_end_certain: true })
+    pub fn of(file: &File, start: u64) -> Self {
+        let records = file.records(start, Frame::claimed_length);
+        Self { records, start, is_in_doubt: false, looks_unfinished: false }
     }
 
-    async fn next(&mut self) -> Result<Option<Frame>> {
-        let left = (self.place.file.size - self.place.offset) as usize;
-        let (mut copies, mut read) = (vec![std::mem::take(&mut self.buffer)], 0);
+    /// It looks beyond damage only if a later frame `may_count`.
+    pub async fn next(&mut self, may_count: bool) -> Result<Option<Frame>> {
         loop {
-            for mut copy in copies.iter().cloned() {
-                if let Ok(frame) = Frame::first_of(&copy) {
-                    copy.advance(frame.padded_length() as usize);
-                    self.place.offset += frame.padded_length();
-                    self.buffer = copy;
-                    return Ok(Some(frame));
-                }
+            self.start = self.records.offset;
+            match self.records.next(|it| Frame::first_of(it).ok()).await.map_err(for_now)? {
+                Verdict::Sound(frame) => return Ok(Some(frame)),
+                Verdict::Unknown => self.is_in_doubt = true,
+                Verdict::Unwritten | Verdict::Lost => {}
             }
-            // The block beyond it gives the length of the next.
-            let claims = copies.iter().map(|copy| Frame::claimed_length(copy));
-            let longest = claims.filter(|&length| length <= left).max().unwrap_or_default();
-            let wanted =
-                (longest.next_multiple_of(BLOCK_SIZE) + BLOCK_SIZE).max(PIECE_BYTES).min(left);
-            if wanted <= read {
+            self.looks_unfinished = self.records.looks_unfinished();
+            if !(may_count || self.start == 0) || !self.records.skip().await.map_err(for_now)? {
                 return Ok(None);
             }
-            let found = self.file.read_copies(self.place.offset, wanted, Priority::Read).await;
-            let found = found.map_err(for_now)?;
-            (copies, self.is_end_certain, read) = (found.current, found.complete, wanted);
+        }
+    }
+
+    /// For a frame that should have been among them.
+    pub fn lack(&self) -> crate::Error {
+        match self.is_in_doubt {
+            true => for_now("a part of the change stream is damaged, and its other copy is away"),
+            false => Break::Lost.into(),
         }
     }
 }
 
-/// Whether the online copies of `file` have all its segments, in a spool that has come as far as number `tip`.
-pub(crate) async fn is_whole(group: &DiskGroup, file: SpoolFile, tip: u64) -> Result<bool> {
+/// Looks at every copy of `file`, in a spool that has come as far as number `tip`. No reader needs those up to `released`.
+pub(crate) async fn check(
+    group: &DiskGroup,
+    file: SpoolFile,
+    (released, tip): (u64, u64),
+    repair: bool,
+) -> Result<Flaws> {
     let files = SpoolFile::list(group).await?;
     let later = files.iter().filter(|it| it.spool == file.spool && it.index > file.index);
-    let end = later.map(|it| it.first).fold(tip + 1, u64::min);
-    let mut frames = Frames::open(group, Place { file, offset: 0 }).await?;
-    // The opening counts only if a segment follows it.
-    for _ in (file.first..=end).filter(|_| file.first < end) {
-        if frames.next().await?.is_none() {
-            return Ok(false);
+    let last = later.map(|it| it.first - 1).fold(tip, u64::min);
+    let (mut frames, mut flaws) = (Frames::of(&file.open(group).await?, 0), Flaws::default());
+    frames.records.priority = Priority::Background;
+    let mut passed = file.first - 1;
+    while passed < last {
+        let number = match frames.next(passed + 1 < last).await? {
+            Some(_) if frames.start == 0 => passed,
+            Some(frame) => Segment::of(frame).map_err(|_| Break::Lost)?.link().number,
+            None => last + 1,
+        };
+        flaws.has_gap |= number > passed.max(released) + 1;
+        if number <= last {
+            frames.records.check_last(repair, &mut flaws).await.map_err(for_now)?;
         }
+        passed = number;
     }
-    Ok(true)
+    Ok(flaws)
 }
 
 /// Reads the segments of `file` that follow `after`, up to number `last` at the most. `hint` may say where they begin.
@@ -235,24 +213,26 @@ pub(crate) async fn read(
     last: u64,
 ) -> Result<(Vec<u8>, Link, Place)> {
     let is_here = |hint: &Place| hint.file == file && hint.offset <= file.size;
-    let mut frames =
-        Frames::open(group, hint.filter(is_here).unwrap_or(Place { file, offset: 0 })).await?;
-    let mut segments = Vec::new();
+    let mut place = hint.filter(is_here).unwrap_or(Place { file, offset: 0 });
+    let (mut frames, mut segments) =
+        (Frames::of(&file.open(group).await?, place.offset), Vec::new());
     while after.number < last && segments.len() < DELIVERY_BYTES {
-        let is_opening = frames.place.offset == 0;
-        let frame = match frames.next().await? {
-            None if frames.is_end_certain => return Err(Break::Lost.into()),
-            None => return Err(for_now("a segment is damaged, and its other copy is away")),
-            Some(_) if is_opening => continue,
-            Some(frame) => frame,
+        let segment = match frames.next(true).await? {
+            Some(_) if frames.start == 0 => continue,
+            frame => frame.map(Segment::of).transpose().map_err(|_| Break::Lost)?,
         };
-        let segment = Segment::of(frame).map_err(|_| Break::Lost)?;
-        if segment.link().number > after.number {
-            after = segment.link_after(after).map_err(|_| Break::Forked)?;
-            segments.extend_from_slice(segment.frame.bytes());
+        match segment.filter(|it| it.link().number <= after.number + 1) {
+            None if segments.is_empty() => return Err(frames.lack()),
+            None => break,
+            Some(segment) if segment.link().number > after.number => {
+                after = segment.link_after(after).map_err(|_| Break::Forked)?;
+                segments.extend_from_slice(segment.frame.bytes());
+                place.offset = frames.records.offset;
+            }
+            Some(_) => {}
         }
     }
-    Ok((segments, after, frames.place))
+    Ok((segments, after, place))
 }
 
 #[cfg(test)]

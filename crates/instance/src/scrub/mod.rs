@@ -6,6 +6,7 @@
 //! control node goes on from there, and losing it costs no more than a new pass.
 
 mod bookmark;
+pub(crate) mod records;
 mod step;
 mod vouch;
 mod worker;

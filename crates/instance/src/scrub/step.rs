@@ -9,7 +9,7 @@ use conclave_storage::{Extent, FileMap};
 use conclave_transaction::{Database, Manifest};
 use conclave_types::BLOCK_SIZE;
 
-use super::Worker;
+use super::{Worker, records};
 use crate::role::Role;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -69,17 +69,29 @@ impl Worker {
             }
             Ok(Role::StrandedRedo) => {
                 self.pages.tidy_stranded_redo().await?;
-                Ok(Findings::default())
+                self.scrub_records(file, bytes).await
             }
             // It is read and mended with the pages.
             Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
             Ok(Role::ScrubBookmark) => Ok(Findings::default()),
-            // It is soon read, from whichever copy passes its checksum, and then deleted.
-            Ok(Role::Stream) => Ok(Findings::default()),
+            Ok(Role::Stream) => self.scrub_records(file, bytes).await,
             Err(problem) if bytes.start == 0 => Ok(Findings::problem(problem)),
             Err(_) => Ok(Findings::default()),
         }
+    }
+
+    /// Only its start says where a file's records are, so the first part stands for all.
+    async fn scrub_records(&self, file: &FileMap, bytes: Range<u64>) -> Result<Findings> {
+        let mut findings = Findings::default();
+        if bytes.start == 0 {
+            let flaws = records::check(&self.database, (file, records::WHOLE_FILE), true).await?;
+            (findings.bytes_read, findings.repaired) = (flaws.checked * BLOCK, flaws.damaged);
+            if flaws.has_gap {
+                findings.add(Findings::problem(records::describe_gap(file)));
+            }
+        }
+        Ok(findings)
     }
 
     /// A run that is not listed is still being written, or will never be read again.

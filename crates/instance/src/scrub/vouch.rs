@@ -28,7 +28,7 @@ async fn is_whole(database: &Database, file: &FileMap, blocks: Range<u64>) -> Re
             Some(run) => run.check_copies(blocks, false).await?.lost.is_empty(),
             None => false,
         },
-        Ok(Role::Stream) => conclave_stream::is_whole(database, &file.name).await?,
+        Ok(Role::Stream) => !super::records::check(database, (file, blocks), false).await?.has_gap,
         // Without it a pass begins again.
         Ok(Role::ScrubBookmark) => true,
         _ => false,

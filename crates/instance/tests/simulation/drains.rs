@@ -18,7 +18,7 @@ use futures::future::join_all;
 use crate::connection::{Connection, DRAINED, Reply};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 
-const ROWS: u64 = 300;
+pub const ROWS: u64 = 300;
 
 pub async fn start(world: &World, instances: u16) -> SimulatedCluster {
     start_with(world, instances, |_| {}).await

@@ -28,6 +28,7 @@ mod disk_waits;
 mod disks;
 mod drains;
 mod early_answers;
+mod every_file;
 mod evicted;
 mod failovers;
 mod faults;

@@ -239,6 +239,15 @@ impl Pages {
         Ok(self.0.stranded.tidy(&self.0.file).await?)
     }
 
+    /// Looks at every copy of the file of stranded redo with this `name`.
+    pub async fn check_stranded_redo(
+        &self,
+        name: &str,
+        repair: bool,
+    ) -> Result<conclave_storage::Flaws, conclave_storage::Error> {
+        self.0.stranded.check(name, repair).await
+    }
+
     /// Reads runs of pages, each given by its first and their number.
     async fn suspects_in(
         &self,

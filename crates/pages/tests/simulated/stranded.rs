@@ -15,6 +15,23 @@ async fn files(rig: &Rig) -> usize {
         .await
 }
 
+/// Of the stranded redo, with a repair after each.
+async fn rot_each_copy_in_turn(rig: &Rig) {
+    let list = |pages: conclave_pages::Pages, _| async move {
+        (pages.group().list().await.unwrap(), pages.group().extent_size())
+    };
+    let (files, extent_size) = rig.on(1, list).await;
+    let file = files.iter().find(|it| it.name.starts_with("db/stranded")).unwrap();
+    for copy in file.extents().next().unwrap() {
+        let offset = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * extent_size;
+        rig.cluster.drive(copy.disk.0).corrupt(offset);
+        let name = file.name.clone();
+        let mending =
+            rig.on(1, |pages, _| async move { pages.check_stranded_redo(&name, true).await });
+        assert_eq!(mending.await.unwrap().damaged, 1);
+    }
+}
+
 /// The other copy is unreadable too, or older than the logs.
 #[test]
 fn a_page_is_back_with_its_last_changes_once_its_sector_heals() {
@@ -35,6 +52,7 @@ fn a_page_is_back_with_its_last_changes_once_its_sector_heals() {
         checkpoint(&rig).await;
         restart_all(&rig).await;
         assert!(!check(&rig, true).await.is_sound());
+        rot_each_copy_in_turn(&rig).await;
         assert!(healing.block() == spoilt, "the last good copy is overwritten");
 
         healing.drive.poke(healing.offset, &good);

@@ -11,6 +11,7 @@ use conclave_types::codec;
 use futures::{StreamExt, stream};
 use tokio::sync::OwnedRwLockWriteGuard;
 
+use super::inbox::{Place, Reading};
 use super::{Follower, RootChanges, flawed, is_local_row};
 use crate::{Result, for_now, refused};
 
@@ -26,13 +27,18 @@ struct Application<'a> {
     rows: Batch,
     root: RootChanges,
     root_bytes: usize,
-    next_slice: u64,
+    place: Place,
+    slices: Reading,
     /// Present once readers have been told of the batch.
     gate: Option<OwnedRwLockWriteGuard<()>>,
 }
 
 impl Follower {
-    pub(super) async fn apply(&mut self, segments: Vec<Segment>, first_slice: u64) -> Result<()> {
+    pub(super) async fn apply(
+        &mut self,
+        segments: Vec<Segment>,
+        (place, slices): (Place, Reading),
+    ) -> Result<()> {
         let Some(segment) = segments.last() else { return Ok(()) };
         let (last, closed) = (segment.link(), segment.closed());
         self.periods.present = segment.since();
@@ -46,7 +52,8 @@ impl Follower {
             rows: Batch::default(),
             root: RootChanges::new(),
             root_bytes: 0,
-            next_slice: first_slice,
+            place,
+            slices,
             gate: None,
         };
         let unpack = move |segment: Segment| {
@@ -67,7 +74,7 @@ impl Follower {
         application.end_step(last, 0).await?;
         application.runtime.probe("standby: a batch was applied");
         drop(application);
-        self.inbox.shrink().await
+        if self.bookmark.is_whole() { self.inbox.shrink().await } else { Ok(()) }
     }
 }
 
@@ -117,8 +124,7 @@ impl Application<'_> {
             |flaw| refused(format_args!("a slice of run {run} in the standby's inbox {flaw}"));
         let mut next = Some(Vec::new());
         while let Some(from) = next {
-            let bytes = self.follower.inbox.read(&mut self.next_slice).await?;
-            let slice = Slice::open(&bytes, run, &from).map_err(damaged)?;
+            let slice = self.slices.next(|bytes| Slice::open(&bytes, run, &from).ok()).await?;
             let rows = if is_due { slice.unpack().map_err(damaged)? } else { Vec::new() };
             if self
                 .take_rows(&conclave_tree::rows(&rows).ok_or(Flaw::Malformed).map_err(damaged)?)?
@@ -177,7 +183,9 @@ impl Application<'_> {
 
     async fn begin(&mut self, changes: RootChanges) -> Result<()> {
         let Follower { bookmark, database, .. } = &mut *self.follower;
-        bookmark.begun = bookmark.begun.max(self.last);
+        if bookmark.begun <= self.last {
+            (bookmark.begun, bookmark.batch) = (self.last, self.place.to_keep());
+        }
         bookmark.commit(database, &changes).await
     }
 
@@ -206,6 +214,7 @@ impl Application<'_> {
         let Follower { bookmark, database, .. } = &mut *self.follower;
         (bookmark.applied, bookmark.commits, self.root_bytes) = (applied, commits, 0);
         if bookmark.is_whole() {
+            bookmark.batch = Place::default();
             self.root.insert(UNFINISHED_KEY.to_vec(), None);
             bookmark.base.take_if(|(_, proof)| proof.number <= applied.number);
         }

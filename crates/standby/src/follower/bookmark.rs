@@ -1,4 +1,5 @@
 //! How far a standby has come. It is a row of the root tree: [`FORMAT`], and then a [`Bookmark`] in the common encoding.
+//! With [`FORMAT_WITH_PLACE`], the place of its batch follows.
 
 use conclave_storage::DiskGroup;
 use conclave_stream::{Cursors, Link, Time};
@@ -7,11 +8,12 @@ use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
 use super::RootChanges;
-use super::inbox::Inbox;
+use super::inbox::{Inbox, Place};
 use crate::{Result, for_now, refused};
 
 pub(crate) const BOOKMARK_KEY: &[u8] = &[RESERVED, b'b'];
 const FORMAT: u8 = 1;
+const FORMAT_WITH_PLACE: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -27,30 +29,41 @@ pub struct Bookmark {
     pub(crate) base: Option<(Cursors, Link)>,
     /// Present once all commits of a demoted primary are here: where this cluster's own stream is kept from.
     pub(crate) handover: Option<Link>,
+    /// Where the segments up to `begun` are in the inbox, until they have been applied.
+    #[serde(skip)]
+    pub(crate) batch: Place,
 }
 
 impl Bookmark {
     pub(crate) fn after(followed: u64, applied: Link, through: Time) -> Self {
-        let begun = applied.number;
-        Self { followed, applied, commits: 0, begun, through, base: None, handover: None }
+        let (begun, batch) = (applied.number, Place::default());
+        Self { followed, applied, commits: 0, begun, through, base: None, handover: None, batch }
     }
 
     pub(crate) fn is_whole(&self) -> bool {
         self.applied.number >= self.begun
     }
 
+    pub(crate) fn unfinished(&self) -> Option<Place> {
+        (!self.is_whole()).then_some(self.batch)
+    }
+
     /// For a restore, which does not open the trees.
     pub async fn leave_in(&self, group: &DiskGroup) -> Result<()> {
-        Inbox::open(group).await?.write(0, &self.encode()).await.map(drop)
+        Inbox::of(group).leave_bookmark(&self.encode()).await
     }
 
     fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self))
+        match self.batch == Place::default() {
+            true => codec::encode(&(FORMAT, self)),
+            false => codec::encode(&(FORMAT_WITH_PLACE, self, self.batch)),
+        }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        match codec::decode(bytes) {
-            Ok((FORMAT, bookmark)) => Ok(bookmark),
+        match (codec::decode(bytes), codec::decode::<(u8, Self, Place)>(bytes)) {
+            (Ok((FORMAT, bookmark)), _) => Ok(bookmark),
+            (_, Ok((FORMAT_WITH_PLACE, bookmark, batch))) => Ok(Self { batch, ..bookmark }),
             _ => Err(refused("the standby's bookmark is damaged, or of a later release")),
         }
     }
@@ -107,7 +120,10 @@ mod tests {
         };
         let bytes = b"\x01\x05\x07\0\0\x02\x03\x04\x01\0\x08\0\0\x01\x09\0\0";
         assert_eq!(bookmark.encode(), bytes);
-        assert_eq!(Bookmark::decode(bytes), Ok(bookmark));
+        assert_eq!(Bookmark::decode(bytes), Ok(bookmark.clone()));
+        let placed = Bookmark { batch: codec::decode(&[6, 7, 8]).unwrap(), ..bookmark };
+        assert_eq!(placed.encode(), [&[2], &bytes[1..], &[6, 7, 8]].concat());
+        assert_eq!(Bookmark::decode(&placed.encode()), Ok(placed));
     }
 
     #[test]

@@ -1,39 +1,79 @@
-//! A mirrored file with the batch that is being applied: its segments, and then the slices of their attachments. Until
-//! the first batch, it has the bookmark that the restore has left. Each of these is a record of whole blocks:
+//! Mirrored files with the batches that are being applied: the segments of each, and then the slices of their attachments.
+//! Until the first batch, one has the bookmark that the restore has left. Each of these is a record:
 //!
 //! ```text
 //! length:u64 hash:u64 bytes
 //! ```
 //!
-//! The numbers are little-endian, and the hash is XXH3.
+//! The numbers are little-endian, and the hash is XXH3. A file is written once, by one follower, and the bookmark says
+//! where its batch is. Below level 5 there is one file, and each batch overwrites the last.
 
 use bytes::{Buf, Bytes};
-use conclave_storage::{DiskGroup, Error, File, Options, Priority};
-use conclave_types::BLOCK_SIZE;
-use futures::{StreamExt, stream};
+use conclave_storage::{DiskGroup, Error, File, Flaws, Records, Verdict, room_for_record};
+use conclave_types::{BLOCK_SIZE, Level};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Result, for_now, refused};
 
-const NAME: &str = "db/stream/inbox";
+pub(crate) const PREFIX: &str = "db/stream/inbox";
 const HEADER_BYTES: usize = 16;
 
-/// Redo may have to wait behind the writes that are under way.
-const PIECE_BYTES: usize = 256 << 10;
-const PIECES_AT_ONCE: usize = 4;
-
-/// The file doubles, but by no more than this. Between batches it is no larger.
+/// A file doubles, but by no more than this. Between batches none is larger.
 const GROWTH_BYTES_MAX: u64 = 64 << 20;
+
+/// A new file has room for so many batches like its first.
+const BATCHES_PER_FILE: u64 = 16;
+
+/// Where a batch is. The default stands for the one file below level 5.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    file: u64,
+    start: u64,
+    end: u64,
+}
+
+impl Place {
+    /// That of the bookmark which a restore has left.
+    const FIRST: Self = Self { file: 1, start: 0, end: 0 };
+
+    fn name(self) -> String {
+        if self.file == 0 { PREFIX.to_owned() } else { format!("{PREFIX}-{:016x}", self.file) }
+    }
+
+    /// What a bookmark keeps of it.
+    pub fn to_keep(self) -> Self {
+        if self.file == 0 { Self::default() } else { self }
+    }
+
+    /// Looks at every copy of the batch, as far as it is in these `blocks` of the file with this `name`.
+    pub async fn check(
+        self,
+        group: &DiskGroup,
+        (name, blocks): (&str, std::ops::Range<u64>),
+        repair: bool,
+    ) -> Result<Flaws, Error> {
+        if self.file == 0 || self.name() != name {
+            return Ok(Flaws::default());
+        }
+        let [start, end] = [self.start, self.end].map(|offset| offset / BLOCK_SIZE as u64);
+        group
+            .open_file(name)
+            .await?
+            .check_copies(start.max(blocks.start)..end.min(blocks.end), repair)
+            .await
+    }
+}
 
 pub(super) struct Inbox {
     group: DiskGroup,
-    file: File,
+    /// That of the last batch that was begun here.
+    last: Option<(File, Place)>,
 }
 
-fn seal(bytes: &[u8]) -> Bytes {
+fn seal(bytes: &[u8]) -> Vec<u8> {
     let header = [bytes.len() as u64, xxh3_64(bytes)].map(u64::to_le_bytes);
-    let padding = padded(bytes.len()) - HEADER_BYTES - bytes.len();
-    [header.as_flattened(), bytes, &[0; BLOCK_SIZE][..padding]].concat().into()
+    [header.as_flattened(), bytes].concat()
 }
 
 fn unseal(mut record: Bytes) -> Option<Bytes> {
@@ -42,65 +82,128 @@ fn unseal(mut record: Bytes) -> Option<Bytes> {
     (xxh3_64(&bytes) == hash).then_some(bytes)
 }
 
-fn padded(length: usize) -> usize {
-    (HEADER_BYTES + length).next_multiple_of(BLOCK_SIZE)
-}
-
 impl Inbox {
-    pub async fn open(group: &DiskGroup) -> Result<Self> {
-        let file = match group.open_file(NAME).await {
+    pub fn of(group: &DiskGroup) -> Self {
+        Self { group: group.clone(), last: None }
+    }
+
+    fn is_written_once(&self) -> Result<bool> {
+        Ok(self.group.view().map_err(for_now)?.level >= Level::V0_5)
+    }
+
+    /// Deletes all files but that of the batch which is `unfinished`.
+    pub async fn clear(&mut self, unfinished: Option<Place>) -> Result<()> {
+        self.last = None;
+        for name in self.group.names(PREFIX).await.map_err(for_now)? {
+            if unfinished.is_none_or(|it| it.name() != name) {
+                self.group.delete(&name).await.map_err(for_now)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn open(&mut self, place: Place, size: u64) -> Result<()> {
+        let (group, name) = (&self.group, place.name());
+        let file = match group.open_file(&name).await {
             Err(Error::NotFound(_)) => {
-                group.create(NAME, group.extent_size(), Options::database()).await
+                let options = group.options_for_records().map_err(for_now)?;
+                group.create(&name, size.next_multiple_of(group.extent_size()), options).await
             }
             file => file,
         };
-        Ok(Self { group: group.clone(), file: file.map_err(for_now)? })
+        self.last = Some((file.map_err(for_now)?, place));
+        Ok(())
     }
 
-    /// Returns where the next record begins.
-    pub async fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<u64> {
-        let record = seal(bytes);
-        let (size, end) = (self.file.size(), offset + record.len() as u64);
+    pub async fn leave_bookmark(&mut self, bytes: &[u8]) -> Result<()> {
+        self.clear(None).await?;
+        self.open(if self.is_written_once()? { Place::FIRST } else { Place::default() }, 1).await?;
+        self.append(bytes).await.map(drop)
+    }
+
+    pub async fn first_bookmark(&self) -> Result<Bytes> {
+        let is_old = self.group.names(&Place::FIRST.name()).await.map_err(for_now)?.is_empty();
+        self.read(if is_old { Place::default() } else { Place::FIRST }).await?.next(Some).await
+    }
+
+    /// Writes the first record of a batch. Another may be `unfinished`.
+    pub async fn begin(&mut self, bytes: &[u8], unfinished: Option<Place>) -> Result<Place> {
+        let (room, is_written_once) =
+            (room_for_record(HEADER_BYTES + bytes.len()), self.is_written_once()?);
+        match &mut self.last {
+            Some((file, place)) if place.file != 0 && place.end + room <= file.size() => {
+                place.start = place.end
+            }
+            _ if is_written_once => {
+                self.clear(unfinished).await?;
+                let place = Place { file: self.group.runtime().random() | 2, start: 0, end: 0 };
+                self.open(place, (BATCHES_PER_FILE * room).min(GROWTH_BYTES_MAX / 4).max(room))
+                    .await?;
+            }
+            _ => self.open(Place::default(), room).await?,
+        }
+        self.append(bytes).await
+    }
+
+    /// Adds a record to the last batch, and returns where all of that is.
+    pub async fn append(&mut self, bytes: &[u8]) -> Result<Place> {
+        let (record, (file, place)) = (seal(bytes), self.last.as_mut().expect("a batch was begun"));
+        let (size, end) = (file.size(), place.end + room_for_record(record.len()));
         if end > size {
             let size = end.max(size + size.min(GROWTH_BYTES_MAX));
             let size = size.next_multiple_of(self.group.extent_size());
-            self.group.extend(NAME, size).await.map_err(for_now)?;
-            *self = Self::open(&self.group).await?;
+            self.group.extend(file.name(), size).await.map_err(for_now)?;
+            file.refresh().await.map_err(for_now)?;
         }
-        let write = |start: usize| {
-            let piece = record.slice(start..record.len().min(start + PIECE_BYTES));
-            self.file.write(offset + start as u64, piece, Priority::Read)
-        };
-        // None may be left under way, to land on a later record.
-        let writes = stream::iter((0..record.len()).step_by(PIECE_BYTES)).map(write);
-        let outcomes: Vec<_> = writes.buffer_unordered(PIECES_AT_ONCE).collect().await;
-        outcomes.into_iter().collect::<Result<(), _>>().map(|()| end).map_err(for_now)
+        place.end = file.write_record(place.end, &record).await.map_err(for_now)?;
+        Ok(*place)
     }
 
-    /// Moves `offset` past the record.
-    pub async fn read(&self, offset: &mut u64) -> Result<Bytes> {
-        let (left, mut length) = ((self.file.size() - *offset) as usize, BLOCK_SIZE);
-        while length <= left {
-            let copies = self.file.read_copies(*offset, length, Priority::Read).await;
-            let copies = copies.map_err(for_now)?.current;
-            if let Some(bytes) = copies.iter().cloned().find_map(unseal) {
-                *offset += padded(bytes.len()) as u64;
-                return Ok(bytes);
+    pub async fn read(&self, place: Place) -> Result<Reading> {
+        self.read_from(place, place.start).await
+    }
+
+    /// What was added to a batch after it had this `place`.
+    pub async fn read_after(&self, place: Place) -> Result<Reading> {
+        self.read_from(place, place.end).await
+    }
+
+    async fn read_from(&self, place: Place, offset: u64) -> Result<Reading> {
+        let (name, length_of) =
+            (place.name(), |mut it: &[u8]| (it.get_u64_le() as usize).saturating_add(HEADER_BYTES));
+        match self.group.open_file(&name).await {
+            Err(error @ Error::NotFound(_)) => Err(refused(error)),
+            file => {
+                Ok(Reading { records: file.map_err(for_now)?.records(offset, length_of), name })
             }
-            let claims = copies.into_iter().map(|mut copy| copy.get_u64_le() as usize);
-            let longest = claims.filter(|&it| it <= left - HEADER_BYTES).map(padded).max();
-            let Some(longer) = longest.filter(|&it| it > length) else { break };
-            length = longer;
         }
-        Err(refused(format_args!("the file {NAME} is damaged at byte {offset}")))
     }
 
+    /// Only while no batch is unfinished.
     pub async fn shrink(&mut self) -> Result<()> {
-        if self.file.size() > GROWTH_BYTES_MAX {
-            self.group.truncate(NAME, self.group.extent_size()).await.map_err(for_now)?;
-            *self = Self::open(&self.group).await?;
+        match self.last.as_ref().is_none_or(|(file, _)| file.size() > GROWTH_BYTES_MAX) {
+            true => self.clear(None).await,
+            false => Ok(()),
         }
-        Ok(())
+    }
+}
+
+pub(super) struct Reading {
+    name: String,
+    records: Records,
+}
+
+impl Reading {
+    /// The next record, from a copy that passes the `test`. A disk that has dropped a write may have an earlier batch's.
+    pub async fn next<T>(&mut self, test: impl Fn(Bytes) -> Option<T>) -> Result<T> {
+        let (name, offset) = (&self.name, self.records.offset);
+        let damaged =
+            |rest| refused(format_args!("the file {name} is damaged at byte {offset}{rest}"));
+        match self.records.next(|it| test(unseal(it.clone())?)).await.map_err(for_now)? {
+            Verdict::Sound(found) => Ok(found),
+            Verdict::Unknown => Err(damaged(", and its other copy is away; bring that disk back")),
+            Verdict::Unwritten | Verdict::Lost => Err(damaged("")),
+        }
     }
 }
 
@@ -111,14 +214,14 @@ mod tests {
     #[test]
     fn golden_bytes_of_a_record() {
         let record = seal(b"abc");
-        assert_eq!(record[..20], *b"\x03\0\0\0\0\0\0\0\x50\x39\x2f\x89\x94\x5f\xaf\x78abc\0");
-        assert_eq!((record.len(), unseal(record)), (BLOCK_SIZE, Some("abc".into())));
+        assert_eq!(record, *b"\x03\0\0\0\0\0\0\0\x50\x39\x2f\x89\x94\x5f\xaf\x78abc");
+        assert_eq!(unseal([record, vec![0; 9]].concat().into()), Some("abc".into()));
         assert_eq!(unseal(vec![0; BLOCK_SIZE].into()), None);
     }
 
     #[test]
     fn fuzz_records() {
-        conclave_simulator::fuzz("records of the inbox", &[&seal(b"abc")[..24]], |input| {
+        conclave_simulator::fuzz("records of the inbox", &[&seal(b"abc")], |input| {
             assert_eq!(unseal(input.to_vec().into())?, "abc");
             Some(input.to_vec())
         });

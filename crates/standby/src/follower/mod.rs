@@ -6,12 +6,14 @@ mod inbox;
 mod through;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_cluster::{Change, RoleChange};
 use conclave_runs::RunMeta;
 use conclave_runtime::Bug;
+use conclave_storage::Flaws;
 use conclave_stream::{Commit, Flaw, Link, Segment, Slice, Time, Writer};
 use conclave_transaction::{Attachment, Database, TreeId, UNFINISHED_KEY, tree_kept_by};
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,7 @@ use tokio::sync::RwLock;
 
 pub use self::bookmark::Bookmark;
 use self::bookmark::{BOOKMARK_KEY, read_root_row};
-use self::inbox::Inbox;
+use self::inbox::{Inbox, Place};
 use self::through::Periods;
 use crate::digest::Watches;
 use crate::{Error, Result, decode, for_now, refused};
@@ -56,9 +58,9 @@ struct Staged {
     segments: Vec<Segment>,
     wanted: VecDeque<(TreeId, RunMeta)>,
     from: Vec<u8>,
-    /// Places in the inbox.
-    first_slice: u64,
-    end: u64,
+    /// That of the segments alone, and with the slices so far.
+    head: Place,
+    place: Place,
 }
 
 /// The tree in which this cluster keeps the masters of its locks.
@@ -70,6 +72,22 @@ pub(crate) async fn masters_tree(database: &Database) -> Result<Option<TreeId>> 
 pub(crate) fn is_local_row(key: &[u8]) -> bool {
     [BOOKMARK_KEY, UNFINISHED_KEY, conclave_masters::TREE_KEY].contains(&key)
         || tree_kept_by(key).is_some_and(TreeId::is_local)
+}
+
+/// Looks at every copy of what counts in a file of the change stream or of the inbox. Of the latter it reads only these `blocks`.
+pub async fn check_stream_file(
+    database: &Database,
+    (name, blocks): (&str, Range<u64>),
+    repair: bool,
+) -> Result<Flaws> {
+    if !name.starts_with(inbox::PREFIX) {
+        return conclave_stream::check_file(database, name, repair).await;
+    }
+    let group = database.forest().pages().group();
+    match Bookmark::read(database).await?.and_then(|it| it.unfinished()) {
+        Some(batch) => batch.check(group, (name, blocks), repair).await.map_err(for_now),
+        None => Ok(Flaws::default()),
+    }
 }
 
 fn flawed(link: Link) -> impl Fn(Flaw) -> Error + Copy {
@@ -90,14 +108,15 @@ impl Follower {
         gate: Arc<RwLock<()>>,
         batch_bytes: usize,
     ) -> Result<Self> {
-        let inbox = Inbox::open(database.forest().pages().group()).await?;
+        let mut inbox = Inbox::of(database.forest().pages().group());
         let bookmark = match Bookmark::read(database).await? {
             Some(bookmark) => bookmark,
             None => {
-                let first = Bookmark::decode(&inbox.read(&mut 0).await?)?;
+                let first = Bookmark::decode(&inbox.first_bookmark().await?)?;
                 first.commit(database, &RootChanges::new()).await.map(|()| first)?
             }
         };
+        inbox.clear(bookmark.unfinished()).await?;
         let writer = Writer::open(database).await.map_err(for_now)?;
         // The last follower may have died just before this.
         crate::service::announce_trees(database).await?;
@@ -115,6 +134,11 @@ impl Follower {
         })
     }
 
+    /// Whether it has a batch that it could not finish, and no relay is bringing that.
+    pub fn is_stuck(&self) -> bool {
+        !self.bookmark.is_whole() && self.staged.is_none()
+    }
+
     pub fn progress(&self) -> Progress {
         let wants = self.staged.as_ref().map(|it| (it.wanted[0].clone(), it.from.clone()));
         Progress { applied: self.bookmark.applied, through: self.bookmark.through, wants }
@@ -126,9 +150,11 @@ impl Follower {
             return Ok(());
         }
         self.database.runtime().probe("standby: a batch was finished from the inbox");
-        let (mut offset, _) = (0, self.staged.take());
-        let segments = self.those_that_follow(self.inbox.read(&mut offset).await?)?;
-        self.apply(segments, offset).await?;
+        let (place, _) = (self.bookmark.batch, self.staged.take());
+        let mut reading = self.inbox.read(place).await?;
+        let is_due = |bytes| self.those_that_follow(bytes).ok().filter(|it| !it.is_empty());
+        let segments = reading.next(is_due).await?;
+        self.apply(segments, (place, reading)).await?;
         let missing = self.bookmark.applied.number + 1;
         let error =
             || refused(format_args!("segment {missing} is missing from the standby's inbox"));
@@ -153,9 +179,9 @@ impl Follower {
         if !segments.is_empty() {
             self.pass_over_lives(&segments).await?;
             let wanted = self.attached_to(&segments)?;
-            let end = self.inbox.write(0, &bytes).await?;
+            let place = self.inbox.begin(&bytes, self.bookmark.unfinished()).await?;
             self.database.runtime().probe("standby: segments were staged");
-            self.go_on_with(Staged { segments, wanted, from: Vec::new(), first_slice: end, end })
+            self.go_on_with(Staged { segments, wanted, from: Vec::new(), head: place, place })
                 .await?;
         }
         if let Some(closed) = closed.filter(|_| self.bookmark.applied == last) {
@@ -173,7 +199,7 @@ impl Follower {
             slice => slice.map_err(|flaw| refused(format_args!("a slice of run {run} {flaw}")))?,
         };
         let mut staged = self.staged.take().expect("it was just there");
-        staged.end = self.inbox.write(staged.end, &bytes).await?;
+        staged.place = self.inbox.append(&bytes).await?;
         self.database.runtime().probe("standby: a slice was staged");
         staged.wanted.pop_front_if(|_| slice.next.is_none());
         staged.from = slice.next.unwrap_or_default();
@@ -182,7 +208,8 @@ impl Follower {
 
     async fn go_on_with(&mut self, staged: Staged) -> Result<()> {
         if staged.wanted.is_empty() {
-            return self.apply(staged.segments, staged.first_slice).await;
+            let slices = self.inbox.read_after(staged.head).await?;
+            return self.apply(staged.segments, (staged.place, slices)).await;
         }
         self.staged = Some(staged);
         Ok(())

@@ -2,6 +2,7 @@
 
 mod cache;
 mod plain;
+mod records;
 mod seats;
 mod unstoppable;
 
@@ -19,6 +20,7 @@ use tokio::sync::RwLockReadGuard;
 
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
+pub use self::records::{Flaws, Records, Verdict, room_for_record};
 pub(crate) use self::unstoppable::unstoppable;
 use crate::metadata::map::{FileId, FileMap, Kind};
 use crate::mirror::{Payload, Put, Skipped, Span, Verifier};

@@ -5,6 +5,7 @@
 mod orders;
 mod room;
 mod survey;
+mod takeover;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -21,6 +22,7 @@ pub use self::orders::{Order, Start};
 pub use self::survey::{Reach, Survey};
 use crate::merge::Merge;
 use crate::register::Register;
+use crate::register_file::{RegisterFile, Shown};
 use crate::segment::{Progress, SegmentBuilder};
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
@@ -38,6 +40,7 @@ pub(crate) struct Collector {
     state: Watched<State>,
     /// Held while the register is changed.
     changing: tokio::sync::Mutex<()>,
+    register_file: tokio::sync::Mutex<RegisterFile>,
 }
 
 #[derive(Default)]
@@ -45,6 +48,7 @@ struct State {
     is_loaded: bool,
     /// As it was last saved, but for how far the readers have come.
     register: Register,
+    shown: Option<Shown>,
     /// Present once the end of the register's spool has been found.
     live: Option<Live>,
     ticks: Ticks,
@@ -80,9 +84,15 @@ impl State {
 impl Collector {
     pub fn start(database: &Database, settings: Settings) -> Arc<Self> {
         let (pages, database) = (database.forest().pages(), database.clone());
-        let (state, changing) = Default::default();
-        let collector =
-            Arc::new(Self { database, pages: pages.clone(), settings, state, changing });
+        let (state, changing, register_file) = Default::default();
+        let collector = Arc::new(Self {
+            database,
+            pages: pages.clone(),
+            settings,
+            state,
+            changing,
+            register_file,
+        });
         let running = collector.clone();
         pages.runtime().spawn(async move {
             tokio::select! {
@@ -122,13 +132,9 @@ impl Collector {
         while view.control != membership.me() {
             view = membership.view_after(view.epoch).await.ok()?;
         }
-        let register = loop {
-            match Register::load(self.group()).await {
-                Ok(register) => break register,
-                Err(error) => self.rest_after(&for_now(error)).await,
-            }
-        };
-        self.state.update(|state| (state.register, state.is_loaded) = (register, true));
+        while let Err(error) = self.load().await {
+            self.rest_after(&for_now(error)).await;
+        }
         self.state.wait_for(|state| (state.register.version > 0).then_some(())).await;
         loop {
             let spool = self.state.read(|state| state.register.spool);
@@ -146,6 +152,17 @@ impl Collector {
         }
     }
 
+    async fn load(&self) -> Result<(), conclave_storage::Error> {
+        let (mut file, mut register, shown) = RegisterFile::load(self.group()).await?;
+        if register.version > 0 {
+            // The last write may have reached only some disks, and the next collector must not find otherwise.
+            file.save(self.group(), &mut register).await?;
+        }
+        *self.register_file.lock().await = file;
+        self.state.update(|it| (it.register, it.shown, it.is_loaded) = (register, shown, true));
+        Ok(())
+    }
+
     async fn rest_after(&self, error: &Error) {
         tracing::debug!(%error, "the change stream waits");
         self.runtime().sleep(RETRY_PAUSE).await;
@@ -154,20 +171,15 @@ impl Collector {
     async fn collect(&self, spool: Option<u64>) -> Result<Infallible> {
         let mut files = self.delete_other_spools().await?;
         let Some(spool) = spool else { return std::future::pending().await };
-        let mut tip = loop {
-            let last = *files.back().ok_or(Break::Lost)?;
-            match Opening::after(self.runtime(), self.group(), last).await? {
-                Some(tip) => break tip,
-                None => last.delete(self.group()).await.map(|()| files.pop_back())?,
-            };
-        };
+        let last_index = files.back().map_or(0, |file| file.index);
+        let mut tip = self.find_tip(&mut files).await?;
+        self.note_shown(files[files.len() - 1], &tip).await?;
         if tip.link.number > 0 {
             self.runtime().probe("stream: a collector took over");
         }
         if self.runtime().planted(Bug::StreamForgetsAttachments) {
             tip.attached.clear();
         }
-        let last_index = files.back().map_or(0, |file| file.index);
         self.state.update(|state| state.live = Some(Live { spool, tip, files }));
         let mut output = Output { spool, last_index, appender: None };
         let ticking = async {
@@ -267,7 +279,7 @@ impl Collector {
         let (link, span) = (self.with_live(|it| it.tip.link), builder.span);
         let packing = async { builder.finish(link, progress, tick.view.latest_lives.clone()) };
         let segment = self.runtime().aside(packing).await;
-        self.append(output, &segment).await?;
+        self.append(output, &segment, span).await?;
         self.runtime().probe("stream: a segment was written");
         self.with_live(|live| live.tip.pass(&segment, span));
         if self.runtime().planted(Bug::StreamForgetsSpills) {
@@ -312,20 +324,22 @@ impl Collector {
         let (group, name) =
             (self.group().for_purpose(room.purpose()), (output.spool, output.last_index));
         let appender = Appender::create(&group, name, &tip, room.file_bytes.max(bytes)).await?;
+        self.note_shown(appender.place.file, &tip).await?;
         self.with_live(|live| live.files.push_back(appender.place.file));
         Ok(appender)
     }
 
-    async fn append(&self, output: &mut Output, Segment { frame, .. }: &Segment) -> Result<()> {
+    async fn append(&self, output: &mut Output, segment: &Segment, span: u64) -> Result<()> {
+        let (frame, mut tip) = (&segment.frame, self.with_live(|it| it.tip.clone()));
         let appender = match output.appender.take().filter(|it| it.has_room_for(frame)) {
             Some(appender) => appender,
-            None => {
-                let tip = self.with_live(|it| it.tip.clone());
-                self.begin_file(output, tip, frame.padded_length()).await?
-            }
+            None => self.begin_file(output, tip.clone(), frame.room()).await?,
         };
         self.runtime().probe("stream: a segment is about to be written");
-        output.appender = Some(appender.append(frame).await?);
+        let appender = appender.append(frame).await?;
+        tip.pass(segment, span);
+        self.note_shown(appender.place.file, &tip).await?;
+        output.appender = Some(appender);
         Ok(())
     }
 
@@ -364,7 +378,10 @@ impl Collector {
         let mut register = self.state.read(|state| state.register.clone());
         change(&mut register);
         register.spool = register.spool.filter(|_| register.released().is_some());
-        register.save(self.group()).await.map_err(for_now)?;
+        let mut file = self.register_file.lock().await;
+        // So each change mends all of the file.
+        file.note(self.group(), self.state.read(|state| state.shown)).await.map_err(for_now)?;
+        file.save(self.group(), &mut register).await.map_err(for_now)?;
         self.state.update(|state| state.register = register);
         Ok(())
     }
