@@ -175,6 +175,12 @@ impl Socket {
         self.stream.raw().set_keepalive(keepalive).map_err(|_| Disconnected)
     }
 
+    /// The client is known to be alive, and may take more time to read what its role has paid for.
+    pub fn excuse_stall(&mut self) {
+        let is_paid = self.pay(0).is_ok();
+        self.write_deadline.take_if(|_| is_paid);
+    }
+
     /// The client has asked for more, so it has read what it was sent, unless it pipelines.
     pub fn note_request(&mut self) -> Result<(), Disconnected> {
         let has_read = self.input.is_empty() && std::mem::take(&mut self.has_sent_much);

@@ -314,11 +314,10 @@ fn the_messages_are_in_the_clients_encoding() {
     compare_messages(true, "WIN1252");
 }
 
-/// The last byte of each row that a slot gives, up to a `9` or an error's code.
-fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
+fn start_reading(cluster: &Testbed, slot: &str, publication: &str) -> Peer {
     let [user, database, password] =
         ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(cluster, name));
-    let (mut reader, mut seen) = (connect(cluster, 2), String::new());
+    let mut reader = connect(cluster, 2);
     reader.start(
         &user,
         &(database + "\0replication\0database\0client_encoding\0LATIN1"),
@@ -327,6 +326,39 @@ fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
     reader.send(&query(&format!(
         "START_REPLICATION SLOT {slot} LOGICAL 0/0 (proto_version '1', publication_names '{publication}')"
     )));
+    reader
+}
+
+#[test]
+fn a_client_that_is_far_behind_is_heard() {
+    let cluster = &start_cluster(false);
+    ask(
+        cluster,
+        "CREATE TABLE t (id serial PRIMARY KEY, note text); CREATE PUBLICATION p FOR TABLE t",
+    );
+    ask(cluster, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    let ends = [(); 3].map(|()| {
+        ask(cluster, "INSERT INTO t (note) VALUES ('')");
+        ask(cluster, "SELECT pg_current_wal_lsn() - '0/0'")
+    });
+    for _ in 0..30 {
+        ask(cluster, "INSERT INTO t (note) SELECT repeat('x', 1000) FROM generate_series(1, 1000)");
+    }
+    let mut reader = start_reading(cluster, "s", "p");
+    for end in ends {
+        next_transaction(&mut reader);
+        let position = end.parse::<u64>().unwrap().to_be_bytes();
+        reader.send(&message(b'd', &[&b"r"[..], &position.repeat(4), &[0]].concat()));
+        cluster.await_until("the slot has moved", || {
+            let confirmed = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots";
+            (ask(cluster, confirmed) == end).then_some(())
+        });
+    }
+}
+
+/// The last byte of each row that a slot gives, up to a `9` or an error's code.
+fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
+    let (mut reader, mut seen) = (start_reading(cluster, slot, publication), String::new());
     while !seen.ends_with('9') {
         match reader.receive().unwrap() {
             (b'E', body) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::BufMut;
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Keepalive};
 use conclave_session::replication::{Chunk, FeedOptions, Transmission};
 use conclave_session::{Client, Engine, Response};
 use conclave_value::{Lsn, Result, SqlError, SqlState, timestamp_of};
@@ -19,8 +19,10 @@ use crate::socket::{End, Message};
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that has been silent for so long is asked to answer,
 const PING_AFTER: Duration = Duration::from_secs(10);
-/// and after so long it loses the slot, as does one that reads nothing. This is `wal_sender_timeout`.
+/// and after so long it loses the slot. This is `wal_sender_timeout`.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How long a write may wait before the client's messages are looked at.
+const WRITE_PAUSE: Duration = Duration::from_millis(200);
 const MESSAGE_BYTES_MAX: usize = 10_000;
 
 impl Connection {
@@ -44,7 +46,12 @@ impl Connection {
         };
         // As text, and of no columns.
         encode::message(b'W', &mut self.socket.output, |output| output.put_bytes(0, 3));
-        if let Err(error) = self.copy_both_ways(engine, &mut transmission, &publications).await? {
+        // Its silence is judged here. The kernel would also give up one that only reads slowly.
+        let keepalive = self.session.keepalive();
+        self.socket.set_keepalive(Keepalive { user_timeout: Some(Duration::ZERO), ..keepalive })?;
+        let outcome = self.copy_both_ways(engine, &mut transmission, &publications).await?;
+        self.socket.set_keepalive(keepalive)?;
+        if let Err(error) = outcome {
             return Ok(Err(error));
         }
         let finished = self.unless_interrupted(engine, transmission.finish()).await;
@@ -62,8 +69,11 @@ impl Connection {
         let runtime = self.runtime.clone();
         let (mut sent, mut heard_at, mut next_look) =
             (Lsn(0), runtime.now(), runtime.now() + LOOK_INTERVAL);
+        let mut pause = WRITE_PAUSE;
         loop {
-            runtime.timeout(SILENCE_MAX, self.write_out()).await.map_err(|_| End::Closed)??;
+            let written =
+                runtime.timeout(std::mem::replace(&mut pause, WRITE_PAUSE), self.write_out());
+            let is_written = written.await.ok().transpose()?.is_some();
             self.socket.release(false);
             self.require_welcome()?;
             if let Err(error) = self.require_service(engine) {
@@ -81,20 +91,22 @@ impl Connection {
                     } else if silence > SILENCE_MAX {
                         let reason = "terminating connection due to replication timeout";
                         return Err(SqlError::new(SqlState::CONNECTION_FAILURE, reason).into());
-                    } else if silence > PING_AFTER {
+                    } else if silence > PING_AFTER && is_written {
                         self.send_keepalive(sent, true);
                     }
                     next_look = runtime.now() + LOOK_INTERVAL;
                 }
                 message = self.socket.message(MESSAGE_BYTES_MAX) => {
                     let Message { tag, body } = message?;
-                    heard_at = runtime.now();
+                    // More may have come with it.
+                    (heard_at, pause) = (runtime.now(), Duration::ZERO);
+                    self.socket.excuse_stall();
                     match (tag, &body[..]) {
                         // What has been written, flushed and applied, the time, and whether to answer.
                         (b'd', [b'r', numbers @ .., wants_answer]) if let ([_, flushed, _, _], []) = numbers.as_chunks() => {
                             let flushed = Lsn(u64::from_be_bytes(*flushed)).min(sent);
                             transmission.confirmed.update(|it| *it = flushed.max(*it));
-                            if *wants_answer != 0 {
+                            if *wants_answer != 0 && is_written {
                                 self.send_keepalive(sent, false);
                             }
                         }
@@ -105,6 +117,7 @@ impl Connection {
                         _ => return Err(violation(format!("unexpected message of type {tag:#04X} during replication")).into()),
                     }
                 }
+                () = std::future::ready(()), if !is_written => {}
                 chunk = transmission.chunks.next() => match chunk.unwrap_or_else(|| Err(not_serving())) {
                     Ok(Chunk { bytes, through }) => {
                         (self.socket.output, sent) = (bytes, through);
