@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table};
 use crate::replication::Action;
-use crate::stop::error;
+use crate::stop::{error, unsupported};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
@@ -67,6 +67,18 @@ impl Catalog {
         if table.oid == NEW_OID && !table.is_temporary() {
             table.publishing.publications =
                 self.publications().filter(|it| it.is_for_all_tables).cloned().collect();
+        }
+        // A subscriber cannot take such a column, nor find a row without it.
+        let sends_generated = |it: &Table| {
+            it.is_published() && it.key.iter().any(|&at| it.columns[at].formula().is_some())
+        };
+        if sends_generated(table)
+            && !matches!(self.owner_of(table.oid), Some(Object::Table(old)) if sends_generated(old))
+        {
+            unsupported!(
+                "publishing \"{}\", whose primary key has a generated column,",
+                table.name
+            );
         }
         if table.is_published() && table.retention.is_some() && !table.publishing.retires_silently {
             let name = &table.name;

@@ -666,11 +666,11 @@ impl Parser<'_> {
         } else if self.at("reset (") {
             self.advance();
             self.reset_parameters().map(Some)
-        } else if self.eat("replica identity using index") {
-            self.name().map(|_| Some(AlterAction::ReplicaIdentity { is_full: true }))
         } else if self.eat("replica identity") {
-            let is_full =
-                self.expect_one_of(&[("default", false), ("full", true), ("nothing", false)])?;
+            if self.at_any("using nothing") {
+                return Err(self.unsupported("a replica identity other than DEFAULT or FULL"));
+            }
+            let is_full = self.expect_one_of(&[("default", false), ("full", true)])?;
             Ok(Some(AlterAction::ReplicaIdentity { is_full }))
         } else {
             Ok(self.tuning().then_some(AlterAction::Tune(None)))

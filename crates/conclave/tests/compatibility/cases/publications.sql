@@ -50,3 +50,8 @@ rollback
 begin isolation level repeatable read; set transaction snapshot '00000001-00000001-FFFF'
 rollback
 select pg_size_pretty('2/10'::pg_lsn - '1/0'::pg_lsn), pg_size_pretty(pg_wal_lsn_diff('0/0', '0/5000'))
+create table doubled (a int not null, g int generated always as (a * 2) stored); create unique index doubled_a on doubled (a)
+create publication of_doubled for table doubled
+refused: alter table doubled add primary key (g)
+refused: alter table doubled replica identity using index doubled_a
+refused: alter table doubled replica identity nothing
