@@ -17,6 +17,7 @@ mod protocol;
 mod queries;
 mod random;
 mod reports;
+mod routines;
 mod security;
 mod written;
 

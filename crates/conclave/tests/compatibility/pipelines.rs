@@ -16,7 +16,7 @@ const SCHEMA: &str = "
     end $$";
 
 /// Sends all at once.
-fn pipeline(peer: &mut Peer, requests: &[Vec<u8>]) -> Transcript {
+pub fn pipeline(peer: &mut Peer, requests: &[Vec<u8>]) -> Transcript {
     let mut all = peer.exchange(requests);
     (1..requests.len()).for_each(|_| all.lines.extend(peer.exchange(&[]).lines));
     // PostgreSQL describes the rows of a change only once it has made it.
