@@ -95,8 +95,13 @@ impl Work {
             strategy: Strategy::default(),
             attempt: Attempt::new(catalog, configuration),
         };
+        work.follow_level();
         work.follow_path();
         work
+    }
+
+    fn follow_level(&mut self) {
+        self.context.is_ctid_just_the_key = self.transaction.level() < conclave_types::Level::V0_5;
     }
 
     /// Makes it what [`Self::new`] would, in the same memory. Its transaction must be renewed too.
@@ -127,6 +132,7 @@ impl Work {
         *locks = TransactionLocks::default();
         (*request, *strategy, *step_bytes, *nesting, *charge, *draft) = Default::default();
         answers.clear();
+        self.follow_level();
         self.follow_path();
     }
 
@@ -428,13 +434,18 @@ impl Work {
         self.drop_comments(&old).await?;
         let catalog = self.attempt.catalog.clone();
         let uses_it = |user: &&Object| {
-            user.types().iter().any(|it| it.user().is_some_and(|it| it.oid == old.oid() + 1))
+            user.copied_types().iter().any(|it| it.user().is_some_and(|it| it.oid == old.oid() + 1))
         };
         for user in catalog.dependents(old.name()).filter(uses_it) {
             let new = catalog.object(&key).and_then(Object::own_type).expect("it has a type");
             let user = self.attempt.catalog.object(&user.key()).expect("nothing is dropped here");
             let renewed = user.retyped(new);
-            if !user.types().into_iter().zip(renewed.types()).all(|(a, b)| a.is_same_version(b)) {
+            if !user
+                .copied_types()
+                .into_iter()
+                .zip(renewed.copied_types())
+                .all(|(a, b)| a.is_same_version(b))
+            {
                 Box::pin(self.put_object(renewed)).await?;
             }
         }

@@ -195,10 +195,6 @@ fn compare(forms: impl Iterator<Item = String>) {
                         random.digits(choice)
                     }),
                 });
-            // PostgreSQL 15.18 overflows here and returns the whole text, so versions may disagree.
-            if sql.starts_with("select right(") && sql.contains(", '-2147483648'") {
-                continue;
-            }
             comparison.unless_refused(&format!("{sql} -- in {zone}"), |peer| peer.query(&sql));
         }
     }

@@ -305,7 +305,8 @@ fn regression() {
 
 /// One of each kind of what `scripts/regress.py` still counts.
 #[test]
-fn some_of_postgresqls_regression_sql_differs_as_documented() {
+#[should_panic(expected = "all of them differ")]
+fn known_issue_some_of_postgresqls_regression_sql_differs() {
     let mut comparison = Comparison::start();
     comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
     let statements = [
@@ -317,11 +318,12 @@ fn some_of_postgresqls_regression_sql_differs_as_documented() {
     ];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
-    assert_eq!(count, statements.len(), "docs/sql.md says that each differs");
+    assert_ne!(count, statements.len(), "all of them differ");
 }
 
 #[test]
-fn a_literal_time_is_read_at_other_moments_than_in_postgresql() {
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
@@ -338,7 +340,7 @@ fn a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
-    assert_eq!(count, statements.len(), "docs/sql.md says that each differs");
+    assert_ne!(count, statements.len(), "all of them differ");
 }
 
 #[test]
@@ -361,7 +363,8 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
 }
 
 #[test]
-fn some_select_lists_are_worked_out_once_less_than_in_postgresql() {
+#[should_panic(expected = "all of them differ")]
+fn known_issue_some_select_lists_are_worked_out_once_less_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "CREATE SEQUENCE alone; CREATE SEQUENCE sorted;
@@ -374,12 +377,13 @@ fn some_select_lists_are_worked_out_once_less_than_in_postgresql() {
     ];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
-    assert_eq!(count, statements.len(), "docs/sql.md says that each differs");
+    assert_ne!(count, statements.len(), "all of them differ");
 }
 
 /// One of each kind that `journal/checks/attack-on-migrations.md` lists.
 #[test]
-fn some_mistakes_get_another_error_than_in_postgresql() {
+#[should_panic(expected = "all of them differ")]
+fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "CREATE TABLE p (id int PRIMARY KEY, n int); INSERT INTO p VALUES (1, 1);
@@ -405,7 +409,7 @@ fn some_mistakes_get_another_error_than_in_postgresql() {
         comparison.statement("ROLLBACK");
     }
     let differences = std::mem::take(&mut comparison.differences);
-    assert_eq!(differences.len(), statements.len(), "docs/sql.md says that each differs");
+    assert_ne!(differences.len(), statements.len(), "all of them differ");
 }
 
 /// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.
@@ -463,6 +467,56 @@ fn a_locked_table_keeps_writers_waiting_until_the_lock_ends() {
         );
         assert!(!locker.query(end).is_error());
         assert!(!writer.query("insert into t values (1)").is_error());
+    }
+}
+
+#[test]
+fn a_query_locks_the_rows_that_postgresql_locks() {
+    let mut both = Comparison::start();
+    both.statement(
+        "create table t (k int primary key, v int); insert into t values (1, 30), (2, 20), (3, 10);
+        create table u (k int primary key); insert into u values (1); create view w as select * from t;
+        create view hidden as select v from w where k > 1",
+    );
+    let mut others = [Peer::log_in(&both.cluster, 2), both._oracle.connect()];
+    for sql in [
+        "select max(k) from (select * from t for update) q",
+        "select k from (select * from t for update) q order by k desc limit 1",
+        "select k from (select * from t order by k for update) q order by k limit 1",
+        "select * from (select * from t for share) q for update",
+        "select * from (select * from t for update) q for share",
+        "select * from w order by v limit 1 for update",
+        "select * from hidden order by v limit 1 for share",
+        "select * from w join u using (k) for update",
+        "select * from w, u where w.k = 2 and w.v = u.k for update of w",
+        "select * from w left join u using (k) where u.k is null for update of w",
+        "select * from (select * from t order by v limit 2) q join u using (k) for update",
+        "do $$ declare r t; c cursor for select * from t order by k for update skip locked;
+            begin open c; fetch c into r; close c; end $$",
+    ] {
+        both.statement("begin");
+        both.statement(sql);
+        for mode in ["update", "share"] {
+            let free = format!("select k from t order by k for {mode} skip locked");
+            let [ours, theirs] = others.each_mut().map(|it| it.query(&free));
+            both.judge(sql, ours, theirs);
+        }
+        both.statement("rollback");
+    }
+    let partly = "select from (select t.* from t join u using (k) for update of u) q for update";
+    assert!(both.ours.query(partly).is_refusal());
+}
+
+#[test]
+fn a_repeated_query_keeps_the_index_that_its_literals_match() {
+    let mut both = Comparison::start();
+    both.statement(
+        r#"create table messages (id int primary key, kind text, body jsonb, seen int default 0);
+        insert into messages values (1, 'note', '{"ref": "abc"}'), (2, 'payment', '{"ref": "5"}');
+        create unique index on messages (((body->>'ref')::int)) where kind = 'payment'"#,
+    );
+    for start in ["select id from messages", "update messages set seen = seen + 1"].repeat(10) {
+        both.statement(&format!("{start} where (body->>'ref')::int = 5 and kind = 'payment'"));
     }
 }
 

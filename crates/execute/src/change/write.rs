@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Index, Path, Table, TypedRow, require_former_values};
+use conclave_plan::catalog::{Index, Path, Table, TypedRow};
 use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_transaction::{Intent, KEY_LENGTH_MAX, Lock, LockMode, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlError, Value};
@@ -165,7 +165,7 @@ impl<'a> Executor<'a> {
     #[inline]
     fn check_row<'r>(&self, table: &Table, row: &'r [Value]) -> Flow<TypedRow<'r>> {
         if self.work.transaction.level() < conclave_types::Level::V0_4 {
-            require_former_values(row)?;
+            self.interrupts().run(|| table.require_former_row(row, &self.work.context))??;
         }
         Ok(self.interrupts().run(|| check_row(table, row, &self.work.context))??)
     }

@@ -2,7 +2,7 @@
 
 use conclave_plan::plan::Slot;
 use conclave_plan::routine::{CursorAction, Instruction, Program, Targets};
-use conclave_plan::stop::{Flow, fail};
+use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_value::Value;
 
 use super::loops::Loop;
@@ -48,6 +48,10 @@ impl Interpreter<'_, '_> {
             }
             (&CursorAction::Keep { is_of_loop, .. }, None) => {
                 let rows = activation.loops.pop().expect("it was just opened");
+                // PostgreSQL makes the change at the first fetch, if there is any.
+                if rows.is_of_change && !is_of_loop {
+                    unsupported!("opening a cursor for a statement that changes rows");
+                }
                 activation.rare().cursors.push(OpenCursor {
                     slot,
                     rows,
@@ -55,6 +59,9 @@ impl Interpreter<'_, '_> {
                     is_of_loop,
                     targets: None,
                 });
+            }
+            (CursorAction::Close, Some(place)) if activation.rare().cursors[place].is_of_loop => {
+                fail!(INVALID_CURSOR_STATE, "cannot close the cursor of a loop")
             }
             (CursorAction::Close | CursorAction::Forget, Some(place)) => {
                 drop(activation.rare().cursors.remove(place))

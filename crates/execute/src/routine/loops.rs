@@ -8,7 +8,7 @@ use conclave_plan::catalog::{Catalog, Table};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, Plan, Uses};
 use conclave_plan::protocol::Field;
-use conclave_plan::stop::{Flow, unsupported};
+use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{Context, SqlError, Value};
 
@@ -23,6 +23,8 @@ pub(crate) struct Loop {
     pub turns: Range<usize>,
     pub shape: Vec<Field>,
     pub has_turned: bool,
+    /// Its statement has changed rows.
+    pub is_of_change: bool,
     rows: RowStore,
     /// These take their place once it has outlived a transaction.
     held: Option<Arc<RowStore>>,
@@ -78,6 +80,7 @@ impl Loop {
             turns: start..usize::MAX,
             shape,
             has_turned: false,
+            is_of_change: plan.modifications().next().is_some(),
             rows,
             held: None,
             next: 0,
@@ -154,7 +157,12 @@ impl Loop {
 
     /// Works out the rest of its rows, so that it can outlive its transaction.
     pub(crate) async fn hold(&mut self, executor: &mut Executor<'_>) -> Flow<()> {
-        if let Some((_, error)) = self.failure.take() {
+        if self.is_of_change {
+            fail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot end a transaction in a loop over a statement that changes rows"
+            );
+        } else if let Some((_, error)) = self.failure.take() {
             return Err((*error).into());
         }
         if let Some(mut rest) = self.rest.take() {

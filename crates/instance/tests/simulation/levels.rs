@@ -205,6 +205,9 @@ fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrad
         let former = "CREATE TYPE side AS ENUM ('debit', 'credit');
             CREATE TABLE limits (n numeric, digest text CHECK (digest <> ''), until date DEFAULT 'infinity');
             CREATE INDEX ON limits (n) WHERE until = 'infinity';
+            CREATE TABLE rates (rate float8, is_own bool); CREATE USER bank;
+            ALTER ROLE bank SET DateStyle = 'ISO, MDY';
+            CREATE VIEW former AS SELECT pg_size_pretty(1::bigint), convert_to('a', 'UTF8');
             ALTER TABLE limits RENAME TO bounds";
         assert_eq!(ask(&mut session, former).await.error, None);
         let new = [
@@ -214,6 +217,15 @@ fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrad
             "ALTER TABLE bounds ADD most numeric DEFAULT 'inf'",
             "ALTER TABLE counts ADD CHECK (n::xid8 >= 0)",
             "ALTER TABLE bounds ADD CHECK (digest::pg_lsn > '0/0')",
+            "ALTER TABLE bounds ADD CHECK (octet_length(convert_to(digest, 'LATIN1')) < 35)",
+            "ALTER TABLE rates ALTER is_own SET DEFAULT pg_has_role(current_user, 'bank', 'member')",
+            "CREATE INDEX ON rates ((-rate::numeric))",
+            "CREATE DOMAIN finite AS numeric CHECK (VALUE < 'Infinity')",
+            "CREATE VIEW a AS SELECT count(*) FROM bounds GROUP BY ()",
+            "CREATE VIEW b AS SELECT n FROM bounds WHERE n < 'Infinity'",
+            "CREATE VIEW c AS SELECT pg_size_pretty(n) FROM bounds",
+            "ALTER ROLE bank SET client_encoding = 'LATIN1'",
+            "ALTER ROLE bank SET DateStyle = 'ISO, DMY'",
         ];
         for sql in new {
             assert_eq!(code(&ask(&mut session, sql).await), Some("55000"), "{sql}");

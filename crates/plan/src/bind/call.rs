@@ -173,6 +173,7 @@ impl Binder<'_> {
                 .map(Called::Value);
         }
         require_built_in(call, &types)?;
+        self.trace(|trace| trace.note_built_in(name, &arguments));
         match (name, &types[..]) {
             ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
@@ -184,11 +185,8 @@ impl Binder<'_> {
             let form = choose_overload(forms, &types)
                 .map_err(|why| no_routine("function", name, &types, why))?;
             let arguments = self.convert_all(arguments, forms[form])?;
-            return Ok(Called::Value(self.task(
-                Task::Builtin(Builtin::Lock(request)),
-                arguments,
-                request.result(),
-            )));
+            let task = Task::Builtin(Builtin::Lock(request));
+            return Ok(Called::Value(self.task(task, arguments, request.result())));
         }
         if let Some(function) = crate::replication::FeedFunction::named(name) {
             return self.feed_function(name, function, arguments);

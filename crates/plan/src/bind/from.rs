@@ -130,6 +130,8 @@ impl Binder<'_> {
             && locking.wait == LockWait::Wait
         {
             scan.early_lock = Some(crate::plan::RowLock::new(&scan.table, locking).mode);
+        } else if locking.is_some() && matches!(items, [FromItem::Join(_)] | [_, _, ..]) {
+            Self::lock_only_above(&mut node);
         }
         let mut locked = locking.iter().flat_map(|locking| &locking.tables);
         if let Some(name) = locked.find(|name| names.relation(name).is_none()) {
@@ -402,6 +404,7 @@ impl Binder<'_> {
         // It has no type, by which `prune` knows to drop it unless something reads it.
         let (alias, witness) = (ast::unqualified(alias).to_owned(), self.allocate(1).start);
         assignments.push((witness, Expression::constant(Value::Bool(true), Type::Void)));
+        assignments.extend(self.keys_to_lock(&query.node));
         let relation = Relation { alias, columns, witness: Some(witness), ..Relation::default() };
         Ok((query.node.projected(assignments, true), relation))
     }

@@ -10,6 +10,8 @@ use crate::stop::{error, fail, unsupported};
 
 pub(super) struct GroupingSets<'q> {
     pub keys: Vec<Expression>,
+    /// How each was written.
+    pub written: &'q [ast::Expr],
     /// Positions in `keys`. None stands for one set of them all.
     pub sets: &'q [Vec<usize>],
     pub calls: Vec<AggregateCall>,
@@ -33,10 +35,11 @@ impl Binder<'_> {
     pub(super) fn group_by_sets<'e>(
         &mut self,
         input: Node,
-        GroupingSets { keys, sets, calls, groupings }: GroupingSets,
+        GroupingSets { keys, written, sets, calls, groupings }: GroupingSets,
         names: &Names,
         after: impl Iterator<Item = &'e mut Expression>,
     ) -> Result<Node> {
+        self.trace(|trace| trace.novelty_count += 1);
         let whole = Grouping {
             input,
             keys: self.allocate(keys.len()).zip(keys).collect(),
@@ -64,6 +67,13 @@ impl Binder<'_> {
             let has = |key: &Expression| set.iter().any(|&at| whole.keys[at].1 == *key);
             if !repeated.iter().copied().all(has) {
                 unsupported!("repeating a constant that only some grouping sets have");
+            }
+            // PostgreSQL tells two keys apart by a cast that needs no work, or by their aliases.
+            let passes_for_own = |(at, (_, key)): (usize, &(Slot, Expression))| {
+                has(key) && set.iter().all(|&own| written[own] != written[at])
+            };
+            if whole.keys.iter().enumerate().any(passes_for_own) {
+                unsupported!("a key that grouping sets spell in two ways");
             }
             let value = |(slot, key): &(Slot, Expression)| match has(key) {
                 true => key.kept_in(key.as_slot().unwrap_or(*slot)),
@@ -124,6 +134,10 @@ fn restate(
         unsupported!("a correlated subquery beside grouping sets");
     } else if let Some((relation, column)) = expression.as_slot().and_then(|it| names.owner_of(it))
     {
+        let is_key = |&slot: &Slot| keys.iter().any(|(_, key)| key.as_slot() == Some(slot));
+        if !relation.key.is_empty() && relation.key.iter().all(is_key) {
+            unsupported!("a column that only follows from a key of grouping sets");
+        }
         fail!(
             GROUPING_ERROR,
             "column \"{}.{column}\" must appear in the GROUP BY clause or be used in an aggregate function",

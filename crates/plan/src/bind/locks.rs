@@ -1,12 +1,14 @@
 //! A query with `FOR UPDATE` or its kin locks its rows, and passes over those that its own transaction has changed
 //! since it began. As in PostgreSQL, that comes after its order and its values, and before its limit.
+//! The tables of a plain view or subquery in its `FROM` count as its own.
 
 use conclave_syntax::ast::{LockWait, Locking};
 use conclave_transaction::{Intent, LockMode};
-use conclave_value::Type;
+use conclave_value::{Result, Type};
 
 use super::Binder;
 use crate::plan::{Expression, Node, RowLock, Scan, Slot, Task};
+use crate::stop::unsupported;
 
 #[derive(Default)]
 pub(super) struct Locks {
@@ -43,7 +45,46 @@ impl Locks {
     }
 }
 
+/// What a query locks that has a clause of its `own`, or has `inherited` one.
+pub(super) fn combined(
+    own: Option<&Locking>,
+    inherited: Option<Locking>,
+) -> Result<Option<Locking>> {
+    let (Some(own), Some(outer)) = (own, &inherited) else { return Ok(own.cloned().or(inherited)) };
+    if !own.tables.is_empty() {
+        unsupported!("locking the rows of a query that locks only some of its tables");
+    }
+    let wait = if outer.wait == LockWait::Wait { own.wait } else { outer.wait };
+    Ok(Some(Locking { strength: own.strength.max(outer.strength), tables: Vec::new(), wait }))
+}
+
 impl Binder<'_> {
+    /// Has a view or a subquery in `FROM` show the keys of the rows that it leaves to its reader to lock.
+    pub(super) fn keys_to_lock(&mut self, node: &Node) -> Vec<(Slot, Expression)> {
+        let (mut scans, mut assignments) = (std::mem::take(&mut self.locks.scans), Vec::new());
+        for (lock, base) in &mut scans {
+            let own = node.slots();
+            if lock.columns().all(|at| own.contains(&(*base + at))) {
+                let shown = self.allocate(lock.table.width()).start;
+                for at in lock.columns() {
+                    self.references.push(*base + at);
+                    assignments.push((shown + at, Expression::slot(*base + at, Type::Void)));
+                }
+                *base = shown;
+            }
+        }
+        self.locks.scans = scans;
+        assignments
+    }
+
+    /// A join may drop a row that a scan has found, so that must not lock it.
+    pub(super) fn lock_only_above(node: &mut Node) {
+        if let Node::Scan(scan) = node {
+            scan.early_lock = None;
+        }
+        node.inputs_mut().into_iter().for_each(Self::lock_only_above);
+    }
+
     pub(super) fn lock_mark(&self) -> LockMark {
         LockMark { scans: self.locks.scans.len(), routines: self.uses.routines.len() }
     }

@@ -234,7 +234,7 @@ impl Binder<'_> {
         Ok(if all { is_member.negated() } else { is_member })
     }
 
-    /// `ctid`: a text that tells a table's row from all others.
+    /// `ctid`: a text that tells a table's row from all others, and from what it was before a change.
     pub(super) fn row_identity(&mut self, alias: Option<&str>) -> Option<Result<Expression>> {
         let mut tables =
             self.scopes.last()?.names.relations.iter().filter(|it| !it.stored_key.is_empty());
@@ -242,9 +242,12 @@ impl Binder<'_> {
             Some(alias) => self.find_relation(alias).filter(|it| !it.stored_key.is_empty()),
             None => tables.next().filter(|_| tables.next().is_none()),
         };
-        let key = relation?.stored_key.clone();
-        self.references.extend(&key);
-        let key = key.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect();
+        let (key, columns) = (&relation?.stored_key, &relation?.columns);
+        let length = Expression::constant(Value::Int(key.len() as i64), Type::Int4);
+        let slots = Vec::from_iter(key.iter().copied().chain(columns.iter().map(|it| it.slot)));
+        self.references.extend(&slots);
+        let row = slots.into_iter().map(|slot| Expression::slot(slot, Type::Void));
+        let key = [length].into_iter().chain(row).collect();
         Some(
             resolve_function("text of key", &[])
                 .map(|it| Expression::new(Operation::Function(it.function), key, Type::Text)),
@@ -301,12 +304,17 @@ impl Binder<'_> {
                 .map(|it| Expression::constant(Value::Int(it as i64), Type::Int4));
             let text = Expression::new(
                 Operation::Function(function),
-                vec![row.clone(), position, count],
+                vec![row.clone(), position.clone(), count],
                 Type::Text,
             );
+            let read =
+                self.convert(text, self.catalog.declared(declared)?, Coercion::Procedural)?;
+            let (check, declared) =
+                (resolve_function("field as defined", &[])?.function, read.declared);
+            let operands = vec![row.clone(), position, read];
             columns.push((
                 name.clone(),
-                self.convert(text, self.catalog.declared(declared)?, Coercion::Procedural)?,
+                Expression::new(Operation::Function(check), operands, declared),
             ));
         }
         Ok(Called::Rows(node, columns))

@@ -61,7 +61,11 @@ impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
         self.count_relation()?;
         let (is_loop, inherited) = (take(&mut self.is_loop), self.locks.inherited.take());
-        let locking = query.locking.as_ref().or(inherited.as_ref());
+        let is_locked_by_reader = inherited.is_some()
+            && (query.locking.is_none() && query.with.is_none() && query.order_by.is_empty())
+            && (query.limit.is_none() && query.offset.is_none());
+        let locking = super::locks::combined(query.locking.as_ref(), inherited)?;
+        let locking = locking.as_ref();
         let bind = |binder: &mut Self| {
             let mark = binder.lock_mark();
             let selection = match &query.body {
@@ -76,7 +80,9 @@ impl Binder<'_> {
                     binder.over_columns(node, columns, query)?
                 }
             };
-            binder.arrange(selection, query, mark)
+            let is_plain =
+                is_locked_by_reader && !selection.outputs.iter().any(Expression::is_volatile);
+            binder.arrange(selection, query, if is_plain { binder.lock_mark() } else { mark })
         };
         let ((Query { node, outputs }, names), correlated) =
             self.with(query.with.as_ref(), query.limit.is_some(), bind)?;
@@ -126,6 +132,7 @@ impl Binder<'_> {
                 true => {
                     let sets = GroupingSets {
                         keys,
+                        written: &select.group_by,
                         sets: &select.grouping_sets,
                         calls: scope.aggregates,
                         groupings: scope.groupings,

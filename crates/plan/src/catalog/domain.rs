@@ -30,8 +30,9 @@ impl Domain {
         DeclaredType { base: self.over.base, modifier: Some(Modifier::Domain(self.oid + 1)) }
     }
 
-    pub fn formula(&self, text: &str, context: &Context) -> Result<Formula> {
-        let column = Column {
+    /// What its checks call `VALUE`.
+    pub(super) fn column(&self) -> Column {
+        Column {
             oid: NEW_OID,
             name: Self::VALUE.to_owned(),
             declared: self.over.without_domain(),
@@ -39,9 +40,12 @@ impl Domain {
             default: None,
             missing: Value::Null,
             is_dropped: false,
-        };
+        }
+    }
+
+    pub fn formula(&self, text: &str, context: &Context) -> Result<Formula> {
         let columns = vec![(Self::VALUE.to_owned(), 0)];
-        let (bound, _) = bind_formula(&[column], text, &columns, true, context)?;
+        let (bound, _) = bind_formula(&[self.column()], text, &columns, true, context)?;
         Ok(Formula { text: text.to_owned(), columns, bound })
     }
 

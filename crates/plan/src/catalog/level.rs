@@ -1,10 +1,11 @@
 //! Keeps out of the database what the previous release could not load, for as long as that may still run.
 
 use conclave_types::Level;
-use conclave_value::{Result, Type, Value};
+use conclave_value::{Context, Result, Type, Value};
 
-use super::{Formula, Object};
-use crate::plan::Expression;
+use super::{Catalog, ColumnDefault, Formula, Object, Table};
+use crate::bind::{Trace, trace_condition, trace_default, trace_formula, trace_view};
+use crate::plan::{Expression, Operation};
 use crate::stop::error;
 
 /// What stored text can have before a parenthesis only since release 0.4,
@@ -54,34 +55,51 @@ fn found_in(text: &str, words: &'static str, next: &str) -> Vec<&'static str> {
     found
 }
 
-impl Formula {
-    /// Dates and floats could always be infinite. A numeric may have been folded away.
-    fn may_have_infinite_numeric(&self) -> bool {
-        use Type::*;
-        let is_new = |it: &Expression| {
-            it.as_constant()
-                .is_some_and(|it| require_former_values(std::slice::from_ref(it)).is_err())
-        };
-        let is_former = |it: &Expression| {
-            it.as_constant().is_some()
-                && matches!(it.base(), Date | Timestamp | TimestampTz | Float4 | Float8 | Text)
-        };
-        self.bound.any(&is_new)
-            || !(found_in(&self.text, "inf infinity", "'").is_empty() || self.bound.any(&is_former))
+impl Table {
+    /// [`require_former_values`] for a row, and for the keys that are computed from it.
+    #[cold]
+    pub fn require_former_row(&self, row: &[Value], context: &Context) -> Result<()> {
+        let parts = self.indexes.iter().flat_map(|it| &it.expressions);
+        let parts = parts.filter(|it| it.may_make_infinite_numeric());
+        require_former_values(row)?;
+        require_former_values(&Vec::from_iter(parts.flat_map(|it| it.bound.evaluate(row, context))))
     }
+}
+
+impl Formula {
+    fn may_make_infinite_numeric(&self) -> bool {
+        let element = |it: &Expression| it.base().element().unwrap_or(it.base());
+        self.bound.any(&|it| {
+            matches!(it.operation, Operation::Cast(_))
+                && element(it) == Type::Numeric
+                && (matches!(element(&it.operands[0]), Type::Float4 | Type::Float8)
+                    || element(&it.operands[0]).is_string())
+        })
+    }
+}
+
+/// Whether release 0.3 would fail every login that has this among its stored settings.
+fn is_new_setting((name, value): &(String, String)) -> bool {
+    let former: &[&str] = match name.as_str() {
+        "datestyle" => &["iso", "iso,mdy", "iso,us", "mdy"],
+        "client_encoding" => &["utf8", "unicode", "sqlascii"],
+        _ => return false,
+    };
+    !former.contains(&&*value.to_ascii_lowercase().replace([' ', '-', '_', '\''], ""))
 }
 
 impl Object {
     /// Whether it has more of anything new than the definition that it replaces.
-    pub(super) fn needs_release_0_4(&self, replaced: Option<&Self>) -> bool {
-        let (now, before) = (self.novelties(), replaced.map(Self::novelties).unwrap_or_default());
+    pub(super) fn needs_release_0_4(&self, catalog: &Catalog) -> bool {
+        let before = catalog.object(&self.key()).map(|it| it.novelties(catalog));
+        let (now, before) = (self.novelties(catalog), before.unwrap_or_default());
         let count = |all: &[&str], one| all.iter().filter(|it| **it == one).count();
         now.iter().any(|&it| count(&now, it) > count(&before, it))
     }
 
     /// Names each use of what release 0.3 lacks. A function of the user's may pass for one.
-    fn novelties(&self) -> Vec<&'static str> {
-        let (mut all, mut formulas) = (Vec::new(), Vec::new());
+    fn novelties(&self, catalog: &Catalog) -> Vec<&'static str> {
+        let mut all = Vec::new();
         match self {
             Self::Table(table) => {
                 for &at in table.paths().flat_map(|it| table.columns_of(it)) {
@@ -92,26 +110,70 @@ impl Object {
                     let is_new =
                         require_former_values(std::slice::from_ref(&column.missing)).is_err();
                     all.extend(is_new.then_some("infinity"));
-                    formulas.extend(column.formula());
                 }
                 all.extend(table.has_row_security.then_some("row security"));
-                formulas.extend(table.checks.iter().map(|it| &it.condition));
-                formulas.extend(
-                    table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate)),
+                // The rows that it is built from are not looked at.
+                let parts = table.indexes.iter().flat_map(|it| &it.expressions);
+                all.extend(
+                    parts.filter(|it| it.may_make_infinite_numeric()).map(|_| "computed key"),
                 );
             }
-            Self::Domain(domain) => formulas.extend(domain.checks.iter().map(|it| &it.condition)),
             Self::Routine(it) if it.aggregate.is_some() || it.is_polymorphic() => {
                 all.push("routine")
             }
+            Self::Defaults(it) => {
+                all.extend(it.settings.iter().filter(|it| is_new_setting(it)).map(|_| "setting"))
+            }
             _ => {}
         }
-        all.extend(
-            formulas.into_iter().filter(|it| it.may_have_infinite_numeric()).map(|_| "infinity"),
-        );
+        for Trace { novelty_count, literals, .. } in self.traces(catalog).into_iter().flatten() {
+            all.extend(std::iter::repeat_n("form", novelty_count));
+            for it in literals {
+                let value = Value::from_text(it.base, &it.text, &Context::default());
+                all.extend(require_former_values(&Vec::from_iter(value)).err().map(|_| "infinity"));
+            }
+        }
         for text in self.clone().texts_mut() {
             all.extend(found_in(text, NEW_CALLS, "("));
             all.extend(found_in(text, NEW_NAMES, ""));
+        }
+        all
+    }
+
+    /// One for each text that it stores.
+    fn traces(&self, catalog: &Catalog) -> Vec<Result<Trace>> {
+        let mut all = Vec::new();
+        match self {
+            Self::Table(table) => {
+                for column in &table.columns {
+                    if let Some(ColumnDefault::Text(text)) = &column.default {
+                        all.push(trace_default(catalog, text, column.declared.base));
+                    }
+                }
+                let parts =
+                    table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+                let generated = table.columns.iter().filter_map(|it| it.formula());
+                let formulas =
+                    table.checks.iter().map(|it| &it.condition).chain(parts).chain(generated);
+                all.extend(formulas.map(|it| trace_formula(&table.columns, it)));
+                let conditions = table.triggers.iter().flat_map(|it| &it.condition);
+                all.extend(conditions.map(|it| trace_condition(catalog, table, it)));
+            }
+            Self::View(view) => all.push(trace_view(catalog, view)),
+            Self::Domain(domain) => {
+                all.extend(
+                    domain.default.iter().map(|it| trace_default(catalog, it, domain.over.base)),
+                );
+                all.extend(
+                    domain.checks.iter().map(|it| trace_formula(&[domain.column()], &it.condition)),
+                );
+            }
+            Self::Routine(routine) => {
+                for it in &routine.parameters {
+                    all.extend(it.default.iter().map(|text| trace_default(catalog, text, it.base)));
+                }
+            }
+            _ => {}
         }
         all
     }

@@ -161,7 +161,9 @@ impl Object {
             Self::Table(table) => table.live_columns().map(|(_, it)| it.declared).collect(),
             Self::View(view) => view.columns.iter().map(|it| it.declared).collect(),
             Self::Routine(it) => {
-                it.declared_parameters().map(|it| it.1).chain(it.result_declarations()).collect()
+                let state = it.aggregate.iter().map(|it| it.state.into());
+                let parameters = it.declared_parameters().map(|it| it.1);
+                parameters.chain(it.result_declarations()).chain(state).collect()
             }
             Self::Type(base) => base.fields().into_iter().flatten().map(|it| it.1).collect(),
             Self::Domain(domain) => vec![domain.over],
@@ -171,6 +173,14 @@ impl Object {
 
     pub fn types(&self) -> Vec<Type> {
         self.declarations().into_iter().map(|it| it.base).collect()
+    }
+
+    /// All of which it has a copy. A check may go on reading its literals by that of a dropped column.
+    pub fn copied_types(&self) -> Vec<Type> {
+        match self {
+            Self::Table(table) => table.columns.iter().map(|it| it.declared.base).collect(),
+            _ => self.types(),
+        }
     }
 
     /// The type that has its name.
@@ -206,7 +216,8 @@ impl Object {
             }
             Self::Domain(domain) => renew(&mut Arc::make_mut(domain).over.base),
             Self::Routine(routine) => {
-                let Routine { parameters, returns, .. } = Arc::make_mut(routine);
+                let Routine { parameters, returns, aggregate, .. } = Arc::make_mut(routine);
+                aggregate.iter_mut().for_each(|it| renew(&mut it.state));
                 parameters.iter_mut().map(|it| &mut it.base).chain(returns).for_each(renew);
             }
             Self::Type(base) if let (Some(user), Some(fields)) = (base.user(), base.fields()) => {

@@ -291,7 +291,7 @@ pub async fn write_change(
     catalog.admit(&edit)?;
     if let Edit::Put(object) = &edit
         && transaction.level() < Level::V0_4
-        && object.needs_release_0_4(catalog.object(&object.key()))
+        && object.needs_release_0_4(catalog)
     {
         super::require_finalized(
             transaction.level(),

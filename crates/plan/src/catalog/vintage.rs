@@ -30,7 +30,7 @@ pub(crate) enum Seniority {
 }
 
 /// The level that brought the built-in function for this call, unless all have had it.
-fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
+pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
     const AT_4: &str = "digest has_column_privilege hashint4 hashint8 hashtext hashtextextended hmac \
         pg_get_publication_tables pg_get_replica_identity_index pg_last_wal_receive_lsn pg_last_wal_replay_lsn \
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
@@ -89,7 +89,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [400, 101, 25],
+            [401, 101, 25],
             "`added_at` must have each new function and each new form"
         );
     }

@@ -239,9 +239,11 @@ impl Planner<'_> {
         let restate_key = |key: &SortKey| {
             Some(SortKey { expression: restate(&key.expression, assignments)?, ..*key })
         };
+        // As in PostgreSQL, an order above a query that locks has it lock all its rows.
+        let must_sort = assignments.iter().any(|it| it.1.as_row_lock().is_some());
         match order.keys.iter().map(restate_key).collect::<Option<Vec<_>>>() {
-            Some(keys) => self.place(input, below, Order { keys: &keys, ..order }),
-            None => (self.place(input, below, Order::default()).0, false),
+            Some(keys) if !must_sort => self.place(input, below, Order { keys: &keys, ..order }),
+            _ => (self.place(input, below, Order::default()).0, false),
         }
     }
 
@@ -335,7 +337,7 @@ fn extremes(grouping: &Grouping, input: &Node) -> Option<Node> {
     const CALLS_MAX: usize = 8;
     let rows = || grouping.calls.iter().map(|call| extreme(call, input)).collect::<Option<_>>();
     match &grouping.calls[..] {
-        _ if !grouping.keys.is_empty() => None,
+        _ if !grouping.keys.is_empty() || input.any_scan(&|scan| scan.is_locked) => None,
         [call] => extreme(call, input),
         calls if (2..=CALLS_MAX).contains(&calls.len()) && input.is_repeatable() => {
             rows().map(Node::Append)

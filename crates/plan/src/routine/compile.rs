@@ -464,7 +464,8 @@ impl Compiler<'_> {
     fn needs_locks_of_cursor(Plan { uses, body, .. }: &Plan) -> bool {
         matches!(body, plan::Body::Query(_))
             && uses.locks_rows
-            && (uses.minds_order()
+            && (uses.scans
+                || uses.minds_order()
                 || uses.reads_session
                 || uses.reads_clock
                 || !uses.routines.is_empty())

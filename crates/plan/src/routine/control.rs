@@ -6,7 +6,7 @@ use conclave_value::{Coercion, Result, SqlError, SqlState, Type, Value, fuel};
 
 use super::compile::{Compiler, as_next_row, checked, or_fail};
 use super::variables::{Kind, Scalar};
-use super::{DynamicMode, Instruction, Protection, Raise, Targets};
+use super::{CursorAction, DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::plan::effort::BINDING_FUEL;
 use crate::plan::{Expression, Operation, Slot};
 use crate::protocol::Field;
@@ -33,6 +33,8 @@ pub(super) struct Enclosure {
     /// It is a loop that sets `FOUND` when it is left, by whatever way.
     sets_found: bool,
     has_handlers: bool,
+    /// That which the loop has opened, and must close.
+    pub cursor: Option<Slot>,
     exits: Vec<usize>,
     continues: Vec<usize>,
 }
@@ -252,6 +254,10 @@ impl Compiler<'_> {
         let meant = self.enclosures.iter().rposition(is_meant).expect("the parser checks labels");
         if self.enclosures[meant + 1..].iter().any(|inner| inner.sets_found) {
             self.set(self.found(), Value::Bool(true));
+        }
+        for cursor in Vec::from_iter(self.enclosures[meant + 1..].iter().filter_map(|it| it.cursor))
+        {
+            self.act_on(cursor, CursorAction::Forget);
         }
         let jump = self.push(Instruction::Jump(LATER));
         self.land(skip);

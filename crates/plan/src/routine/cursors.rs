@@ -70,7 +70,7 @@ impl Destination {
 }
 
 impl Compiler<'_> {
-    fn act_on(&mut self, slot: Slot, action: CursorAction) {
+    pub(super) fn act_on(&mut self, slot: Slot, action: CursorAction) {
         self.push(Instruction::Cursor(slot, action.into()));
     }
 
@@ -222,7 +222,9 @@ impl Compiler<'_> {
         source: &CursorSource,
         body: &[Step],
     ) {
-        let slot = self.allocate_cursor();
+        let bound =
+            if let CursorSource::Bound(name, _) = source { self.cursor(name) } else { None };
+        let slot = bound.map_or_else(|| self.allocate_cursor(), |it| it.slot);
         let [found, has_turned] = [(); 2].map(|()| self.variables.allocate(Type::Bool));
         self.open(slot, source, true);
         if let (CursorSource::Bound(..), [only]) = (source, targets) {
@@ -242,7 +244,10 @@ impl Compiler<'_> {
             has_turned,
             label,
             Ok(Instruction::JumpUnless(found.value(), LATER)),
-            |this| this.steps(body),
+            |this| {
+                this.enclosures.last_mut().expect("it was opened").cursor = Some(slot);
+                this.steps(body)
+            },
             Some(fetch(false)),
         );
         self.act_on(slot, CursorAction::Forget);

@@ -430,6 +430,8 @@ impl Chain {
         if !is_on_trial && used.control().is_none() {
             let plan = Interrupts::Nothing.run(|| used.prepared.plain_plan(catalog)).ok()??;
             let may_go = plan.is_forwardable()
+                // A simple query's literals have been lifted, and the hub could not put them back.
+                && (used.sent == Sent::AsPortal || !plan.uses.needs_literals)
                 && !((has_role || engine.role().is_some()) && plan.is_unpaid())
                 && (engine.role().is_none() || statement.is_paid())
                 && plan.fields.as_ref().is_none_or(|fields| used.formats.fits(fields.len()));

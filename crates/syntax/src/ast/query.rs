@@ -101,7 +101,7 @@ pub struct Locking {
     pub wait: LockWait,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockStrength {
     KeyShare,
     Share,

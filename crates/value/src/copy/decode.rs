@@ -23,6 +23,8 @@ pub struct CopyDecoder {
     line_number: u64,
     /// The byte that ends lines, once the first has shown it.
     newline: Option<u8>,
+    /// Likewise, whether a carriage return comes before that.
+    has_returns: Option<bool>,
     encoding: Encoding,
     awaits_header: bool,
     input_ended: bool,
@@ -62,6 +64,7 @@ impl CopyDecoder {
             columns: columns.into_iter().map(column).collect(),
             encoding: options.encoding_in(context)?,
             newline: None,
+            has_returns: None,
             awaits_header: options.header || options.format == CopyFormat::Binary,
             options,
             table: table.into(),
@@ -164,7 +167,7 @@ impl CopyDecoder {
 
     fn next_line(&mut self) -> Result<Option<Range<usize>>> {
         let start = self.start;
-        let (mut end, next) = match self.find_newline() {
+        let (end, next) = match self.find_newline() {
             Some(offset) => (start + offset, start + offset + 1),
             None if self.input_ended && start < self.buffer.len() => {
                 (self.buffer.len(), self.buffer.len())
@@ -176,8 +179,16 @@ impl CopyDecoder {
         if self.quoted {
             return Err(malformed("unterminated CSV quoted field"));
         }
-        end -= usize::from(self.buffer[start..end].ends_with(b"\r"));
-        Ok(Some(start..end))
+        let is_escaped = |line: &[u8]| {
+            self.options.format != CopyFormat::Csv
+                && line.iter().rev().take_while(|&&it| it == b'\\').count() % 2 == 1
+        };
+        let has_return =
+            self.buffer[start..end].strip_suffix(b"\r").is_some_and(|it| !is_escaped(it));
+        if end < next && *self.has_returns.get_or_insert(has_return) != has_return {
+            return Err(malformed("this line does not end as the first does"));
+        }
+        Ok(Some(start..end - usize::from(has_return)))
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -375,5 +386,30 @@ fn unquote(line: &[u8], options: &CopyOptions, field: &mut Vec<u8>) -> Result<us
             [byte, ..] => field.push(byte),
         }
         offset += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_carriage_return_is_dropped_only_from_the_end_of_every_line() {
+        let read = |data: &[u8]| -> Result<Vec<String>> {
+            let (context, columns) = (Context::default(), vec![("a".into(), Type::Text.into())]);
+            let options = CopyOptions::default_for(CopyFormat::Text);
+            let mut decoder = CopyDecoder::new(options, "t", columns, &context)?;
+            let (mut row, mut all) = (Vec::new(), Vec::new());
+            decoder.push(data).map(|()| decoder.finish())?;
+            while decoder.next_row(&mut row, &context)? {
+                all.push(row[0].to_text(&context));
+            }
+            Ok(all)
+        };
+        assert_eq!(read(b"a\r\nb\r\nc").unwrap(), ["a", "b", "c"]);
+        assert_eq!(read(b"a\nb\\\r\n").unwrap(), ["a", "b\r"]);
+        for mixed in [b"a\nb\r\n", b"a\r\nb\n"] {
+            assert_eq!(read(mixed).unwrap_err().state, SqlState::BAD_COPY_FILE_FORMAT);
+        }
     }
 }

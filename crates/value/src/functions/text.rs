@@ -28,7 +28,7 @@ static TEXT: &[Function] = overloads! {
     "substring" | "substr"(text: Text, from: Int4) -> Text = characters(text, span(from, None)?);
     "substring" | "substr"(text: Text, from: Int4, count: Int4) -> Text = characters(text, span(from, Some(count))?);
     "left"(text: Text, count: Int4) -> Text = characters(text, 0..split_point(text, count));
-    "right"(text: Text, count: Int4) -> Text = characters(text, right_start(text, count)..usize::MAX);
+    "right"(text: Text, count: Int4) -> Text = characters(text, right_start(text, count)?..usize::MAX);
     "position" | "strpos"(text: Text, sought: Text) -> Int4 = text.find(sought).map_or(0, |offset| text[..offset].chars().count() + 1);
     "overlay"(text: Text, new: Text, from: Int4) -> Text = overlay(text, new, from, new.chars().count() as i64)?;
     "overlay"(text: Text, new: Text, from: Int4, count: Int4) -> Text = overlay(text, new, from, count)?;
@@ -124,14 +124,35 @@ static OTHERS: &[Function] = &[
                 .map_or(Value::Null, |it| Value::text(it.to_text(context)))),
         }
     }),
-    Function::variadic(&["text of key"], &[], Type::Text, |values, _| {
-        let mut key = Vec::new();
-        values.iter().for_each(|value| crate::key::encode(value, &mut key));
-        if values.iter().any(Value::is_null) {
-            Ok(Value::Null)
-        } else {
-            kind::Text::pack(hex(&key))
+    // Fails unless a record's field has come through its text unchanged.
+    Function::variadic(&["field as defined"], &[], Type::Text, |values, context| {
+        let [row, Value::Int(position), read] = values else { return Ok(Value::Null) };
+        let is_same = |it: &Value| {
+            std::mem::discriminant(it) == std::mem::discriminant(read)
+                && it.to_text(context) == read.to_text(context)
+        };
+        match row.items().and_then(|it| it.get(*position as usize)) {
+            Some(field) if !field.is_null() && !is_same(field) => Err(SqlError::new(
+                SqlState::DATATYPE_MISMATCH,
+                "a field of the record has another type than was defined",
+            )),
+            _ => Ok(read.clone()),
         }
+    }),
+    // It is given the key's length, the key, and the whole row.
+    Function::variadic(&["text of key"], &[], Type::Text, |values, context| {
+        let [Value::Int(length), values @ ..] = values else { return Err(super::mismatch()) };
+        let ((key, row), mut bytes) = (values.split_at(*length as usize), Vec::new());
+        if key.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        key.iter().for_each(|value| crate::key::encode(value, &mut bytes));
+        let mut text = hex(&bytes);
+        if !context.is_ctid_just_the_key {
+            row.iter().for_each(|value| crate::row::encode(value, &mut bytes));
+            text += &hex(&md5::Md5::digest(&bytes)[..8]);
+        }
+        kind::Text::pack(text)
     }),
     Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),
     Function::missing(&["btrim", "ltrim", "rtrim"], &[Type::Bytea, Type::Bytea]),
@@ -219,8 +240,12 @@ fn split_point(text: &str, count: i64) -> usize {
     }
 }
 
-fn right_start(text: &str, count: i64) -> usize {
-    if count == 0 { usize::MAX } else { split_point(text, -count) }
+fn right_start(text: &str, count: i64) -> Result<usize> {
+    // PostgreSQL 15.18 overflows here, and gives the whole text where its manual says none.
+    if count == i64::from(i32::MIN) {
+        return Err(SqlError::unsupported(format_args!("a count of {count} in right()")));
+    }
+    Ok(if count == 0 { usize::MAX } else { split_point(text, -count) })
 }
 
 fn overlay(text: &str, new: &str, from: i64, count: i64) -> Result<String> {
@@ -359,16 +384,5 @@ fn decode(text: &str, format: &str) -> Result<crate::Blob> {
             Err(_) => Err(SqlError::invalid_parameter("invalid base64 sequence")),
         },
         _ => Err(unknown_encoding(format)),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// No comparison can judge this: PostgreSQL 15.18 overflows here, and gives the whole text.
-    #[test]
-    fn the_most_negative_count_leaves_nothing_on_the_right() {
-        assert_eq!(characters("abc", right_start("abc", i32::MIN.into())..usize::MAX), "");
     }
 }

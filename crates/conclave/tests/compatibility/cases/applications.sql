@@ -123,3 +123,17 @@ LISTEN jobs; NOTIFY other, 'x'; UNLISTEN *
 SELECT pg_notify('', 'x')
 SELECT pg_notify('other', repeat('x', 8000))
 SELECT pg_notify('other', NULL)
+-- A ctid no longer finds a row that has changed.
+CREATE TABLE tills (id int PRIMARY KEY, cash int); INSERT INTO tills VALUES (1, 10), (2, 20)
+WITH seen AS (SELECT ctid AS place FROM tills WHERE id = 1) SELECT count(*) FROM tills, seen WHERE ctid = place
+CREATE TABLE seen AS SELECT ctid::text AS place FROM tills; UPDATE tills SET cash = 11 WHERE id = 1
+UPDATE tills SET cash = 0 WHERE ctid::text IN (SELECT place FROM seen) RETURNING id
+refused: SELECT cash, grouping(cash) FROM tills GROUP BY ROLLUP (cash::bigint, cash)
+refused: SELECT cash AS x, cash AS y FROM tills GROUP BY GROUPING SETS (x, y)
+refused: SELECT id, cash FROM tills GROUP BY id, ROLLUP (cash > 0)
+SELECT id, cash, count(*) FROM tills GROUP BY GROUPING SETS ((id, cash), (cash), ()) ORDER BY 1, 2
+CREATE FUNCTION loose() RETURNS record LANGUAGE plpgsql AS $$ BEGIN RETURN (1.25::numeric, timestamp '2020-01-01 12:00'); END $$
+SELECT * FROM loose() AS (amount numeric, at timestamp)
+SELECT * FROM loose() AS (amount numeric, at date)
+SELECT * FROM loose() AS (amount float8, at timestamp)
+refused: SELECT right('abc', -2147483648)

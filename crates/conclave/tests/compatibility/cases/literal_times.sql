@@ -40,3 +40,8 @@ create function days() returns setof timestamptz language sql as $$select '2020-
 refused: select * from days()
 refused: do $$begin insert into log select '2020-01-01' from generate_series(1, 2) g where travel() <= g; end$$
 do $$begin execute 'insert into log select ''2020-01-01'' from generate_series(1, 2) g where travel() <= g'; end$$; reset timezone; table log
+-- A routine's date is not read again in another order.
+create function due_date() returns date language plpgsql as $$ begin return '01/02/2020'::date; end $$
+select due_date()
+set datestyle = 'ISO, DMY'
+refused: select due_date()

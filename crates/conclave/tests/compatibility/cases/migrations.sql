@@ -127,3 +127,13 @@ create table blanks (a text default null, b varchar(4) default null, c char(3) d
 alter table blanks alter s set default null
 select attname, atthasdef, pg_get_expr(adbin, adrelid) from pg_attribute left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum) where attrelid = 'blanks'::regclass and attnum > 0 order by attnum
 select column_name, column_default::text from information_schema.columns where table_name = 'blanks' order by ordinal_position
+
+-- Every copy of a type follows its changes.
+create type running as (unused int, amount int, fee int); create type verdict as enum ('paid')
+create function run_on(s running, v int) returns running language plpgsql as $$ begin s.amount := coalesce(s.amount, 0) + v; s.fee := coalesce(s.fee, 0) + 1; return s; end $$
+create aggregate run_up(int) (sfunc = run_on, stype = running)
+alter type running drop attribute unused
+select (run_up(100 * g)).amount from generate_series(1, 3) g
+create table judged (old verdict, new text check (new::verdict is not null)); alter table judged drop old
+alter type verdict add value 'returned'
+insert into judged values ('returned')

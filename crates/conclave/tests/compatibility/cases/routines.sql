@@ -146,8 +146,9 @@ do $$ declare r record; begin for r in select n from returned order by id for up
 create table keyless as select * from returned
 do $$ declare r record; begin for r in select k.* from returned join keyless k using (id) order by id for update loop raise notice 'said %', r.n; delete from keyless where id = r.id; end loop; end $$
 select * from returned
-refused: do $$ declare r record; begin for r in select n from returned for update loop update returned set n = n + 1; end loop; end $$
-refused: do $$ declare r record; begin for r in select n from returned order by n for share loop delete from returned; end loop; end $$
+do $$ declare r record; begin for r in select n from returned for update loop update returned set n = n + 1; end loop; end $$
+select n from returned order by n
+do $$ declare r record; begin for r in select n from returned order by n for share loop delete from returned; raise notice 'said %', r; end loop; end $$
 
 -- A handler does not hide a refusal.
 refused: do $$ begin execute 'select ''1''::money'; exception when others then null; end $$
