@@ -10,4 +10,4 @@
 
 **Test.** `written::a_query_locks_the_rows_that_postgresql_locks`.
 
-**Cost.** Such a loop runs its query in batches. A cursor over a list of whole keys still locks them all at once.
+**Cost.** Such a loop runs its query in batches.

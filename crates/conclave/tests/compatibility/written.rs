@@ -380,6 +380,22 @@ fn known_issue_some_select_lists_are_worked_out_once_less_than_in_postgresql() {
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_a_cast_that_did_nothing_outlasts_a_change_of_type() {
+    compare(
+        "create table t (n numeric check (n::numeric / 2::numeric > 0), m int check (m::int < 2))
+        alter table t alter n type int, alter m type numeric
+        insert into t values (1, 1.5)",
+    );
+}
+
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_a_call_is_accepted_that_postgresql_finds_ambiguous() {
+    compare("select trunc('1')");
+}
+
 /// One of each kind that `journal/checks/attack-on-migrations.md` lists.
 #[test]
 #[should_panic(expected = "all of them differ")]
@@ -492,6 +508,8 @@ fn a_query_locks_the_rows_that_postgresql_locks() {
         "select * from w left join u using (k) where u.k is null for update of w",
         "select * from (select * from t order by v limit 2) q join u using (k) for update",
         "do $$ declare r t; c cursor for select * from t order by k for update skip locked;
+            begin open c; fetch c into r; close c; end $$",
+        "do $$ declare r t; c cursor for select * from t where k in (1, 2) order by k for update;
             begin open c; fetch c into r; close c; end $$",
     ] {
         both.statement("begin");

@@ -79,7 +79,7 @@ impl Reach<'_, '_> {
         };
         (uses.minds_order() || reads_clock() || self.may_be_reconfigured(uses, routine)
             // Others could, by the rows that are locked and never reached.
-            || (uses.locks_rows && uses.scans)
+            || plan.locks_a_range()
             || (calls_volatile() && self.may_reach(self.executor.catalog(), &uses.routines, &is_sensitive)))
             // Otherwise its locks could not tell which rows the loop has changed.
             && (uses.skips_changed || !uses.locks_rows)

@@ -14,6 +14,8 @@ pub(super) struct OpenCursor {
     pub rows: Loop,
     pub opened_at: usize,
     pub is_of_loop: bool,
+    /// A fetch has ended in an error, so the rest of its rows are lost.
+    has_failed: bool,
     /// Those of the last fetch, with its position and the count of the catalog's changes.
     targets: Option<((usize, u32), Targets)>,
 }
@@ -57,6 +59,7 @@ impl Interpreter<'_, '_> {
                     rows,
                     opened_at: position,
                     is_of_loop,
+                    has_failed: false,
                     targets: None,
                 });
             }
@@ -69,7 +72,14 @@ impl Interpreter<'_, '_> {
             (CursorAction::Forget, None) => {}
             (_, None) => fail!(INVALID_CURSOR_NAME, "the cursor does not exist"),
             (CursorAction::Fetch { into, found, clears }, Some(place)) => {
-                let OpenCursor { rows, targets, .. } = &mut activation.rare().cursors[place];
+                let OpenCursor { rows, targets, has_failed, .. } =
+                    &mut activation.rare().cursors[place];
+                if *has_failed {
+                    fail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the cursor cannot go on after an error"
+                    );
+                }
                 let occasion = (position, executor.work.attempt.catalog_changes);
                 let (_, targets) = match targets {
                     Some(last) if last.0 == occasion => last,
@@ -81,7 +91,7 @@ impl Interpreter<'_, '_> {
                     )),
                 };
                 let width = rows.shape.len();
-                let row = rows.next_row(executor).await?;
+                let row = rows.next_row(executor).await.inspect_err(|_| *has_failed = true)?;
                 match row {
                     Some(row) => store(executor, targets, row, frame)?,
                     None if *clears => store(executor, targets, &vec![Value::Null; width], frame)?,

@@ -455,7 +455,12 @@ impl Interpreter<'_, '_> {
         let start = self.activation.position;
         let is_lazy = self.activation.may_pause;
         let is_stepwise = is_lazy || super::cursors::is_stepwise(program, start);
-        if (returned.is_none() || is_lazy) && self.executor.reach().loop_could_tell(plan, program) {
+        let locks_stepwise = is_stepwise
+            && plan.uses.skips_changed
+            && matches!((&plan.body, &plan.preludes[..]), (Body::Query(_), []));
+        if (returned.is_none() || is_lazy)
+            && (locks_stepwise || self.executor.reach().loop_could_tell(plan, program))
+        {
             let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_stepwise)?;
             self.activation.loops.push(cursor);
             self.activation.pauses = is_lazy;

@@ -238,6 +238,17 @@ fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrad
 }
 
 #[test]
+#[should_panic(expected = "it was stored")]
+fn known_issue_a_body_that_the_old_release_cannot_run_is_refused_before_the_upgrade_is_final() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = OLD).await;
+        let sql = "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT hashint4(1)'";
+        let reply = ask(&mut connect(&cluster, 1).await.unwrap(), sql).await;
+        assert_eq!(code(&reply), Some("55000"), "it was stored");
+    });
+}
+
+#[test]
 fn golden_bytes_of_a_group_in_a_report() {
     let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";
     for (end, ranges, restraint) in [

@@ -415,6 +415,7 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<(Node, Relation)> {
+        let start = self.start();
         let called = self.within(Scope::default(), "functions in FROM", |b| {
             match alias.filter(|it| !it.types.is_empty()) {
                 Some(alias) => b.rows_as_defined(call, alias),
@@ -465,7 +466,8 @@ impl Binder<'_> {
             _ => unsupported!("WITH ORDINALITY for {}", call.name),
         }
         let (names, outputs) = columns.into_iter().unzip();
-        let (node, mut relation) = self.derived(Query { node, outputs }, names, &call.name)?;
+        let query = self.called_once(Query { node, outputs }, start)?;
+        let (node, mut relation) = self.derived(query, names, &call.name)?;
         if let Some(fields) = declared.filter(|_| !with_ordinality) {
             relation.fields = fields.iter().map(|it| it.0.to_string()).collect();
         }

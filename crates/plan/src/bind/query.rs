@@ -81,7 +81,7 @@ impl Binder<'_> {
                 }
             };
             let is_plain =
-                is_locked_by_reader && !selection.outputs.iter().any(Expression::is_volatile);
+                is_locked_by_reader && selection.outputs.iter().all(Expression::is_steady);
             binder.arrange(selection, query, if is_plain { binder.lock_mark() } else { mark })
         };
         let ((Query { node, outputs }, names), correlated) =
@@ -463,7 +463,7 @@ impl Binder<'_> {
         node = self.with_rows_locked(node, mark);
         // The rows that are skipped have their effects too.
         if query.offset.is_some() {
-            node = node.projected(self.take_outputs(&mut outputs, Expression::is_volatile), false);
+            node = node.projected(self.take_outputs(&mut outputs, |it| !it.is_steady()), false);
         }
         if query.limit.is_some() || query.offset.is_some() {
             let mut bind = |expr: &Option<_>, clause| match expr {

@@ -80,6 +80,24 @@ impl Binder<'_> {
         Ok(Arc::new(Spooled { rows, outer, is_current, is_lazy }))
     }
 
+    /// For a function in `FROM`. A subquery or a recursive term may run many times, but calls it again only
+    /// if its arguments can have changed.
+    pub(super) fn called_once(&mut self, query: Query, start: Start) -> Result<Query> {
+        let is_recurring = |it: &CommonTable| {
+            matches!(it.source, CommonSource::CurrentRow { .. } | CommonSource::OutOfReach)
+        };
+        // The first scope is that of the items before it.
+        let may_run_again = self.scopes.len() > 1 || self.common_tables.iter().any(is_recurring);
+        if !may_run_again
+            || self.volatile_count == start.volatile_count
+            || self.inlined.is_some()
+            || !self.outer_references(start.slot, start.reference).is_empty()
+        {
+            return Ok(query);
+        }
+        self.spool(query, start, false).map(|source| self.read_spool(&source))
+    }
+
     /// One use of a spool, with slots of its own.
     pub(super) fn read_spool(&mut self, source: &Arc<Spooled>) -> Query {
         self.references.extend(source.outer.iter().filter_map(Expression::as_slot));

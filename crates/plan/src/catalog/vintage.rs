@@ -80,6 +80,48 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
+    use conclave_value::SqlState;
+
+    use super::*;
+    use crate::catalog::{Parameter, parse_search_path};
+
+    /// Whether the call means the user's `hashtext`.
+    fn calls_own(vintage: Vintage, path: &str, call: &str) -> Result<bool, SqlState> {
+        let parameter = Parameter {
+            name: None,
+            base: Type::Text,
+            is_input: true,
+            is_output: false,
+            is_variadic: false,
+            is_column: false,
+            default: None,
+        };
+        let routine = Object::Routine(Arc::new(Routine {
+            name: "hashtext".into(),
+            parameters: vec![parameter],
+            returns: Some(Type::Int4),
+            is_procedure: false,
+            vintage,
+            ..Routine::anonymous()
+        }));
+        let mut catalog = Catalog::default().with_path(parse_search_path(path, None, None));
+        Arc::make_mut(&mut catalog.contents).set(routine.key(), Some(routine));
+        let trace = crate::bind::trace_query(&catalog, &format!("SELECT {call}('a')"));
+        trace.map(|it| !it.meaning.uses.is_empty()).map_err(|error| error.state)
+    }
+
+    #[test]
+    fn a_call_is_refused_unless_it_is_known_which_function_is_meant() {
+        let [own, built_in] = [Ok(true), Ok(false)];
+        assert_eq!(calls_own(Vintage::Stored(Level::V0_3), "public", "hashtext"), own);
+        assert_eq!(calls_own(Vintage::Seen(Level::V0_4), "public", "hashtext"), built_in);
+        let unknown = |path, call| calls_own(Vintage::Unknown, path, call);
+        assert_eq!(unknown("public", "hashtext"), Err(SqlState::AMBIGUOUS_FUNCTION));
+        assert_eq!(unknown("public, pg_catalog", "hashtext"), own);
+        assert_eq!(unknown("public", "public.hashtext"), own);
+        assert_eq!(unknown("public", "pg_catalog.hashtext"), built_in);
+    }
+
     #[test]
     fn no_built_in_function_is_added_without_its_level() {
         let counts = [

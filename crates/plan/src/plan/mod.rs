@@ -313,6 +313,12 @@ pub struct OnConflict {
 }
 
 impl Plan {
+    /// Whether it is a query that locks other rows than those whose keys it lists.
+    pub fn locks_a_range(&self) -> bool {
+        let is_range = |scan: &Scan| scan.is_locked && !scan.has_whole_keys();
+        self.uses.locks_rows && matches!(&self.body, Body::Query(it) if it.node.any_scan(&is_range))
+    }
+
     pub fn new(body: Body, fields: Option<Vec<Field>>) -> Self {
         Self {
             basis: Basis::default(),

@@ -111,6 +111,14 @@ pub(super) fn compile(
     (compiler.program, compiler.mistake)
 }
 
+/// What takes a statement's rows.
+#[derive(Clone, Copy)]
+pub(crate) enum Reader {
+    Statement,
+    Loop,
+    Cursor,
+}
+
 impl Compiler<'_> {
     pub fn position(&self) -> usize {
         self.program.instructions.len()
@@ -430,23 +438,24 @@ impl Compiler<'_> {
     }
 
     pub fn plan(&self, statement: &Statement) -> Result<Arc<Plan>> {
-        self.plan_for(statement, false)
+        self.plan_for(statement, Reader::Statement)
     }
 
-    pub(crate) fn plan_for(&self, statement: &Statement, is_loop: bool) -> Result<Arc<Plan>> {
+    pub(crate) fn plan_for(&self, statement: &Statement, reader: Reader) -> Result<Arc<Plan>> {
         if let Statement::Transaction(_) = statement {
             unsupported!("transaction control in a routine");
         }
         self.require_room()?;
         let binder = || Binder::in_routine(self.catalog, &self.variables);
-        let mut plan = match is_loop {
-            true => match binder().plan_loop(statement, false)? {
+        let mut plan = match reader {
+            Reader::Cursor => binder().plan_loop(statement, true)?,
+            Reader::Loop => match binder().plan_loop(statement, false)? {
                 plan if Self::needs_locks_of_cursor(&plan) => {
                     binder().plan_loop(statement, true)?
                 }
                 plan => plan,
             },
-            false => match binder().plan(statement)? {
+            Reader::Statement => match binder().plan(statement)? {
                 plan if self.routine.may_pause() && Self::needs_locks_of_cursor(&plan) => {
                     binder().plan_cursor(statement)?
                 }
@@ -461,10 +470,10 @@ impl Compiler<'_> {
     }
 
     /// Whether a loop's query may have to be read turn by turn, which its locks do not allow for.
-    fn needs_locks_of_cursor(Plan { uses, body, .. }: &Plan) -> bool {
+    fn needs_locks_of_cursor(plan @ Plan { uses, body, .. }: &Plan) -> bool {
         matches!(body, plan::Body::Query(_))
             && uses.locks_rows
-            && (uses.scans
+            && (plan.locks_a_range()
                 || uses.minds_order()
                 || uses.reads_session
                 || uses.reads_clock

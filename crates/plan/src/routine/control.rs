@@ -4,7 +4,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{Expr, LoopKind, RaiseLevel, Statement, Step};
 use conclave_value::{Coercion, Result, SqlError, SqlState, Type, Value, fuel};
 
-use super::compile::{Compiler, as_next_row, checked, or_fail};
+use super::compile::{Compiler, Reader, as_next_row, checked, or_fail};
 use super::variables::{Kind, Scalar};
 use super::{CursorAction, DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::plan::effort::BINDING_FUEL;
@@ -438,7 +438,8 @@ impl Compiler<'_> {
     ) {
         let (is_returned, clears) = (kind == RowLoop::ReturnQuery, kind == RowLoop::For);
         let has_turned = self.variables.allocate(Type::Bool);
-        let plan = self.plan_for(statement, !is_returned);
+        let plan =
+            self.plan_for(statement, if is_returned { Reader::Statement } else { Reader::Loop });
         let into =
             plan.as_ref().map_err(Clone::clone).and_then(|plan| into(self, plan.fields.as_deref()));
         let shape =

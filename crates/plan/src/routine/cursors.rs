@@ -5,7 +5,7 @@ use std::sync::Arc;
 use conclave_syntax::ast::{BoundCursor, CursorSource, Expr, Statement, Step, Variable};
 use conclave_value::{Result, Type};
 
-use super::compile::{Compiler, fill, fill_record};
+use super::compile::{Compiler, Reader, fill, fill_record};
 use super::control::LATER;
 use super::variables::{Kind, Record, Scalar};
 use super::{DynamicMode, Instruction, Source, Targets};
@@ -177,7 +177,7 @@ impl Compiler<'_> {
     }
 
     fn open_query(&mut self, slot: Slot, query: &Statement) {
-        let plan = self.plan_for(query, true);
+        let plan = self.plan_for(query, Reader::Cursor);
         self.opened.extend(plan.iter().filter_map(|it| Some((slot, it.fields.clone()?))));
         self.push_or_fail(plan.map(|plan| Instruction::Open { plan, returned: None }));
     }

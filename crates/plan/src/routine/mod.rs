@@ -248,7 +248,7 @@ impl Source {
 
 impl Routine {
     /// One that is not in the catalog.
-    fn anonymous() -> Self {
+    pub(crate) fn anonymous() -> Self {
         Self {
             oid: crate::catalog::NEW_OID,
             id: RoutineId::default(),

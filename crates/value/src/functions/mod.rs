@@ -340,6 +340,10 @@ pub fn resolve_operator(
         {
             vec![Type::Text; 2]
         }
+        // A name's trailing spaces count.
+        [Type::Char, Type::Name] | [Type::Name, Type::Char] if has([Type::Char; 2]) => {
+            vec![Type::Text; 2]
+        }
         // A `real` meets any other kind of number in double precision.
         [Type::Float4, other] | [other, Type::Float4]
             if other.is_integer() || other == Type::Numeric =>

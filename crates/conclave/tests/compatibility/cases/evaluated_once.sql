@@ -57,3 +57,13 @@ select settled()
 CREATE SEQUENCE skipped
 SELECT nextval('skipped') FROM generate_series(1, 9) g ORDER BY g DESC OFFSET 2 LIMIT 1
 SELECT count(*) FROM (SELECT nextval('skipped') FROM generate_series(1, 4) OFFSET 3) s; SELECT nextval('skipped')
+-- A function in FROM is called again only for other arguments, and rows that are skipped have their effects.
+create table thrice (k int primary key, v int); insert into thrice values (1, 1), (2, 0), (3, 3); create table noted_calls (n int); create sequence per_term
+create function note_call(n int) returns int language plpgsql as $$ begin insert into noted_calls values (n); return n; end $$
+select (select count(*) from note_call(7) x where x > k) from thrice
+select (select count(*) from note_call(k + 10) x) from thrice
+select count(*) from thrice, lateral (select x + k from note_call(8) x) q
+select (select note_call(k)) from thrice order by k offset 2
+select * from noted_calls order by n
+with recursive r (n, d) as (select 1, 0::bigint union all select n + 1, x from r, nextval('per_term') x where n < 4) select * from r order by n
+select 'a'::char(3) = 'a '::name, 'a '::name > 'a'::char(3), 'a'::char(3) = 'a'::name, 'a'::char(3) like 'a'::name

@@ -54,3 +54,6 @@ DO $$ DECLARE r record; BEGIN FOR r IN UPDATE legs SET id = id + 10 RETURNING id
 DO $$ DECLARE r record; BEGIN FOR r IN EXECUTE 'DELETE FROM legs RETURNING id' LOOP COMMIT; END LOOP; END $$
 DO $$ DECLARE r record; BEGIN FOR r IN DELETE FROM legs WHERE id = 4 RETURNING id LOOP END LOOP; COMMIT; END $$
 SELECT * FROM legs ORDER BY id
+-- A cursor does not go on after an error.
+DO $$ DECLARE c CURSOR FOR SELECT 12 / (id - 2) FROM legs ORDER BY id; x int; BEGIN OPEN c;
+LOOP BEGIN FETCH c INTO x; EXIT WHEN NOT found; EXCEPTION WHEN division_by_zero THEN NULL; END; END LOOP; END $$
