@@ -414,6 +414,20 @@ fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
     }
 }
 
+#[test]
+fn the_staging_table_of_large_work_is_not_taken_for_anothers_new_table() {
+    let cluster = &start_cluster(false);
+    ask(cluster, "CREATE TABLE spare (); CREATE PUBLICATION p FOR ALL TABLES");
+    ask(cluster, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    let mut job = Peer::log_in(cluster, 1);
+    assert!(
+        !job.query("BEGIN; LOCK spare; CREATE TABLE staging (); DROP TABLE staging").is_error()
+    );
+    ask(cluster, "CREATE TABLE t (id text PRIMARY KEY)");
+    assert!(!job.query("COMMIT; INSERT INTO t VALUES (1), (9)").is_error());
+    assert_eq!(read_slot(cluster, "s", "p"), "19");
+}
+
 fn compare_messages(binary: bool, encoding: &str) {
     let replicating = format!("\0replication\0database\0client_encoding\0{encoding}");
     let (cluster, oracle) = (start_cluster(false), Oracle::start());

@@ -264,8 +264,10 @@ impl Settled {
             return Ok(false);
         }
         let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
+        let may_renumber = !executor.catalog().has_lost_oids_in_use(&self.base, &catalog);
         let Draft { oid_floor: floor, oid_defeats, .. } = executor.work.draft();
-        let has_oids = coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
+        let has_oids =
+            may_renumber && coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
         if !has_oids {
             *floor = catalog.oid_floor_after(&self.base, *oid_defeats);
             *oid_defeats += 1;

@@ -194,13 +194,19 @@ impl Changer<'_, '_> {
         if !self.executor.work.is_draft() {
             return self.change_staged(plan, modify, frame, returned).await;
         }
-        let Some(condition) = self.condition_of(plan, modify, frame) else {
-            return Box::pin(self.change_beside_partners((plan, modify), frame, returned)).await;
+        let watches = self.executor.work.watch_count();
+        let outcome = match self.condition_of(plan, modify, frame) {
+            None => Box::pin(self.change_beside_partners((plan, modify), frame, returned)).await,
+            Some(condition) => {
+                self.executor.work.transaction.excuse(&Vec::from_iter(modify.table.trees()));
+                let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
+                self.executor
+                    .watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
+                outcome
+            }
         };
-        self.executor.work.transaction.excuse(&Vec::from_iter(modify.table.trees()));
-        let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
-        self.executor.watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
-        outcome
+        let count = outcome?;
+        Box::pin(self.compare_watches_with_anchor(watches)).await.map(|()| count)
     }
 
     /// Whether anything could tell that all changes were worked out before the first was made.
@@ -417,7 +423,9 @@ impl Changer<'_, '_> {
             Action::Update { .. } => frame.verifies || modify.changes_a_unique_key(),
             Action::Delete { .. } => frame.verifies || path != Path::Primary,
         };
-        for path in Vec::from_iter(table.unique_paths().filter(is_read)) {
+        // An opaque key is looked up too, unless it is new.
+        let opaque = (table.key.is_empty() && !modify.is_insert()).then_some(Path::Primary);
+        for path in Vec::from_iter(table.unique_paths().chain(opaque).filter(is_read)) {
             let mut keys = Vec::new();
             for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
                 frame.restore(modify.carried.iter().copied(), row);
@@ -425,7 +433,12 @@ impl Changer<'_, '_> {
                 let new = (!matches!(modify.action, Action::Delete { .. }))
                     .then(|| modify.new_row(&frame.slots));
                 for row in old.into_iter().chain(new) {
-                    encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
+                    match path {
+                        Path::Primary => table.encode_key(row, &mut self.executor.work.key),
+                        _ => {
+                            encode_columns(table.columns_of(path), row, &mut self.executor.work.key)
+                        }
+                    }
                     keys.push(self.executor.work.key.clone());
                 }
             }

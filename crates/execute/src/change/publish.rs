@@ -85,7 +85,10 @@ impl Work {
             if let Object::Table(it) = object? { it.relation() } else { None }
         };
         match (relation(old), relation(new)) {
-            (_, Some(new)) => self.log_record(&Record::Relation(new.into())),
+            (_, Some(new)) => {
+                self.attempt.catalog.note_oid_in_use(new.oid);
+                self.log_record(&Record::Relation(new.into()))
+            }
             (Some(old), None) => self.log_record(&Record::Unpublished(old.oid)),
             (None, None) => Ok(()),
         }

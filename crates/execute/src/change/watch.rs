@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Path, Table, encode_columns};
 use conclave_plan::plan::{Choices, Expression, Modify, Node, Plan, Scan, Slot};
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{Changed, Changes, Error, Round, Rows};
 use conclave_value::{Context, SqlState, Value, key};
@@ -30,6 +30,22 @@ impl Changer<'_, '_> {
             }
         }
         self.executor.work.draft().watches = watches;
+        Ok(())
+    }
+
+    /// For a statement whose watches begin with the `first`. It must have found the rows that its anchor has.
+    pub(super) async fn compare_watches_with_anchor(&mut self, first: usize) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        let round = work.transaction.round_since_anchor().filter(|_| !work.answers.is_replaying());
+        let Some(round) = round else { return Ok(()) };
+        for watch in work.draft().watches.split_off(first) {
+            if !self.executor.work.is_fresh(watch.table.storage_id())
+                && !self.stands_as_then(&watch, &round).await?
+            {
+                return Err(Stop::Retry(Retry::Diverged));
+            }
+            self.executor.work.draft().watches.push(watch);
+        }
         Ok(())
     }
 

@@ -335,6 +335,10 @@ impl<'a> Executor<'a> {
             uses.tables.iter().for_each(|table| self.locking().note_reading(table));
         }
         self.note_uses_for_promise(uses);
+        if self.work.transaction.is_on_snapshot() && !uses.tables.is_empty() {
+            // Each of a routine's statements may wait for all the members.
+            self.check_interrupts()?;
+        }
         if uses.locks_rows {
             self.begin_locking(&uses.locked_tables)?;
         }

@@ -18,6 +18,8 @@ use crate::{Engine, Identity};
 
 /// Rows or instructions between two pauses: some hundreds of microseconds.
 const TICKS_PER_PAUSE: u32 = 2048;
+/// There each turn of a loop may wait for all the members.
+const TICKS_PER_CHECK_ON_SNAPSHOT: u32 = 32;
 /// So many rows can be fetched, one by one, from the busiest of disks within a request's deadline.
 const TICKS_OF_SHORT_REQUEST: u32 = 128;
 /// In bytes: see [`Effort`].
@@ -33,6 +35,7 @@ const BYTES_PER_TICK: usize = 1024;
 #[derive(Default)]
 pub(super) struct Pacing {
     ticks: u32,
+    checked_round: u32,
     pub effort_since_tick: usize,
     pub made_since_tick: usize,
     pub effort_since_pause: usize,
@@ -50,10 +53,13 @@ impl<'a> Executor<'a> {
         if self.pacing.ticks == TICKS_OF_SHORT_REQUEST {
             self.lift_deadline();
         }
-        match self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
-            true => Either::Right(Box::pin(self.pause())),
-            false => Either::Left(ready(Ok(()))),
+        if self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
+            return Either::Right(Box::pin(self.pause()));
         }
+        let round = self.pacing.ticks / TICKS_PER_CHECK_ON_SNAPSHOT;
+        let is_due = self.work.transaction.is_on_snapshot()
+            && std::mem::replace(&mut self.pacing.checked_round, round) != round;
+        Either::Left(ready(if is_due { self.check_interrupts() } else { Ok(()) }))
     }
 
     /// The same, unless there would be more to do than to count.

@@ -207,6 +207,12 @@ impl Locking<'_, '_> {
                 true
             }
         };
+        let subject = (arguments, mode, request.verb == Verb::UnlockAll);
+        if has_succeeded && request.ends_with_transaction {
+            self.executor.work.note_effect(&subject);
+        } else if has_succeeded {
+            self.executor.work.note_lasting_effect(&subject, request.verb == Verb::Unlock);
+        }
         Ok(match request.result() {
             Type::Bool => Value::Bool(has_succeeded),
             _ => Value::text(""),

@@ -170,6 +170,7 @@ impl Locking<'_, '_> {
     /// [`Self::lock_row`], for a request that would wait.
     pub fn note_row_lock(&mut self, table: &Table, row: &[Value], mode: LockMode) {
         if let Some(lock) = self.lock_of_found(table, row) {
+            self.executor.work.note_locked_row(table, &lock.key, mode);
             self.note_lock(lock, mode);
         }
     }
@@ -186,6 +187,7 @@ impl Locking<'_, '_> {
         request.columns().zip(values).for_each(|(at, value)| row[at] = value.clone());
         let Some(lock) = self.lock_of_found(table, &row) else { return Ok(true) };
         if *wait == LockWait::Wait {
+            self.executor.work.note_locked_row(table, &lock.key, *mode);
             self.note_lock(lock, *mode);
             return Ok(true);
         }
@@ -208,6 +210,7 @@ impl Locking<'_, '_> {
             self.executor.work.transaction.notes_mut().truncate(noted);
             return Ok(false);
         }
+        self.executor.work.note_locked_row(table, &lock.key, *mode);
         self.executor.work.locks.choices.note_taken(statement, &lock);
         Ok(true)
     }

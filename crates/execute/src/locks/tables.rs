@@ -77,7 +77,7 @@ impl Locking<'_, '_> {
         let mut taken = Taken::Before;
         for table in tables {
             taken = taken.max(self.lock_named_table(table, mode, waits).await?);
-            // No notice finds a reader whose first answer is still on its way from a hub.
+            // No notice finds a reader whose first answer is still on its way from a hub that has died.
             if mode == LockMode::AccessExclusive && self.executor.work.shares_trees_of(table) {
                 self.executor.work.transaction.outwait_sharers_of(table.storage_id());
             }

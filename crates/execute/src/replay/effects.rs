@@ -41,7 +41,7 @@ pub struct BeforeStep {
     drawn: Drawn,
     locks: Option<Claims>,
     noted_locks: usize,
-    writes: (Writes, Option<Writes>),
+    writes: (Writes, Option<Writes>, u64),
 }
 
 impl Work {
@@ -70,7 +70,7 @@ impl Work {
             drawn: self.attempt.drawn.clone(),
             locks: self.attempt.effects.locks.clone(),
             noted_locks: self.transaction.notes().len(),
-            writes: (order.writes, order.writes_with_draws),
+            writes: (order.writes, order.writes_with_draws, order.lasting_effects),
         }
     }
 
@@ -79,7 +79,8 @@ impl Work {
         self.tape.forget_since(&before.positions, before.statement);
         (self.attempt.drawn, self.attempt.effects.locks) = (before.drawn, before.locks);
         let order = &mut self.attempt.effects.order;
-        ((order.writes, order.writes_with_draws), order.has_drawn) = (before.writes, false);
+        (order.writes, order.writes_with_draws, order.lasting_effects) = before.writes;
+        order.has_drawn = false;
         self.tape.signals.forget_from(before.statement);
         self.transaction.notes_mut().truncate(before.noted_locks);
         self.attempt.catalog.forget_unsettled_absences();

@@ -20,6 +20,7 @@ pub struct Order {
     pub(crate) writes: Writes,
     /// The same after the last step that has drawn.
     pub(crate) writes_with_draws: Option<Writes>,
+    pub(super) lasting_effects: u64,
     pub(super) sum_before_step: u64,
     /// Whether the running step has drawn, from a sequence or the clock.
     pub(crate) has_drawn: bool,

@@ -1,12 +1,13 @@
 //! A statement that has been answered commits what it has worked out, or nothing.
 //!
-//! No answer need show that. So each run of an open transaction sums up hashes of all that it changes, and one that
+//! No answer need show that. So each run of an open transaction sums up hashes of all that it changes or locks, and one that
 //! repeats answered statements must come to the same sum. A change has the same hash in bulk as row by row, and in any
 //! order. **Nothing switches the sum off.** It lacks only the changes of rows that `defer_updates` has left
 //! unlocked, until a value is next drawn.
 
 use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_transaction::LockMode;
 use conclave_types::{Level, codec};
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
@@ -118,9 +119,31 @@ impl Work {
         }
     }
 
+    /// The same for a row that a query locks.
+    #[inline]
+    pub(crate) fn note_locked_row(&mut self, table: &Table, key: &[u8], mode: LockMode) {
+        if self.sums_writes() {
+            // The opaque key of a row that it has inserted differs from run to run.
+            let lasts = !table.key.is_empty()
+                || (self.shares_trees_of(table)
+                    && !self.attempt.written.contains(&table.storage_id()));
+            self.note_effect(&(&table.name, lasts.then_some(key), mode));
+        }
+    }
+
+    /// The same for what no rollback to a savepoint undoes, but only its reverse.
+    pub(crate) fn note_lasting_effect(&mut self, effect: &impl Serialize, is_reverse: bool) {
+        if self.sums_writes() {
+            let sum = &mut self.attempt.effects.order.lasting_effects;
+            let hash = hash_of(effect);
+            *sum = if is_reverse { sum.wrapping_sub(hash) } else { sum.wrapping_add(hash) };
+        }
+    }
+
     fn sum_of_writes(&self) -> u64 {
         let order = &self.attempt.effects.order;
-        order.writes.changes.wrapping_add(order.writes_with_draws.map_or(0, |it| it.deferred))
+        let deferred = order.writes_with_draws.map_or(0, |it| it.deferred);
+        order.writes.changes.wrapping_add(deferred).wrapping_add(order.lasting_effects)
     }
 
     /// For a transaction that stays open, and whose answers are about to leave.

@@ -38,7 +38,9 @@ impl Drawing<'_, '_> {
             return self.executor.work.put_object(Object::Sequence(Arc::new(new))).await;
         }
         self.lock_sequence(old).await?;
-        // Only a lock that the client knows of is sure to have lasted since an earlier run's look.
+        // Only a lock that the client knows of is sure to have lasted since an earlier run's look. So a replay
+        // must not come here unless the run that was answered did.
+        self.executor.work.note_effect(&old.name);
         let is_known =
             self.executor.work.answers.is_replaying() || self.executor.work.is_fresh(old.tree);
         let place = if is_known { self.place_of(old).await? } else { self.look_anew(old).await? };

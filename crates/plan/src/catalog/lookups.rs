@@ -28,6 +28,8 @@ pub(super) struct Lookups {
     commented: BTreeSet<Oid>,
     /// It has asked what there is.
     has_listed: bool,
+    /// The greatest identifier that may be in its rows, its answers or its change log.
+    greatest_oid_in_use: Oid,
 }
 
 pub(super) type Noted = Option<Arc<Mutex<Lookups>>>;
@@ -94,6 +96,21 @@ impl Catalog {
         }
     }
 
+    /// Must precede any use of an identifier outside the catalog, unless a listing has given it.
+    pub fn note_oid_in_use(&self, oid: Oid) {
+        if let Some(lookups) = &self.lookups {
+            let greatest = &mut lookups.lock().greatest_oid_in_use;
+            *greatest = oid.max(*greatest);
+        }
+    }
+
+    /// Whether others may have given, since `base`, an identifier that the draft with this catalog has given and used.
+    pub fn has_lost_oids_in_use(&self, base: &Self, later: &Self) -> bool {
+        let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
+        lookups.greatest_oid_in_use.min(later.contents.last_oid)
+            > base.contents.last_oid.max(self.oid_floor)
+    }
+
     /// Has the identifiers that a draft gave above `base` and `floor` given again, if others have come
     /// that far meanwhile. Returns false if that cannot be done.
     pub fn renumber(&self, base: &Self, floor: Oid, new: &mut Object) -> bool {
@@ -105,10 +122,6 @@ impl Catalog {
             return !matches!(new, Object::Comment(it) if it.oid > last);
         }
         let Object::Table(table) = new else { return false };
-        // The draft's change log names it by its identifier.
-        if table.is_published() && table.oid > last {
-            return false;
-        }
         Arc::make_mut(table).oids_mut().filter(|oid| **oid > last).for_each(|oid| *oid = NEW_OID);
         true
     }

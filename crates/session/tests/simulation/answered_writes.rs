@@ -107,3 +107,17 @@ fn a_statement_whose_answer_has_left_early_is_bound_too() {
         assert_eq!(futures::future::join(a.refusal(&text), change).await.0, "40001");
     });
 }
+
+#[test]
+fn so_do_the_locks_that_it_has_asked_for() {
+    assert_bound_to_the_rate(|| {
+        let locks = [
+            "SELECT pg_advisory_xact_lock(n) FROM rate",
+            "SELECT pg_advisory_lock_shared(n, 0) FROM rate",
+            "SAVEPOINT s; SELECT pg_advisory_lock_shared(n, 1) FROM rate; ROLLBACK TO s",
+            "DO 'BEGIN PERFORM FROM booked WHERE id = (SELECT n FROM rate) FOR UPDATE; END'",
+            "SELECT FROM heap WHERE id = (SELECT n FROM rate) FOR SHARE",
+        ];
+        locks.map(|it| vec!["DELETE FROM account".to_owned(), it.to_owned()]).into()
+    });
+}

@@ -365,3 +365,17 @@ fn the_last_value_of_a_busy_sequence_is_its_last_draw() {
         assert_eq!(a.run(text).await, "0", "later draws show");
     });
 }
+
+#[test]
+fn an_oid_that_large_work_has_stored_still_names_its_table_after_the_commit() {
+    for change in [
+        "CREATE TABLE mine (); CREATE TABLE register AS SELECT 'mine'::regclass::oid AS id",
+        "CREATE TABLE mine (); CREATE TABLE register (id oid);
+        CREATE TRIGGER enter BEFORE INSERT ON mine EXECUTE FUNCTION enter(); INSERT INTO mine DEFAULT VALUES",
+    ] {
+        let before = "CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO register VALUES (TG_RELID); RETURN NULL; END'";
+        let proof = ("SELECT id::regclass FROM register", "mine");
+        simulate(0..1, move |world| change_beside_a_maker(world, before, change, proof));
+    }
+}

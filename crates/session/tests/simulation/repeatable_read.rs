@@ -220,3 +220,28 @@ fn a_report_sees_what_the_holder_of_its_table_has_committed() {
         }
     });
 }
+
+#[test]
+fn a_bulk_change_finds_the_rows_of_the_snapshot_whatever_becomes_of_others() {
+    simulate(0..2, |world| async move {
+        let cluster = crate::large_work::start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        b.run(&format!("{TABLES}; INSERT INTO child (t) SELECT 1 FROM generate_series(1, 1000)"))
+            .await;
+        for change in [
+            "UPDATE child SET pad = 'x' WHERE t = 1",
+            "UPDATE child SET pad = 'x' FROM t WHERE t.id = child.t AND t.id < 2",
+        ] {
+            for (other, error) in [
+                ("INSERT INTO child (t) VALUES (2)", None),
+                (WRITE, Some("40001")),
+                ("DELETE FROM child WHERE id = (SELECT min(id) FROM child)", Some("40001")),
+            ] {
+                a.run(&format!("{BEGIN}; SELECT 1")).await;
+                b.run(other).await;
+                assert_eq!(a.query(change).await.err().as_deref(), error, "{other}; {change}");
+                a.run("ROLLBACK").await;
+            }
+        }
+    });
+}

@@ -188,3 +188,21 @@ fn a_timeout_limits_a_replay_that_the_same_message_causes() {
         }
     }
 }
+
+/// The first run has only widened the sequence, and needed no lock.
+#[test]
+fn a_replay_does_not_take_a_sequence_for_locked_that_others_still_draw_from() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE SEQUENCE s MAXVALUE 1000").await;
+        a.run("BEGIN; ALTER SEQUENCE s MAXVALUE 2000").await;
+        b.run("ALTER SEQUENCE s MAXVALUE 3000").await;
+        b.run("BEGIN; SELECT nextval('s')").await;
+        let draw = async {
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            b.run("SELECT nextval('s'); COMMIT").await
+        };
+        assert_eq!(futures::future::join(a.query("COMMIT"), draw).await.1, "2");
+        assert_eq!(b.run("SELECT nextval('s')").await, "3");
+    });
+}

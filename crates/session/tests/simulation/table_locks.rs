@@ -1,5 +1,7 @@
 //! `LOCK`, and the changes of schema that lock a table.
 
+use std::time::Duration;
+
 use conclave_simulator::simulate;
 use futures::future::join;
 
@@ -265,4 +267,33 @@ fn a_whole_transaction_whose_hold_is_in_a_deadlock_does_not_run_for_ever() {
         let (one, other) = world.within(std::time::Duration::from_secs(15), both).await;
         assert_eq!(one.err().xor(other.err()).as_deref(), Some("40P01"));
     });
+}
+
+/// The reader's origin is kept from going on at each point of its request in turn.
+#[test]
+fn a_reader_whose_first_answer_is_on_its_way_from_the_hub_is_not_passed() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = crate::remote_sessions::hot_table(&world).await;
+        b.run("CREATE TABLE rates AS SELECT 1 AS n; SET lock_timeout = 300").await;
+        let read = "BEGIN; UPDATE t SET n = (TABLE rates) WHERE id = 1 RETURNING n";
+        for polls in 1..8 {
+            let (mut reader, mut left) =
+                (Box::pin(futures::future::maybe_done(a.run(read))), polls);
+            std::future::poll_fn(|context| {
+                left -= 1;
+                let poll = reader.as_mut().poll(context);
+                if left == 0 { std::task::Poll::Ready(()) } else { poll }
+            })
+            .await;
+            world.sleep(Duration::from_millis(50)).await;
+            let is_locked = b.query("BEGIN; LOCK rates").await.is_ok();
+            let is_answered =
+                world.runtime().timeout(Duration::from_millis(300), &mut reader).await.is_ok();
+            assert!(!(is_locked && is_answered), "both have the table after {polls} polls");
+            b.run("ROLLBACK").await;
+            reader.await;
+            a.run("ROLLBACK").await;
+        }
+    })
+    .assert_reached(&[crate::remote_sessions::MOVED, "sql: took a lock for an open reader"]);
 }

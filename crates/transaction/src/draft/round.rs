@@ -167,6 +167,12 @@ impl Transaction {
         self.check_footprint(&Round { database: self.database.clone(), from: earlier, to }).await
     }
 
+    /// The time from its anchor to its snapshot, if those are two.
+    pub fn round_since_anchor(&self) -> Option<Round> {
+        let (from, to) = self.snapshot_of_anchor().zip(self.attempt.snapshot.clone())?;
+        (!Arc::ptr_eq(&from, &to)).then(|| Round { database: self.database.clone(), from, to })
+    }
+
     /// Whether others have committed to one of the trees since its snapshot. It need not be a draft.
     pub async fn is_any_written_since_snapshot(
         &mut self,

@@ -76,6 +76,10 @@ impl Transaction {
         self.anchor.is_some()
     }
 
+    pub(crate) fn snapshot_of_anchor(&self) -> Option<Arc<Snapshot>> {
+        self.anchor.as_ref().map(|anchor| anchor.snapshot.clone())
+    }
+
     pub fn forget_anchor(&mut self) {
         self.anchor.take_if(|anchor| !anchor.is_imported);
     }
@@ -94,7 +98,7 @@ impl Transaction {
 
     /// Whether what it has read since it last asked was the same at the anchor.
     pub async fn agrees_with_anchor(&mut self) -> Result<bool> {
-        let anchor = self.anchor.as_ref().expect("it has an anchor").snapshot.clone();
+        let anchor = self.snapshot_of_anchor().expect("it has an anchor");
         let outcome = match &self.attempt.snapshot {
             Some(own) if Arc::ptr_eq(own, &anchor) => Ok(()),
             Some(_) if self.is_draft() => self.compare_draft_with(anchor).await,

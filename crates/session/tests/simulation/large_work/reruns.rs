@@ -237,3 +237,35 @@ fn rival_drafts_do_not_use_up_the_identifiers() {
     })
     .assert_reached(&["sql: the catalog changed under a draft"]);
 }
+
+/// On a snapshot, each look-up that is made alone asks every member.
+#[test]
+fn a_move_is_as_quick_without_a_key_and_a_slow_one_keeps_to_its_timeout() {
+    simulate(0..1, |world| async move {
+        let cluster = start_with(&world, Settings::default(), Default::default()).await;
+        let mut a = connect(&cluster, 1).await;
+        world.configure(|settings| settings.buggify = false);
+        let mut spans = Vec::new();
+        for key in ["PRIMARY KEY", ""] {
+            a.run(&format!(
+                "DROP TABLE IF EXISTS old, new, spare; CREATE TABLE old (id int {key});
+                CREATE TABLE new (id int PRIMARY KEY); CREATE TABLE spare (); {}",
+                fill("old", "g", 1, 500)
+            ))
+            .await;
+            let began = world.elapsed();
+            a.run("LOCK spare; WITH gone AS (DELETE FROM old WHERE id > 0 RETURNING id) INSERT INTO new TABLE gone").await;
+            spans.push(world.elapsed() - began);
+        }
+        let slow = "DO 'BEGIN FOR i IN 1..300 LOOP PERFORM FROM new WHERE id = i; END LOOP; END'";
+        a.run("BEGIN; LOCK spare").await;
+        let began = world.elapsed();
+        a.run(slow).await;
+        let limit = (world.elapsed() - began).as_millis() / 4;
+        let outcome = a.query(&format!("SET statement_timeout = {limit}; {slow}")).await;
+        assert!(
+            spans[1] < 3 * spans[0] && outcome == Err("57014".into()),
+            "{spans:?}, {limit} ms: {outcome:?}"
+        );
+    });
+}
