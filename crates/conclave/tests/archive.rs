@@ -173,6 +173,7 @@ fn undo_a_wrong_delete(place: &Place) -> (Testbed, String) {
     cluster.await_until("payments go on", || (transfers(&cluster) > paid_after + 50).then_some(()));
     drop(load);
     let paid = transfers(&cluster);
+    cluster.hang_up_on(&second.0);
     cluster.terminate_command(&second.0);
     assert!(second.0.wait().unwrap().success());
     assert!(cluster.succeed(["status"]).contains("The last backup is"));

@@ -35,6 +35,10 @@ impl Testbed {
         signal(command.id(), Signal::TERM);
     }
 
+    pub fn hang_up_on(&self, command: &Child) {
+        signal(command.id(), Signal::HUP);
+    }
+
     /// Runs `verify-backup`, which needs no cluster. An error is the reason that it gave.
     pub fn verify_backup(&self, path: &Path) -> Result<(), String> {
         self.outcome_of("verify-backup", path)
