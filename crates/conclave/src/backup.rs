@@ -274,7 +274,7 @@ impl Place {
 
     pub fn key(&self) -> Result<Option<Key>> {
         let Some(path) = &self.key_file else { return Ok(None) };
-        let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        let text = conclave_instance::read_private_file(path)?;
         let mut key = Key::default();
         let unfit =
             |_| WrongUsage(format!("{} does not hold 64 hexadecimal digits", path.display()));

@@ -42,7 +42,8 @@ struct Place {
 
 impl Place {
     fn directory() -> Self {
-        let scratch = tempfile::tempdir().unwrap();
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        let scratch = tempfile::Builder::new().permissions(private).tempdir().unwrap();
         let inside = |name| scratch.path().join(name).display().to_string();
         fs::write(inside("key"), "5a".repeat(32)).unwrap();
         let environment = vec![("CONCLAVE_BACKUP_KEY_FILE", inside("key"))];

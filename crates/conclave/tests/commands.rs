@@ -76,6 +76,27 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
 }
 
 #[test]
+fn a_secret_that_others_can_read_is_refused() {
+    let cluster = Testbed::new(PROGRAM, Options { tls: true, ..small() });
+    let (secrets, key) = (cluster.directory().join("secrets"), cluster.scratch_path("key"));
+    let chmod = |path: &std::path::Path, mode| {
+        fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap()
+    };
+    let folders = secrets.ancestors().take_while(|it| *it != std::env::temp_dir());
+    folders.filter(|it| it.starts_with(std::env::temp_dir())).for_each(|it| chmod(it, 0o755));
+    for name in ["cluster-key", "password", "peer.key", "server.key"] {
+        chmod(&secrets.join(name), 0o644);
+        assert_fails(cluster.run(["check"], &[]), 1, "every user of this machine can read it");
+        chmod(&secrets.join(name), 0o640);
+    }
+    assert_fails(cluster.run(["check"], &[]), 1, "no instance is serving");
+    fs::write(&key, "5a".repeat(32)).unwrap();
+    chmod(&key, 0o644);
+    let listing = cluster.run(["backups", "absent", "--key-file", key.to_str().unwrap()], &[]);
+    assert_fails(listing, 1, "every user of this machine can read it");
+}
+
+#[test]
 fn up_makes_no_empty_database_where_one_has_served() {
     let cluster = Testbed::new(PROGRAM, small());
     let _down = DownOnDrop(&cluster);

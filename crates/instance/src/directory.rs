@@ -302,12 +302,29 @@ impl Directory {
 
     fn read_secret(&self, name: &str) -> Result<String, DirectoryError> {
         let path = self.secret_path(name);
-        let text = fs::read_to_string(&path).map_err(problem_with(&path))?;
+        let text = match name.ends_with(".pem") {
+            true => fs::read_to_string(&path).map_err(problem_with(&path))?,
+            false => read_private_file(&path)?,
+        };
         match text.trim() {
             "" => Err(problem_with(&path)("the file is empty")),
             secret => Ok(secret.to_owned()),
         }
     }
+}
+
+/// Refuses a file that its mode, and those of the folders above it, let everybody read.
+pub fn read_private_file(path: &Path) -> Result<String, DirectoryError> {
+    let others_may = |path: &Path, bit| fs::metadata(path).is_ok_and(|it| it.mode() & bit != 0);
+    let is_exposed = path.canonicalize().is_ok_and(|file| {
+        others_may(&file, 0o004) && file.ancestors().skip(1).all(|folder| others_may(folder, 0o001))
+    });
+    if is_exposed {
+        let why =
+            "every user of this machine can read it; `chmod o-r` it, and consider changing it";
+        return Err(problem_with(path)(why));
+    }
+    fs::read_to_string(path).map_err(problem_with(path))
 }
 
 fn problem_with<E: ToString>(path: &Path) -> impl FnOnce(E) -> DirectoryError {

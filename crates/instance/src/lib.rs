@@ -48,7 +48,7 @@ pub mod testing;
 pub use conclave_session::ChangeStage;
 pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
-pub use directory::{Directory, DirectoryError};
+pub use directory::{Directory, DirectoryError, read_private_file};
 pub use formatting::{UnfinishedRestore, format, format_over};
 pub use life::Instance;
 pub use remembered::RememberedDisks;

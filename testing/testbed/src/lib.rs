@@ -166,7 +166,13 @@ impl Testbed {
 
     /// Writes a cluster's directory, and starts nothing.
     pub fn new(program: impl Into<PathBuf>, options: Options) -> Self {
-        let root = tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory");
+        // It will hold secrets.
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        let root = tempfile::Builder::new()
+            .prefix("conclave-")
+            .permissions(private)
+            .tempdir()
+            .expect("a directory");
         let directory = Directory::new(root.path().join("cluster"));
         let (subnet, claim) = claim_subnet();
         let mut layout = Layout {

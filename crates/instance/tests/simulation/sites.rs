@@ -308,3 +308,45 @@ fn every_promise_is_kept_while_sites_come_and_go() {
         scenario_with(world.clone(), shape, strike).await;
     });
 }
+
+async fn start_stretched(world: &World) -> SimulatedCluster {
+    world.configure(|settings| settings.buggify = false);
+    let cluster = start_as(world, stretched(4, 6), |_| {}).await;
+    heal(&cluster);
+    cluster
+}
+
+#[test]
+fn each_of_many_cuts_between_the_sites_costs_as_little_as_the_first() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut stalls) = (start_stretched(&world).await, Vec::new());
+        for _ in 0..8 {
+            await_that_any_site_can_be_lost(&cluster).await;
+            lose(&cluster, 1, Loss::CutFromOne);
+            let began = world.elapsed();
+            let through = [1, 2].map(|instance| Box::pin(time_a_commit(&cluster, instance)));
+            futures::future::select_all(through).await;
+            stalls.push(world.elapsed() - began);
+            heal(&cluster);
+        }
+        assert!(stalls.iter().all(|&it| it < 5 * SECOND), "the stalls grow: {stalls:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "commits wait for the third site")]
+fn known_issue_a_cut_between_one_site_and_the_third_stalls_nobody() {
+    simulate(0..2, |world| async move {
+        let cluster = start_stretched(&world).await;
+        world.partition(&site(&cluster, 1), &site(&cluster, 3));
+        let end = world.elapsed() + 15 * SECOND;
+        while world.elapsed() < end {
+            for instance in [1, 2] {
+                let commit =
+                    world.runtime().timeout(SECOND, time_a_commit(&cluster, instance)).await;
+                assert!(commit.is_ok(), "commits wait for the third site");
+            }
+            world.sleep(100 * MILLISECOND).await;
+        }
+    });
+}
