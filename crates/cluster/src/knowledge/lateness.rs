@@ -42,6 +42,8 @@ const ROUND_TRIPS_TO_RECONNECT: u32 = 5;
 pub(super) struct Lateness {
     samples: VecDeque<Duration>,
     last_at: Instant,
+    /// Whether the last answer was.
+    is_late: bool,
     /// What to reckon with. One late answer is a hiccup, which the next quick one makes up for.
     expected: Duration,
     /// By then a trial that has waited beside the late answers has shown that their queue is gone.
@@ -53,8 +55,11 @@ impl Lateness {
         now < self.drained_at
     }
 
-    pub fn add(&mut self, Exchange { asked, ended }: Exchange) {
+    /// If the disk `was_given_up` meanwhile, a first late answer only ends an outage. A link that is late shows so again.
+    pub fn add(&mut self, Exchange { asked, ended }: Exchange, was_given_up: bool) {
         let late = Some((ended - asked).min(LATENESS_MAX)).filter(|&delay| delay >= LATE);
+        let was_late = std::mem::replace(&mut self.is_late, late.is_some());
+        let late = late.filter(|_| was_late || !was_given_up);
         if let Some(delay) = late {
             self.samples.truncate(SAMPLES - 1);
             self.samples.push_front(delay);

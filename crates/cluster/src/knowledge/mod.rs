@@ -264,10 +264,8 @@ impl Knowledge {
             watch.trusted_at = self.now;
         }
         // A pause of this process makes no link late.
-        watch.lateness.add(Exchange {
-            asked: exchange.asked.max(self.awake_since).min(exchange.ended),
-            ..exchange
-        });
+        let asked = exchange.asked.max(self.awake_since).min(exchange.ended);
+        watch.lateness.add(Exchange { asked, ..exchange }, named.is_some_and(|it| !it.in_group()));
         self.alarmed |= heeds_losses && watch.link.delays.has_lost_at(exchange.ended);
         match &mut watch.shown {
             Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
