@@ -15,6 +15,9 @@ A rename has no condition, so there a machine that falls asleep between the look
 **The same kind, also mended.** A damaged latest manifest was overwritten, and its files were then freed: it is kept as `manifest-N`. A manifest with a bad sector failed every
 command: it counts as damaged. The runs of a backup that had found no room stayed for ever: the next backup first removes those that the database no longer has.
 
+**What that broke,** as an independent test of the fix found. The number of an unreadable latest manifest is a guess. Once it could be read again its own number won, and a later backup
+took the same. Now the number in an earlier manifest's name counts (`a_manifest_that_was_unreadable_for_a_while_keeps_its_place_in_the_series`).
+
 **Cost.** In a bucket, two more small requests for each write, and one for each removal. An archive's volumes pay nothing.
 
 **Tests.** `backup_outages::no_outage_of_reads_costs_an_earlier_backup_a_byte`, `backup_outages::the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them`,

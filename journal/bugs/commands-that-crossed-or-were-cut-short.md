@@ -18,5 +18,5 @@ A second independent test found these.
 |---|---|---|---|
 | `standby follow` stood still for good once an added instance was the control node, and `archive` once all had been replaced. | They knew only the instances of their start. | Where those do not serve, the members are taken from the disks' record (`Deployment::with_newcomers`). Rereading the file would not have helped `--peer`, which is a copy. | `a_command_finds_the_instances_that_were_added_since_its_start` |
 | With its volume not mounted, `up` served a new, empty database. | It formatted whatever was blank. | It leaves a mark once the cluster has served. | `up_makes_no_empty_database_where_one_has_served` |
-| A `.nfs…` file ended the archiver and refused every backup. | Any foreign name made the place somebody else's. | Only where there is no backup yet. | `a_stray_file_beside_earlier_backups_stops_no_later_one` |
+| A `.nfs…` file ended the archiver and refused every backup. | Any foreign name made the place somebody else's. | Only where no manifest or draft passes its checksum. Going by their names deleted a stranger's `draft`. | `a_stray_file_beside_earlier_backups_stops_no_later_one` |
 | SIGHUP ended `archive` and `standby follow`, in a way that systemd takes for clean. | Only the servers ignored it. | These do too. | `a_wrong_delete_is_undone_from_a_directory_and_a_gap_is_named` |

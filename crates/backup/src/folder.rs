@@ -81,8 +81,10 @@ impl Drop for WriterLock {
 }
 
 fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
+    // A command that has lost the lock may still have one of this name open.
+    drop(fs::remove_file(path));
     let mut options = OpenOptions::new();
-    let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let mut file = options.write(true).create_new(true).mode(0o600).open(path)?;
     for piece in contents.chunks(FLUSH_BYTES) {
         file.write_all(piece)?;
         file.sync_data()?;

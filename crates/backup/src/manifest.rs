@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::part::Part;
 use crate::run::{self, BLOCK, Run};
-use crate::series::name_of_earlier;
+use crate::series::{name_of_earlier, number_of_earlier};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
@@ -100,6 +100,16 @@ pub(crate) struct Cut {
 }
 
 impl Manifest {
+    /// An earlier one goes by the number in its name. That is another if it could not be read when it was set aside.
+    pub(crate) async fn read(
+        store: &dyn Store,
+        files: &BTreeMap<String, u64>,
+        name: &str,
+    ) -> Result<Option<Self>> {
+        let found = read::<Self>(store, files, name).await?;
+        Ok(found.map(|it| Self { number: number_of_earlier(name).unwrap_or(it.number), ..it }))
+    }
+
     /// Reads the latest manifest, and sees that each file is there at its full length.
     pub async fn open(store: &dyn Store) -> Result<Self> {
         Self::open_number(store, None).await
@@ -109,7 +119,7 @@ impl Manifest {
     pub async fn open_number(store: &dyn Store, number: Option<u64>) -> Result<Self> {
         let files = store.list().await?;
         let earlier = number.map(name_of_earlier).filter(|name| files.contains_key(name));
-        let found = read::<Self>(store, &files, earlier.as_deref().unwrap_or(MANIFEST)).await?;
+        let found = Self::read(store, &files, earlier.as_deref().unwrap_or(MANIFEST)).await?;
         let Some(manifest) = found.filter(|it| number.is_none_or(|number| it.number == number))
         else {
             return Err(if let Some(number) = number {

@@ -31,7 +31,7 @@ pub(crate) fn name_of_earlier(number: u64) -> String {
     format!("{MANIFEST}-{number}")
 }
 
-fn number_of_earlier(name: &str) -> Option<u64> {
+pub(crate) fn number_of_earlier(name: &str) -> Option<u64> {
     name.strip_prefix(MANIFEST)?.strip_prefix('-')?.parse().ok()
 }
 
@@ -50,7 +50,7 @@ impl Series {
         let (files, mut series) = (store.list().await?, Self::default());
         // The latest comes last, so that it can be numbered if it is damaged.
         for name in files.keys().filter(|name| is_manifest(name)).rev() {
-            match manifest::read::<Manifest>(store, &files, name).await {
+            match Manifest::read(store, &files, name).await {
                 Ok(found) => series.sound.extend(found.map(|it| (it.number, it))),
                 Err(error) if error.may_be_rot() => {
                     let number = number_of_earlier(name).unwrap_or(series.next_number());

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::base::{self, Base};
-use crate::manifest::{self, Cut, DRAFT, Draft, MANIFEST, Manifest, require_parts};
+use crate::manifest::{self, Cut, DRAFT, Draft, Manifest, require_parts};
 use crate::part::{Kind, Part};
 use crate::rebuild::read_through;
 use crate::run::batches;
@@ -104,17 +104,16 @@ impl Job {
     pub async fn earlier_draft(&self) -> Result<Option<Draft>> {
         let files = self.store.list().await?;
         let is_foreign = |name: &&String| !is_ours(name) && !name.starts_with(crate::archive::END);
-        if let Some(foreign) = files.keys().find(is_foreign)
-            && ![MANIFEST, DRAFT].into_iter().any(|name| files.contains_key(name))
-        {
-            return Err(Error::Occupied(foreign.clone()));
-        }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {
             Err(error) if error.may_be_rot() => None,
             Err(Error::UnknownFormat { found, known, .. }) if found < known => None,
             draft => draft?,
         };
         let (series, survey) = (Series::read(&*self.store).await?, self.survey().await?);
+        let is_new_place = draft.is_none() && series.latest().is_none();
+        if let Some(foreign) = files.keys().find(is_foreign).filter(|_| is_new_place) {
+            return Err(Error::Occupied(foreign.clone()));
+        }
         let owners =
             series.backups().map(|it| it.database).chain(draft.iter().map(|it| it.database));
         if owners.into_iter().any(|owner| owner != survey.database) {

@@ -278,6 +278,10 @@ impl Store for BadSectors {
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         self.files.remove(name)
     }
+
+    fn set_aside(&self, name: String, length: u64, other: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.set_aside(name, length, other)
+    }
 }
 
 #[test]
@@ -388,5 +392,32 @@ fn a_restore_that_succeeds_on_the_smallest_disks_can_start() {
                 return assert_eq!(ask(&mut connection, "SELECT n FROM counts").await.error, None);
             }
         }
+    });
+}
+
+/// Its number had to be guessed while it could not be read.
+#[test]
+fn a_manifest_that_was_unreadable_for_a_while_keeps_its_place_in_the_series() {
+    simulate(0..1, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let (store, runtime): (Arc<dyn Store>, _) = (files.clone(), world.runtime());
+        take(&cluster, &files).await;
+        let mut ids = vec![take(&cluster, &files).await.id];
+        Series::read(&*store).await.unwrap().keep_latest(&store, 1).await.unwrap();
+
+        let unreadable = Mutex::new(["manifest".to_owned()].into());
+        let ailing = Arc::new(BadSectors { files: files.clone(), unreadable });
+        let (source, settings) =
+            (Arc::new(Cluster::new(&runtime, &cluster.deployment)), Settings::default());
+        let taken =
+            conclave_backup::take(&runtime, source, ailing, &settings, &Watched::default()).await;
+        ids.extend([taken.unwrap().id, take(&cluster, &files).await.id]);
+        let mut series = Series::read(&*store).await.unwrap();
+        assert_eq!(Vec::from_iter(series.backups().map(|it| it.id)), ids);
+        for listed in series.backups() {
+            let opened = Manifest::open_number(&*store, Some(listed.number)).await.unwrap();
+            verify(&files, &opened).await.unwrap();
+        }
+        series.keep_latest(&store, 1).await.unwrap();
     });
 }

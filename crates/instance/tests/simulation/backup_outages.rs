@@ -128,6 +128,10 @@ fn a_command_finds_the_instances_that_were_added_since_its_start() {
 fn a_stray_file_beside_earlier_backups_stops_no_later_one() {
     simulate(0..1, |world| async move {
         let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        files.files.lock().extend(["draft", "invoice"].map(|it| (it.into(), "Dear all".into())));
+        take_into(&cluster, &files, &Watched::default()).await.unwrap_err();
+        assert_eq!(std::mem::take(&mut *files.files.lock())["draft"], "Dear all");
+
         take_into(&cluster, &files, &Watched::default()).await.unwrap();
         files.files.lock().insert(".nfs0001".into(), Bytes::new());
         take_into(&cluster, &files, &Watched::default()).await.unwrap();
