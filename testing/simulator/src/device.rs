@@ -88,6 +88,8 @@ pub(crate) struct DeviceState {
     /// For the main queue, and for the separate one.
     busy_until: [Instant; 2],
     speed: Option<DeviceSpeed>,
+    /// See [`Drive::set_zeroing_rate`].
+    zeroing_rate: Option<u64>,
     failure: Option<DeviceFailure>,
     /// See [`Drive::hold_question`].
     held_question: Option<(u64, oneshot::Receiver<()>)>,
@@ -107,6 +109,7 @@ impl State {
                 overdue: Vec::new(),
                 busy_until: Default::default(),
                 speed: None,
+                zeroing_rate: None,
                 failure: None,
             });
             self.devices.len() - 1
@@ -116,7 +119,11 @@ impl State {
     fn submit(&mut self, index: usize, queue: usize, operation: Operation) {
         let serial = self.serial();
         let device = &mut self.devices[index];
-        let speed = device.speed.as_ref().unwrap_or(&self.settings.device).clone();
+        let mut speed = device.speed.as_ref().unwrap_or(&self.settings.device).clone();
+        if let (Action::Zero(blocks), Some(rate)) = (&operation.action, device.zeroing_rate) {
+            let bytes = (blocks.end - blocks.start) * BLOCK_SIZE as u64;
+            speed.service += Duration::from_secs_f64(bytes as f64 / rate as f64);
+        }
         device.operations.insert(serial, operation);
         device.busy_until[queue] = device.busy_until[queue].max(self.now) + speed.service;
         let time = device.busy_until[queue] + self.draw(speed.latency);
@@ -414,6 +421,11 @@ impl Drive {
         let mut rest = self.snapshot();
         rest.0.remove(&(offset / BLOCK_SIZE as u64));
         self.restore(rest);
+    }
+
+    /// Has zeroing take its time, and keep other operations waiting.
+    pub fn set_zeroing_rate(&self, bytes_per_second: u64) {
+        self.world.lock().devices[self.index].zeroing_rate = Some(bytes_per_second);
     }
 
     /// Flips one bit of the block that holds `offset`.

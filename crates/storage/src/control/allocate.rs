@@ -5,7 +5,7 @@ use std::ops::Range;
 use conclave_cluster::View;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::{BLOCK_SIZE, DiskId, codec};
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use super::Control;
 use crate::headroom::leave_headroom;
@@ -30,23 +30,27 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 impl Control {
     /// Finds and clears the extents that `file` needs to reach `size`. They stay free until a record says
     /// otherwise, so a crash leaves nothing to undo. The caller must hold `changing`.
+    /// Those of a large growth come `zeroed`.
     pub(super) async fn allocate(
         &self,
         file: &FileMap,
-        size: u64,
-        purpose: Purpose,
+        (size, purpose): (u64, Purpose),
+        zeroed: Option<NewExtents>,
     ) -> Result<NewExtents, Error> {
-        let node = &self.node;
+        let (node, is_zeroed) = (&self.node, zeroed.is_some());
         let metadata_extents = || self.catalog.read(|catalog| catalog.metadata().len());
-        let mut extents = loop {
-            let (extents, before) = (self.plan(file, size, purpose)?, metadata_extents());
-            self.make_room((codec::encode(&extents).len() + file.name.len()) as u64).await?;
-            if metadata_extents() == before {
-                break extents;
-            }
+        let mut extents = match zeroed {
+            Some(extents) => extents,
+            None => loop {
+                let (mut extents, before) = (self.plan(file, size, purpose)?, metadata_extents());
+                self.make_room(extents.catalog_bytes(file)).await?;
+                if metadata_extents() == before {
+                    extents.zeroing.began_in = node.disks.view()?.epoch;
+                    break extents;
+                }
+            },
         };
-        extents.zeroing.began_in = node.disks.view()?.epoch;
-        let runs = [extents.data.runs_from(0), extents.sums.runs_from(0)].concat();
+        let runs = extents.runs();
         let has_grown = !runs.is_empty();
         match Register::of(file, node.root.salt) {
             Some(register) => {
@@ -54,6 +58,7 @@ impl Control {
                 let blocks = first * per_extent..(first + extents.data.len()) * per_extent;
                 self.blank(register, blocks, |index| extents.data.mirrors(index - first)).await?;
             }
+            None if is_zeroed => {}
             None if has_grown && self.will_be_filled(file, size) => {
                 let (last, extent_size) = (extents.data.len() - 1, node.root.extent_size);
                 let (mirrors, bytes) =
@@ -77,13 +82,18 @@ impl Control {
     }
 
     /// See [`DiskGroup::size_to_fill`](crate::DiskGroup::size_to_fill). Earlier releases ask only for whole extents.
-    fn will_be_filled(&self, file: &FileMap, size: u64) -> bool {
+    pub(super) fn will_be_filled(&self, file: &FileMap, size: u64) -> bool {
         file.name.starts_with(RUN_FILE_PREFIX)
             && matches!(file.options.format, BlockFormat::WriteOnce { .. })
             && !size.is_multiple_of(self.node.root.extent_size)
     }
 
-    fn plan(&self, file: &FileMap, size: u64, purpose: Purpose) -> Result<NewExtents, Error> {
+    pub(super) fn plan(
+        &self,
+        file: &FileMap,
+        size: u64,
+        purpose: Purpose,
+    ) -> Result<NewExtents, Error> {
         let (view, all, mut to_fill) =
             (self.node.disks.view()?, self.geometry()?, self.geometry_to_fill()?);
         let gained =

@@ -7,9 +7,10 @@ use conclave_disk::Priority;
 use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, Epoch};
 use futures::future::{BoxFuture, OptionFuture};
+use tokio::sync::MutexGuard;
 
 use super::{Control, persist};
-use crate::metadata::catalog::{Catalog, Record, RequestId};
+use crate::metadata::catalog::{Catalog, NewExtents, Record, RequestId};
 use crate::metadata::map::{FileId, Kind, Location, Options, Placement};
 use crate::metadata::sums;
 use crate::mirror::{Payload, Put};
@@ -17,6 +18,12 @@ use crate::protocol::{FileChange, FileState, MemberRequest};
 use crate::{Error, File, FileMap, Purpose};
 
 const NAME_LENGTH_MAX: usize = 255;
+
+/// The locks of one change.
+struct Turn<'a> {
+    changing: MutexGuard<'a, ()>,
+    queues: [Option<MutexGuard<'a, ()>>; 2],
+}
 
 impl FileChange {
     fn can_wait(self) -> bool {
@@ -59,12 +66,18 @@ impl Control {
     ) -> Result<FileId, Error> {
         self.node.runtime.probe("storage: step asked");
         // A file in quarantine waits, but without keeping other files waiting.
-        let (_changing, file) = loop {
+        let (turn, file) = loop {
             let tidying = OptionFuture::from(change.can_wait().then(|| self.tidying.lock())).await;
             let next = self.next_change.lock().await;
-            let changing = (self.changing.lock().await, next, tidying);
+            let changing =
+                Turn { changing: self.changing.lock().await, queues: [Some(next), tidying] };
             let file = self.catalog.read(|catalog| catalog.named(name).cloned());
+            let is_free = |catalog: &Catalog| !catalog.reserved().contains_key(name);
             match &file {
+                _ if !self.catalog.read(is_free) => {
+                    drop(changing);
+                    self.catalog.wait_for(|catalog| is_free(catalog).then_some(())).await;
+                }
                 Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {
                     drop(changing);
                     self.after_quarantine(file.id).await;
@@ -83,7 +96,7 @@ impl Control {
         };
         match (change, file) {
             (FileChange::Create { size, options, purpose }, None) => {
-                self.create(request, name, size, (options, purpose)).await
+                self.create((request, turn), name, size, (options, purpose)).await
             }
             (FileChange::Create { .. }, Some(_)) => Err(Error::AlreadyExists(name.to_owned())),
             (_, None) => Err(Error::NotFound(name.to_owned())),
@@ -92,10 +105,13 @@ impl Control {
                 if size < file.size {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
+                let (_turn, zeroed) =
+                    self.zero_if_large(turn, request, (&file, size, purpose)).await?;
+                let file = self.find_id(file.id).map.expect("at most it has moved");
                 let began_in = self.zero_tail_for_resyncs(&file).await?;
-                let mut extents = self.allocate(&file, size, purpose).await?;
+                let mut extents = self.allocate(&file, (size, purpose), zeroed).await?;
                 // A disk that has returned in between has missed the first zeros.
-                extents.zeroing.began_in = began_in;
+                extents.zeroing.began_in = began_in.min(extents.zeroing.began_in);
                 self.commit(Record::Extend { request, file: file.id, size, extents }).await?;
                 self.node.tell_all(
                     &self.node.disks.view()?,
@@ -124,7 +140,7 @@ impl Control {
 
     async fn create(
         &self,
-        request: RequestId,
+        (request, turn): (RequestId, Turn<'_>),
         name: &str,
         size: u64,
         (options, purpose): (Options, Purpose),
@@ -135,10 +151,25 @@ impl Control {
             return Err(Error::BadCopies(options.copies));
         }
         let file = FileMap::empty(self.catalog.read(Catalog::next_file), name, options);
-        let extents = self.allocate(&file, size, purpose).await?;
+        let (_turn, zeroed) = self.zero_if_large(turn, request, (&file, size, purpose)).await?;
+        let extents = self.allocate(&file, (size, purpose), zeroed).await?;
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
+    }
+
+    async fn zero_if_large<'a>(
+        &'a self,
+        turn: Turn<'a>,
+        request: RequestId,
+        growth @ (file, size, _): (&FileMap, u64, Purpose),
+    ) -> Result<(Turn<'a>, Option<NewExtents>), Error> {
+        if !self.is_large_growth(file, size) {
+            return Ok((turn, None));
+        }
+        drop(turn.queues);
+        let (changing, extents) = self.zero_aside(turn.changing, request.member, growth).await?;
+        Ok((Turn { changing, queues: [None, None] }, Some(extents)))
     }
 
     /// A resync takes all that a file has gained since the disk's return for zeroed there (`metadata::tenure`).

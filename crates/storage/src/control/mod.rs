@@ -12,6 +12,7 @@ mod log;
 mod mend;
 mod moves;
 mod rebalance;
+mod reserve;
 mod resync;
 mod seats;
 mod watch;
@@ -220,7 +221,11 @@ impl Control {
         let read =
             || async move { log::read(node, halves, &*node.disks.catch_up().await?, None).await };
         let damage = match persist(node, read).await {
-            Ok(found) if self.catalog.read(|catalog| *catalog != found.catalog) => {
+            Ok(found)
+                if self
+                    .catalog
+                    .read(|catalog| catalog.as_stored() != found.catalog.as_stored()) =>
+            {
                 Some("the metadata on disk differs from the control node's".to_owned())
             }
             Ok(found) => (found.is_flawed || found.end != End::Certain)

@@ -16,7 +16,7 @@ use tokio::sync::MutexGuard;
 use super::Control;
 use super::mend::{PAUSES_BEFORE_RETRY, is_rescue};
 use crate::headroom::{headroom_bytes, slack_bytes};
-use crate::metadata::catalog::Record;
+use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
@@ -303,6 +303,11 @@ impl Control {
             for file in shrinking {
                 self.after_quarantine(file).await;
             }
+            // A large growth notices within one piece that a disk is to go.
+            let is_clear = |it: &Catalog| {
+                it.reserved().values().flatten().all(|run| !goal.leaving.contains(&run.disk))
+            };
+            self.catalog.wait_for(|catalog| is_clear(catalog).then_some(())).await;
             return Ok(self.propose(change).await?);
         }
         // Files that come and go can unbalance the disks as fast as moves even them out.

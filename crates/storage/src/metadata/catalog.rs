@@ -65,6 +65,17 @@ pub(crate) struct NewExtents {
     pub zeroing: Zeroing,
 }
 
+impl NewExtents {
+    pub fn runs(&self) -> Vec<Run> {
+        [self.data.runs_from(0), self.sums.runs_from(0)].concat()
+    }
+
+    /// About how much longer the catalog gets when `file` gains them.
+    pub fn catalog_bytes(&self, file: &FileMap) -> u64 {
+        (codec::encode(self).len() + file.name.len()) as u64
+    }
+}
+
 /// One change, whole. It was checked before it was made, so applying it cannot fail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -206,6 +217,8 @@ pub(crate) struct Catalog {
     names: BTreeMap<String, FileId>,
     metadata: ExtentMap,
     space: Space,
+    /// By the name of the file that is to get them. They are taken in `space`, but never stored.
+    reserved: BTreeMap<String, Vec<Run>>,
 }
 
 impl Catalog {
@@ -218,7 +231,14 @@ impl Catalog {
             })?;
         }
         let names = contents.files.values().map(|file| (file.name.clone(), file.id)).collect();
-        Ok(Self { contents, extent_size, names, metadata: ExtentMap::default(), space })
+        Ok(Self {
+            contents,
+            extent_size,
+            names,
+            metadata: ExtentMap::default(),
+            space,
+            reserved: BTreeMap::new(),
+        })
     }
 
     /// Follows the root, which alone says where the metadata lies.
@@ -227,6 +247,29 @@ impl Catalog {
         self.space.take(&extents.runs_from(0)).map_err(|Run { disk, extents }| {
             Error::Damaged(format!("it shares extents {extents:?} of disk {disk} with a file"))
         })
+    }
+
+    pub fn reserve(&mut self, name: &str, runs: Vec<Run>) {
+        self.space.take(&runs).expect("storage invariant 1: only free extents are reserved");
+        assert!(
+            self.reserved.insert(name.to_owned(), runs).is_none(),
+            "{name:?} grows twice at once"
+        );
+    }
+
+    pub fn end_reservation(&mut self, name: &str) {
+        self.space.give_back(&self.reserved.remove(name).unwrap_or_default());
+    }
+
+    pub fn reserved(&self) -> &BTreeMap<String, Vec<Run>> {
+        &self.reserved
+    }
+
+    /// Without what the log need not have.
+    pub fn as_stored(&self) -> Self {
+        let mut stored = self.clone();
+        self.reserved.keys().for_each(|name| stored.end_reservation(name));
+        stored
     }
 
     pub fn metadata(&self) -> &ExtentMap {

@@ -4,6 +4,8 @@ use conclave_simulator::{DeviceSpeed, simulate};
 use conclave_storage::Options;
 use futures::future::join_all;
 
+use crate::reshape::CAPACITY;
+use crate::rot::while_away;
 use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -53,5 +55,54 @@ fn nothing_changes_for_a_member_once_another_has_seen_it_evicted() {
         others.await.unwrap();
         world.sleep(5 * SECOND).await;
         assert_eq!(sizes(&looking.layers).await, seen, "a dead member has changed a file");
+    });
+}
+
+const LARGE: u64 = 1 << 30;
+
+#[test]
+fn a_large_growth_holds_up_no_other_file_and_shares_no_extent_with_one() {
+    simulate(0..4, |world| async move {
+        let shape = Shape { disk_capacity: LARGE, ..Shape::new(2, 4) };
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let (life, other) = (cluster.next_life(1).await, cluster.group(2).await);
+        other.create("large", BLOCK, Options::plain()).await.unwrap();
+        (1..=4).for_each(|disk| cluster.drive(disk).set_zeroing_rate(LARGE / 10));
+        let growth =
+            life.runtime.spawn_owned(async move { life.layers.extend("large", LARGE).await });
+        world.sleep(SECOND / 10).await;
+        world.within(SECOND, other.create("small", 64 * BLOCK, Options::database())).await.unwrap();
+        assert_eq!(map_of(&other, "large").await.unwrap().size, BLOCK);
+        other.truncate("large", LARGE / 2).await.expect("it waits for the growth");
+        growth.await.unwrap().unwrap();
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn a_disk_that_is_resynced_during_a_large_growth_gets_all_its_zeros() {
+    simulate(0..4, |world| async move {
+        let shape = Shape { disk_capacity: CAPACITY, ..Shape::new(2, 4) };
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let (life, disk) = (cluster.next_life(1).await, 1 + world.seed() as u16 % 4);
+        let group = life.layers.clone();
+        let old = group.create("old", CAPACITY, Options::database()).await.unwrap();
+        for block in (0..CAPACITY / BLOCK).step_by(61) {
+            write_block(&old, block, 7).await;
+        }
+        group.delete("old").await.unwrap();
+        (1..=4).for_each(|disk| cluster.drive(disk).set_zeroing_rate(CAPACITY / 10));
+        let grow = async move { life.layers.create("new", CAPACITY, Options::database()).await };
+        let mut growth = None;
+        while_away(&cluster, disk, async {
+            growth = Some(life.runtime.spawn_owned(grow));
+            world.sleep(SECOND).await;
+        })
+        .await;
+        let file = growth.unwrap().await.unwrap().unwrap();
+        for offset in (0..CAPACITY).step_by(1 << 20) {
+            let copies = file.read_copies(offset, 1 << 20, Priority::Read).await.unwrap();
+            assert!(copies.agree() && copies.current[0].iter().all(|byte| *byte == 0));
+        }
     });
 }
