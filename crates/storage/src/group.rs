@@ -153,6 +153,11 @@ impl DiskGroup {
         self.node.disks.report_lagging(disk);
     }
 
+    /// Asks the cluster to take offline a disk that is far slower than its mirrors. It is for when commits are about to wait for it.
+    pub fn give_up_laggards(&self) {
+        self.node.disks.give_up_laggards();
+    }
+
     /// A seat arrives without its copies of the rings, so a few moves in a row could blank a log. Each therefore
     /// waits for `hook` on every member, which returns once its logs are whole on every seat that is online.
     pub fn before_a_seat_moves(&self, hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static) {

@@ -160,6 +160,11 @@ impl DataClient {
         self.0.lanes.iter().map(Pipeline::silent_for).max().unwrap_or_default()
     }
 
+    /// The age of the oldest request that has yet to be answered.
+    pub fn longest_wait(&self) -> Duration {
+        self.0.lanes.iter().map(Pipeline::longest_wait).max().unwrap_or_default()
+    }
+
     /// How many requests of this priority have yet to be answered.
     pub fn waiting(&self, priority: Priority) -> usize {
         self.lane(priority).waiting()

@@ -64,6 +64,7 @@ struct Waiting<Request> {
     request: Request,
     payload: Bytes,
     reply: oneshot::Sender<Outcome>,
+    since: Instant,
 }
 
 impl<Request: Serialize> State<Request> {
@@ -115,7 +116,8 @@ impl<Request: Serialize> Pipeline<Request> {
                 return Pending::failed(Error::Overloaded);
             }
             let (reply, receiver) = oneshot::channel();
-            state.enqueue(Waiting { request, payload, reply }, || self.runtime.now());
+            let since = self.runtime.now();
+            state.enqueue(Waiting { request, payload, reply, since }, || since);
             Pending { receiver, decode }
         })
     }
@@ -207,6 +209,11 @@ impl<Request: Serialize> Pipeline<Request> {
     pub fn silent_for(&self) -> Duration {
         let heard = self.state.read(|state| (!state.waiting.is_empty()).then_some(state.heard));
         heard.map_or(Duration::ZERO, |heard| self.runtime.now() - heard)
+    }
+
+    pub fn longest_wait(&self) -> Duration {
+        let since = self.state.read(|state| Some(state.waiting.first_key_value()?.1.since));
+        since.map_or(Duration::ZERO, |since| self.runtime.now() - since)
     }
 
     pub fn waiting(&self) -> usize {

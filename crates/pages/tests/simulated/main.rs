@@ -12,6 +12,7 @@ mod reading;
 mod rig;
 mod scenarios;
 mod set_aside;
+mod slow_disk;
 mod standbys;
 mod stranded;
 mod tears;

@@ -6,6 +6,7 @@ mod chunks;
 mod copy;
 mod hedge;
 mod io;
+mod laggards;
 mod omissions;
 mod receipts;
 mod routes;

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::ChunkMask;
 use super::hedge::ReadTimes;
+use super::laggards::Lags;
 use super::omissions::Omissions;
 use super::receipts::Receipts;
 use super::tracker::Tracker;
@@ -41,6 +42,7 @@ pub(crate) struct Disks {
     /// Reads and writes of files and metadata, one for each copy.
     pub ios: AtomicU64,
     pub(super) omissions: Omissions,
+    pub(super) lags: Lags,
     state: Watched<State>,
 }
 
@@ -148,6 +150,7 @@ impl Disks {
             read_times: ReadTimes::new(),
             ios: AtomicU64::default(),
             omissions: Omissions::default(),
+            lags: Lags::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }
@@ -386,6 +389,7 @@ impl Disks {
         loop {
             for _ in 0..GLANCES {
                 self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
+                self.lags.glance(&*self.routes()?);
                 if self.any_client(|client| client.silent_for() > WATCH_INTERVAL / 2) {
                     self.membership.doubt_data_lanes();
                 }

@@ -1,0 +1,65 @@
+//! Disks that answer, but far more slowly than their mirrors. Every write waits for them, so one can cost more than its death would.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use conclave_cluster::Change;
+use conclave_types::DiskId;
+use parking_lot::Mutex;
+
+use super::Disks;
+use super::routes::Routes;
+use crate::register::span_of;
+
+/// A disk is behind while a request has waited for so long, and so many times longer than any of its mirrors'.
+const WAIT_MIN: Duration = Duration::from_millis(500);
+const FACTOR: u32 = 8;
+/// It lags if it was behind at so many of the last eight glances.
+const GLANCES_BEHIND: u32 = 6;
+
+/// For each disk, a bit for each glance at which it was behind.
+#[derive(Default)]
+pub(super) struct Lags(Mutex<BTreeMap<DiskId, u8>>);
+
+impl Lags {
+    pub fn glance(&self, routes: &Routes) {
+        let mut all = self.0.lock();
+        all.retain(|disk, _| routes.client(*disk).is_some());
+        for &disk in routes.links.keys() {
+            let past = all.entry(disk).or_default();
+            *past = *past << 1 | u8::from(is_behind(routes, disk));
+        }
+    }
+}
+
+fn is_behind(routes: &Routes, disk: DiskId) -> bool {
+    let wait = routes.client(disk).map(|client| client.longest_wait()).unwrap_or_default();
+    let sets = routes.view.mirror_sets.iter().filter(|set| set.contains(&disk));
+    let mut mirrors = sets.flatten().filter(|other| **other != disk).peekable();
+    wait >= WAIT_MIN
+        && mirrors.peek().is_some()
+        && mirrors.all(|it| routes.online(*it).is_some_and(|it| it.longest_wait() * FACTOR <= wait))
+}
+
+impl Disks {
+    /// If disks of several failure groups lag, the fault is more likely this member's, or a link's between sites.
+    pub fn give_up_laggards(&self) {
+        let Ok(routes) = self.routes() else { return };
+        let lags = self.lags.0.lock().clone();
+        let lagging = lags.iter().filter(|(_, past)| past.count_ones() >= GLANCES_BEHIND);
+        let clients = Vec::from_iter(lagging.filter_map(|(disk, _)| routes.client(*disk)));
+        if span_of(clients.iter().map(|it| routes.view.disks[&it.disk()].failure_group)) != 1 {
+            return;
+        }
+        // If the way to it is blocked, all members together find out whether the disk goes, or this member.
+        self.membership.doubt_data_lanes();
+        for client in clients.iter().filter(|it| {
+            it.silent_for() < self.membership.settings().suspicion
+                || self.membership.data_lane_works(it.disk())
+        }) {
+            self.runtime.probe("storage: a disk is far slower than its mirrors");
+            let (disk, boot) = (client.disk(), client.boot());
+            self.complain(&routes, disk, Change::DiskFailed { disk, boot });
+        }
+    }
+}
