@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use conclave_runtime::Runtime;
 use conclave_storage::Priority;
 use conclave_types::Member;
 use futures::StreamExt;
@@ -27,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(30);
 /// And this long for each block that the reader is waiting for, which is 200 MB a second. Otherwise a recovery that
 /// fills its link would ask for everything five times.
 const PATIENCE_PER_BLOCK: Duration = Duration::from_micros(20);
+/// For so long, answers to later reads excuse one that has none.
+const OVERTAKEN_MAX: Duration = Duration::from_millis(500);
 /// How often a seat that is online and gives no answer is asked, if no other will do.
 const ATTEMPTS: u32 = 4;
 
@@ -42,6 +45,40 @@ struct SeatLoad {
     awaited_blocks: AtomicU64,
     has_let_down: AtomicBool,
     answers: AtomicU64,
+    /// Reads are numbered from 1 as they begin.
+    begun: AtomicU64,
+    latest_answered: AtomicU64,
+}
+
+impl SeatLoad {
+    /// Nothing, if the seat is slow and has answered no other read either, or later ones long ago. Behind a full link
+    /// every seat is slow, and asking the others would fill it the more.
+    async fn while_it_answers<T>(
+        &self,
+        runtime: &Runtime,
+        patience: impl Fn() -> Duration,
+        read: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut read, number) =
+            (std::pin::pin!(read), self.begun.fetch_add(1, Ordering::Relaxed) + 1);
+        let (mut since, mut answers) = (runtime.now(), self.answers.load(Ordering::Relaxed));
+        let mut first_in_line_at = since;
+        // Later reads share the link too, so the patience is worked out anew.
+        while runtime.now() < since + patience() {
+            if let Ok(answer) = runtime.timeout_at(since + patience(), &mut read).await {
+                self.answers.fetch_add(1, Ordering::Relaxed);
+                self.latest_answered.fetch_max(number, Ordering::Relaxed);
+                return Some(answer);
+            }
+            if self.latest_answered.load(Ordering::Relaxed) < number {
+                first_in_line_at = runtime.now();
+            }
+            if std::mem::replace(&mut answers, self.answers.load(Ordering::Relaxed)) != answers {
+                since = runtime.now().min(first_in_line_at + OVERTAKEN_MAX);
+            }
+        }
+        None
+    }
 }
 
 impl Source {
@@ -99,28 +136,6 @@ impl Source {
         PATIENCE + PATIENCE_PER_BLOCK * awaited.sum::<u64>() as u32
     }
 
-    /// Nothing, if the seat is slow and has answered no other read either. Behind a full link every seat is slow, and
-    /// asking the others would fill it the more.
-    async fn while_it_answers<T>(
-        &self,
-        seat: &SeatLoad,
-        read: impl Future<Output = T>,
-    ) -> Option<T> {
-        let (runtime, mut read) = (&self.ring.runtime, std::pin::pin!(read));
-        let (mut since, mut answers) = (runtime.now(), seat.answers.load(Ordering::Relaxed));
-        // Later reads share the link too, so the patience is worked out anew.
-        while runtime.now() < since + self.patience() {
-            if let Ok(answer) = runtime.timeout_at(since + self.patience(), &mut read).await {
-                seat.answers.fetch_add(1, Ordering::Relaxed);
-                return Some(answer);
-            }
-            if std::mem::replace(&mut answers, seat.answers.load(Ordering::Relaxed)) != answers {
-                since = runtime.now();
-            }
-        }
-        None
-    }
-
     /// Shows copies of the places of these `numbers` to `look`, until it finds something in one.
     pub(crate) async fn find<T>(
         &self,
@@ -144,7 +159,8 @@ impl Source {
                 let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
                 Ok(found.inspect(|_| self.prefer(index)))
             };
-            if let Some(Some(answer)) = self.while_it_answers(load, reads.next()).await
+            if let Some(Some(answer)) =
+                load.while_it_answers(&ring.runtime, || self.patience(), reads.next()).await
                 && let found @ (Ok(Some(_)) | Err(_)) = hear(answer)
             {
                 return found;
@@ -175,5 +191,28 @@ impl Source {
                 return Err(conclave_storage::Error::Unreadable.into());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_hangs_is_given_up_although_its_seat_answers_all_others() {
+        conclave_simulator::simulate(0..1, |world| async move {
+            let (runtime, seat) = (world.runtime(), SeatLoad::default());
+            let others = async {
+                for _ in 0..100 {
+                    let read = runtime.sleep(PATIENCE / 3);
+                    assert!(seat.while_it_answers(&runtime, || PATIENCE, read).await.is_some());
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = seat.while_it_answers(&runtime, || PATIENCE, std::future::pending::<()>()) => {}
+                () = others => panic!("the read is still waited for"),
+            }
+        });
     }
 }
