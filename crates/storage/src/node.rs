@@ -8,12 +8,13 @@ use std::time::Duration;
 use conclave_cluster::{Membership, Need, View};
 use conclave_mesh::Channel;
 use conclave_runtime::Runtime;
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
+use crate::births::{self, Census};
 use crate::errand::Errands;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub stamps: Stamps,
     pub maps: MapCache,
     pub errands: Errands,
+    pub census: Census,
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
@@ -113,6 +115,7 @@ impl Node {
             stamps: Stamps::default(),
             maps: MapCache::default(),
             errands: Errands::default(),
+            census: Census::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
             voucher: Mutex::default(),
@@ -121,6 +124,10 @@ impl Node {
             root,
         });
         node.adopt(&view, true)?;
+        if view.level < Level::V0_5 {
+            let censuses = births::take_censuses(node.clone());
+            runtime.spawn(async move { drop(censuses.await) });
+        }
         runtime.spawn(Running(node.clone()).run(view));
         Ok(node)
     }

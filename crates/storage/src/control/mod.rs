@@ -156,7 +156,8 @@ impl Control {
 
     async fn checkpoint(&self, log: &mut Log) -> Result<(), Error> {
         self.node.runtime.probe("storage: a metadata checkpoint was written");
-        log.checkpoint(self.catalog.read(|catalog| catalog.contents().encode())).await
+        let level = self.node.disks.view()?.level;
+        log.checkpoint(self.catalog.read(|catalog| catalog.contents().encode(level))).await
     }
 
     fn geometry(&self) -> Result<Geometry, Error> {

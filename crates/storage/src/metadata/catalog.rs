@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use conclave_cluster::{FORMATTER, Stamp};
-use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
+use conclave_types::{BLOCK_SIZE, Incarnation, Level, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::absences::{Absence, Absences};
@@ -178,12 +178,24 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    pub fn encode(&self) -> Vec<u8> {
+    /// As a checkpoint of a cluster at `level`.
+    pub fn encode(&self, level: Level) -> Vec<u8> {
+        if level < Level::V0_5 {
+            return codec::encode(&self.clone().without_births());
+        }
+
         if self.attested.is_empty() {
             codec::encode(self)
         } else {
             codec::encode(&(self, &self.attested))
         }
+    }
+
+    /// Release 0.4.0 takes a run's birth for a growth, and may then overwrite its last sound copy in a resync.
+    fn without_births(mut self) -> Self {
+        let runs = self.files.values_mut().filter(|file| file.options.format.is_write_once());
+        runs.for_each(|file| Arc::make_mut(file).tenure.forget_birth());
+        self
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
@@ -269,7 +281,7 @@ impl Catalog {
     pub fn as_stored(&self) -> Self {
         let mut stored = self.clone();
         self.reserved.keys().for_each(|name| stored.end_reservation(name));
-        stored
+        Self { contents: stored.contents.without_births(), ..stored }
     }
 
     pub fn metadata(&self) -> &ExtentMap {

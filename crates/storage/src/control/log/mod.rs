@@ -80,7 +80,7 @@ impl Log {
             let whole = [frames, frame::filler(node.root.salt, checkpoint)].concat();
             log.write(checkpoint.half(), 0, whole.into()).await?;
         }
-        log.checkpoint(catalog.contents().encode()).await?;
+        log.checkpoint(catalog.contents().encode(node.disks.view()?.level)).await?;
         Ok((log, catalog))
     }
 
