@@ -151,6 +151,11 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.misses_a_peer_or_a_disk())
     }
 
+    /// Whether no online disk of some mirror set has answered for seconds. Its data is out of reach, and no epoch can settle.
+    pub fn misses_a_mirror_set(&self) -> bool {
+        self.agent().know(|knowledge| knowledge.misses_a_mirror_set())
+    }
+
     /// Whether this member's blocks keep taking long to a disk, and those of `other` do not.
     pub fn is_outpaced_by(&self, other: Member) -> bool {
         self.agent().quicker_members.read(|members| members.contains(&other))

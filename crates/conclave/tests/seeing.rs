@@ -97,6 +97,20 @@ fn readiness_follows_an_instance_through_its_life() {
 }
 
 #[test]
+fn an_instance_is_not_ready_without_both_disks_of_a_pair() {
+    let cluster = Testbed::new(PROGRAM, Options { disks: 6, ..Options::default() });
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    cluster.succeed(["format"]);
+    cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
+    cluster.await_all_serving();
+    let (first, pair) = (Process::Instance(1), [3, 6].map(Process::Disk));
+    pair.into_iter().for_each(|disk| cluster.kill(disk));
+    await_readiness(&cluster, first, 503, &["cut off"]);
+    pair.into_iter().for_each(|disk| cluster.launch(disk));
+    await_readiness(&cluster, first, 200, &["ready"]);
+}
+
+#[test]
 fn top_the_metrics_and_status_show_the_load_and_the_faults() {
     let cluster =
         Testbed::start(PROGRAM, Options { tls: true, redo: 8 << 20, ..Options::default() });

@@ -296,7 +296,9 @@ impl Status {
             disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
             disks_have_changed: seen.view.as_ref().is_some_and(|it| !config.has_the_disks_of(it)),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
-            scrub: reports.values().flatten().find_map(|report| report.scrub.clone()),
+            scrub: Scrub::of_reports(
+                reports.values().flatten().filter_map(|report| report.scrub.clone()),
+            ),
             stream: reports.values().flatten().find_map(|report| report.stream.clone()),
             certificates_expire_unix_ms: deployment.credentials.expiry().map(unix_ms),
             history: seen.history.iter().map(epoch_status).collect(),

@@ -218,6 +218,26 @@ fn a_check_goes_on_to_every_layer_beside_a_loss_and_names_the_tree_of_a_lost_pag
 }
 
 #[test]
+fn a_loss_that_a_read_has_met_is_reported_until_it_is_mended() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        copies_of(&cluster, "plain", 0).await.iter().for_each(|(drive, at)| drive.corrupt(*at));
+        let through = Some(NodeId(1 + world.seed() as u16 % 3));
+        let mut session =
+            Session::attach(&world.runtime(), &cluster.deployment, through).await.unwrap();
+        let damage = async || {
+            world.sleep(3 * SECOND).await;
+            cluster.status().await.scrub.unwrap().unrepairable()
+        };
+        session.open("plain".into()).await.unwrap();
+        assert!(session.read(0, 1).await.is_err());
+        assert_eq!(damage().await, 1);
+        session.write(0, vec![8; BLOCK_SIZE].into()).await.unwrap();
+        assert_eq!(damage().await, 0);
+    });
+}
+
+#[test]
 fn a_pass_keeps_to_its_rate_and_goes_on_after_deaths_and_restarts() {
     const RATE: u64 = 64 << 10;
     let coverage = simulate(0..6, |world| async move {

@@ -55,6 +55,10 @@ impl DataFile {
         &self.group
     }
 
+    pub fn note_loss(&self, page: PageId) {
+        self.file.note_loss(page.0);
+    }
+
     pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
         let (file, witness) =
             tokio::join!(biased; group.open_file(DATA_FILE), Witness::open(context, group));

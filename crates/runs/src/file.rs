@@ -134,6 +134,7 @@ impl RunFile {
             flaws.checked += 1;
             sound.extend_from_slice(good.unwrap_or(&[0; BLOCK_SIZE]));
             let Some(good) = good else {
+                self.file.note_loss(place);
                 flaws.lost.push(place);
                 continue;
             };

@@ -174,6 +174,15 @@ impl DiskGroup {
         *self.node.voucher.lock() = Some(Box::new(hook));
     }
 
+    /// Each block that [`File::note_loss`] was given, with the name of its file.
+    pub fn losses(&self) -> Vec<(String, u64)> {
+        self.node.losses.lock().iter().cloned().collect()
+    }
+
+    pub fn forget_loss(&self, loss: &(String, u64)) {
+        self.node.losses.lock().remove(loss);
+    }
+
     /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.
     pub fn identity(&self) -> u32 {
         self.node.root.salt

@@ -41,6 +41,8 @@ pub(crate) struct Node {
     pub stamps: Stamps,
     pub maps: MapCache,
     pub errands: Errands,
+    /// See [`crate::File::note_loss`].
+    pub losses: Mutex<BTreeSet<(String, u64)>>,
     pub census: Census,
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
@@ -115,6 +117,7 @@ impl Node {
             stamps: Stamps::default(),
             maps: MapCache::default(),
             errands: Errands::default(),
+            losses: Mutex::default(),
             census: Census::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),

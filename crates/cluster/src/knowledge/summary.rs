@@ -156,6 +156,17 @@ impl Knowledge {
         peers.chain(disks).any(|contact| contact.is_lost(&self.settings))
     }
 
+    pub fn misses_a_mirror_set(&self) -> bool {
+        let Some(record) = &self.record else { return false };
+        let is_gone = |watch| {
+            let contact = self.disk_contact(watch);
+            contact.is_lost(&self.settings) && contact.silence >= self.settings.disk_timeout
+        };
+        let is_missing =
+            |disk: &_| !record.view.is_online(*disk) || self.disks.get(disk).is_some_and(is_gone);
+        record.view.mirror_sets.iter().any(|set| set.iter().all(is_missing))
+    }
+
     /// If this member's way to some disks is clogged, the members that have no trouble with any disk.
     pub fn quicker_members(&self) -> Vec<Member> {
         let Some(record) = &self.record else { return Vec::new() };

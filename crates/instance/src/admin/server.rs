@@ -15,7 +15,7 @@ use crate::catalog::CatalogState;
 use crate::departure::{DepartureSettings, may_be_removed};
 use crate::life::Phase;
 use crate::monitor::Vitals;
-use crate::scrub::Order;
+
 use crate::status::Activity;
 use crate::{Stack, Stop, check};
 
@@ -137,7 +137,7 @@ impl Service {
                 let catalog = catalog.get();
                 let serving =
                     membership.in_contact() && !draining && catalog != CatalogState::Loading;
-                let scrub = scrubber.order(Order::Look);
+                let scrub = scrubber.report();
                 let (member, epoch) = (Some(me), Some(membership.view().epoch));
                 let progress = Some(self.vitals.progress());
                 let disk_waits = membership.disk_waits();

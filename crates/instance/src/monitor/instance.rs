@@ -12,7 +12,7 @@ use super::http::{self, Subject};
 use super::{PerWait, Profile, Readiness, Vitals};
 use crate::Stack;
 use crate::config::Address;
-use crate::scrub::{Order, Scrub};
+use crate::scrub::Scrub;
 
 /// A scrape goes without the disks' usage rather than wait for a takeover.
 const USAGE_PATIENCE: Duration = Duration::from_millis(300);
@@ -45,11 +45,13 @@ impl Subject for Vitals {
             stack.group.ios(),
         );
         let view = stack.membership.view();
+        let scrubbed = stack.scrubber.report().filter(|_| stack.membership.in_contact());
+        scrubbed.inspect(|state| scrub(&mut page, state));
         if view.control == stack.membership.me() && stack.membership.in_contact() {
             cluster(&mut page, &view);
             standbys(&mut page, &stack, self.runtime.wall_clock().into());
             last_eviction(&mut page, &stack.membership.history());
-            stack.scrubber.order(Order::Look).inspect(|state| scrub(&mut page, state));
+
             stack
                 .stream
                 .status()

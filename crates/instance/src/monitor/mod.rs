@@ -144,6 +144,7 @@ impl Vitals {
         self.phase.read(|phase| match phase {
             Phase::Joining | Phase::Opening(_) => Readiness::Joining,
             Phase::Serving(stack) if stack.membership.is_evicted() => Readiness::Evicted,
+            Phase::Serving(stack) if stack.membership.misses_a_mirror_set() => Readiness::CutOff,
             Phase::Serving(stack) if stack.membership.in_contact() && takes_work => {
                 match stack.catalog.get() {
                     CatalogState::Loading => Readiness::Joining,

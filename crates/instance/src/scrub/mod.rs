@@ -6,6 +6,7 @@
 //! control node goes on from there, and losing it costs no more than a new pass.
 
 mod bookmark;
+mod losses;
 pub(crate) mod records;
 mod step;
 mod vouch;
@@ -101,6 +102,20 @@ pub enum Order {
 }
 
 impl Scrub {
+    /// The one with a real pass, and the most damage that any of them knows of.
+    pub(crate) fn of_reports(reports: impl Iterator<Item = Self>) -> Option<Self> {
+        let all = Vec::from_iter(reports);
+        let latest = |it: &&Self| it.running.iter().chain(&it.last).map(|pass| pass.number).max();
+        let mut scrub = all.iter().max_by_key(latest)?.clone();
+        let worst = all.into_iter().filter_map(|it| it.last).max_by_key(|pass| pass.unrepairable);
+        if let Some(Pass { unrepairable, problems, .. }) =
+            worst.filter(|it| it.unrepairable > scrub.unrepairable())
+        {
+            scrub.last = Some(Pass { unrepairable, problems, ..scrub.last.unwrap_or_default() });
+        }
+        Some(scrub)
+    }
+
     /// The problems that nothing has been seen to cure.
     pub fn unrepairable(&self) -> u64 {
         self.running.iter().chain(&self.last).map(|pass| pass.unrepairable).max().unwrap_or(0)
@@ -147,6 +162,7 @@ pub struct Scrubber {
     runtime: Runtime,
     /// `None` until this member has taken the scrub over.
     state: Watched<Option<Scrub>>,
+    losses: Watched<Vec<String>>,
 }
 
 impl Scrubber {
@@ -156,7 +172,9 @@ impl Scrubber {
         let (group, database, compactor) =
             (pages.group().clone(), database.clone(), compactor.clone());
         vouch::serve(&database);
-        let scrubber = Self { runtime: runtime.clone(), state: state.clone() };
+        let scrubber =
+            Self { runtime: runtime.clone(), state: state.clone(), losses: Watched::default() };
+        runtime.spawn(losses::watch(database.clone(), scrubber.losses.clone()));
         let worker =
             Worker { runtime, membership, group, pages, database, compactor, settings, state };
         scrubber.runtime.spawn(async move {
@@ -167,6 +185,14 @@ impl Scrubber {
             }
         });
         scrubber
+    }
+
+    /// For `status`: the scrub if this member runs it, with the `losses` that it has met among the last pass's.
+    pub(crate) fn report(&self) -> Option<Scrub> {
+        let problems = self.losses.get();
+        let own = Pass { unrepairable: problems.len() as u64, problems, ..Pass::default() };
+        let own = (own.unrepairable > 0).then(|| Scrub { last: Some(own), ..Scrub::default() });
+        Scrub::of_reports(self.order(Order::Look).into_iter().chain(own))
     }
 
     /// Returns `None` unless this member runs the scrub.

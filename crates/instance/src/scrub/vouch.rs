@@ -20,7 +20,11 @@ pub(super) fn serve(database: &Database) {
     });
 }
 
-async fn is_whole(database: &Database, file: &FileMap, blocks: Range<u64>) -> Result<bool> {
+pub(super) async fn is_whole(
+    database: &Database,
+    file: &FileMap,
+    blocks: Range<u64>,
+) -> Result<bool> {
     Ok(match Role::of(file) {
         Ok(Role::Pages) => database.forest().pages().are_current_on_disk(blocks).await?,
         // One that is not listed soon will be, or else will be deleted.

@@ -344,6 +344,9 @@ impl Loader {
         }
         // While a copy of the page or of its mark is away, that may be whole.
         let is_final = if stored.mark.is_in_doubt() { !is_mark_away } else { stored.is_complete };
+        if is_final {
+            self.file.note_loss(page);
+        }
         Ok(Err(if is_final { Error::Corrupt(page) } else { Error::Unavailable }))
     }
 

@@ -179,6 +179,20 @@ impl File {
         map.extents().all(|copies| copies.iter().any(has_missed_it))
     }
 
+    /// For monitoring: this member has found no sound copy of `block`. Only the first few are kept.
+    pub fn note_loss(&self, block: u64) {
+        const LOSSES_MAX: usize = 16;
+        let mut losses = self.node.losses.lock();
+        if losses.len() < LOSSES_MAX {
+            losses.insert((self.name().to_owned(), block));
+        }
+    }
+
+    /// As this member last heard it. `None` once the file is deleted.
+    pub fn map(&self) -> Option<Arc<FileMap>> {
+        self.cached.map()
+    }
+
     /// Asks the control node for the size.
     pub async fn refresh(&self) -> Result<u64, Error> {
         let state = self.node.ask_control(ControlRequest::FindId(self.cached.id)).await?;

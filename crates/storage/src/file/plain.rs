@@ -140,6 +140,9 @@ impl File {
         });
         let blocks = (blocks.start / BLOCK..).zip(indexes).map(|(place, (copies, index))| {
             let right = sums.pick(place, copies, index);
+            if right.is_none() && copies.complete {
+                self.note_loss(place);
+            }
             Finding {
                 place,
                 right: right.map(Bytes::copy_from_slice),
