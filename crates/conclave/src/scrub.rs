@@ -62,6 +62,10 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
         !has_given_up,
         "a disk was away in each of {PASSES_MAX} passes, so some copies may not have been read"
     );
+    ensure!(
+        !pass.missed_copies || pass.ended_unix_ms.is_none(),
+        "a disk is not online, so its copies have not been read"
+    );
     Ok(())
 }
 

@@ -193,7 +193,9 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
     let extent_size = conclave_storage::Settings::default().extent_size;
     let start = conclave_disk::RESERVED_BYTES + extent * extent_size;
     device.unwrap().write_all_at(&[0xa5; 4096], start).unwrap();
-    assert!(cluster.succeed(["scrub", "--rate", "1GiB"]).contains("its copies were left out"));
+    let partial = cluster.run(["scrub", "--rate", "1GiB"], b"");
+    assert!(String::from_utf8_lossy(&partial.stdout).contains("its copies were left out"));
+    assert_eq!(partial.status.code(), Some(1));
 
     cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
     cluster.await_status("the file has been passed", |status| {

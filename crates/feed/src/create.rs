@@ -28,6 +28,16 @@ pub(crate) async fn create(
     is_temporary: bool,
 ) -> Result<NewSlot> {
     let tenure = Arc::new(Tenure::reserve(feed, name, pid).await?);
+    let outcome = finish(tenure.clone(), pid, is_temporary).await;
+    // The client may look at the slots at once. Where the cluster does not serve, dropping the tenure will see to it.
+    if outcome.as_ref().is_err_and(|error| error.state != not_serving().state) {
+        drop(tenure.release().await);
+    }
+    outcome
+}
+
+async fn finish(tenure: Arc<Tenure>, pid: i32, is_temporary: bool) -> Result<NewSlot> {
+    let (feed, name) = (&tenure.feed, &tenure.name[..]);
     let start = Start::at_position(feed.least_position().await?);
     feed.order::<Link>(name, Order::Subscribe { reader: Kind::Slot.reader(name), start }).await?;
     feed.runtime().probe("feed: a slot is half made");

@@ -125,8 +125,9 @@ impl Departure<'_> {
             let _ = self.runtime.timeout(self.settings.standby_limit, standby).await;
             membership.drain().await
         };
-        let (clients_left, _) =
-            tokio::join!(biased; self.sql.drain(self.settings.grace), go_off_duty);
+        let files = self.runtime.timeout(self.settings.grace, stack.file_commands.write());
+        let (clients_left, ..) =
+            tokio::join!(biased; self.sql.drain(self.settings.grace), go_off_duty, files);
         self.hand_back_sequences(stack).await;
         let pages = stack.pages.statistics().cached_pages;
         tracing::info!(clients_left, pages, "handing over");

@@ -41,6 +41,8 @@ pub struct Stack {
     pub standby: conclave_standby::Service,
     pub scrubber: Scrubber,
     pub(crate) catalog: Watched<CatalogState>,
+    /// Shared by the commands that use plain files, for which a drain waits.
+    pub(crate) file_commands: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Stack {
@@ -91,6 +93,7 @@ impl Stack {
             standby,
             scrubber,
             catalog,
+            file_commands: Arc::default(),
         })
     }
 }

@@ -96,3 +96,24 @@ fn instances_come_through_any_faults_and_check_sound() {
         assert!(report.sound && report.trees > 0, "{report:?}");
     });
 }
+
+#[test]
+fn a_drain_lets_a_command_finish_writing_its_file() {
+    simulate(0..3, |world| async move {
+        let cluster = SimulatedCluster::start(&world, 3, 4, Settings::varied(&world, 512)).await;
+        let id = 1 + world.seed() as u16 % 3;
+        let (runtime, through) = (world.runtime(), Some(conclave_types::NodeId(id)));
+        let attach =
+            conclave_instance::admin::Session::attach(&runtime, &cluster.deployment, through);
+        let mut session = attach.await.unwrap();
+        session.create("file".into(), 30, 2).await.unwrap();
+        session.open("file".into()).await.unwrap();
+        let write = async move {
+            for offset in 0..30 {
+                runtime.sleep(std::time::Duration::from_millis(100)).await;
+                session.write(offset, vec![7].into()).await.expect("the drain has cut it off");
+            }
+        };
+        tokio::join!(biased; write, cluster.stop(id, conclave_instance::Stop::Drain));
+    });
+}

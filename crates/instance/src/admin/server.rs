@@ -168,13 +168,19 @@ struct Attachment {
 impl Attachment {
     async fn serve(mut self, mut connection: Connection) -> Result<(), conclave_transport::Error> {
         connection.reader.set_limit(MESSAGE_BYTES_MAX);
+        let mut file_command = None;
         loop {
-            let answer = self.answer(connection.reader.receive().await?).await;
+            let request = connection.reader.receive().await?;
+            if uses_a_plain_file(&request) && file_command.is_none() {
+                file_command = self.stack.file_commands.clone().try_read_owned().ok();
+            }
+            let answer = self.answer(request).await;
             let answer = match self.stack.membership.confirm().await {
                 Ok(()) => answer,
                 Err(evicted) => Err(Error::Unknown(evicted.to_string())),
             };
             connection.writer.send(&answer).await?;
+            file_command.take_if(|_| self.file.is_none());
         }
     }
 
@@ -247,6 +253,11 @@ impl Attachment {
     fn file(&self) -> Result<&File, Error> {
         self.file.as_ref().ok_or_else(|| Error::Failed("no file is open".into()))
     }
+}
+
+fn uses_a_plain_file(request: &Request) -> bool {
+    use Request::{Create, Delete, Extend, Open, Truncate};
+    matches!(request, Create { .. } | Extend { .. } | Truncate { .. } | Delete { .. } | Open { .. })
 }
 
 fn done(answer: impl Serialize) -> Answer {

@@ -189,6 +189,10 @@ fn no_number_of_slots_keeps_an_archive_out() {
             }
         };
         assert!(refusal == "53400" && count > 30, "{refusal} for slot {count}");
+        let drop = format!(
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 's{count}'"
+        );
+        assert_eq!(ask(&mut connection, &drop).await.error, None, "the refused slot is listed");
         let name = "/a/long/path/to/the/directory/of/an/archive";
         let archive = crate::archives::Archive::begin_as(&cluster, name).await;
         archive.verify(archive.base().await).await;
