@@ -75,6 +75,27 @@ fn known_issue_a_log_on_three_seats_outlasts_a_dropped_filler_while_one_is_away(
     });
 }
 
+/// So no rule can serve in the one history without losing a commit in the other.
+#[test]
+fn a_dropped_filler_and_a_lost_commit_leave_the_same_bytes_on_all_three_seats() {
+    simulate(0..2, |world| async move {
+        let mut scene = Scene::set(&world, 3).await;
+        scene.stop(&[3]).await;
+        let last = scene.commit(b"a payment").await;
+        let (next, images) =
+            (scene.after(last), |scene: &Scene| [1, 2, 3].map(|disk| scene.image(disk)));
+        scene.poke(2, next, &ZEROS);
+        let without_the_filler = images(&scene);
+
+        assert_eq!(scene.commit(b"another").await, next);
+        scene.drop_write(1, next);
+        scene.poke(2, next, &ZEROS);
+        assert!(images(&scene) == without_the_filler);
+        scene.kill_writer().await;
+        scene.expect(Outcome::Stops).await;
+    });
+}
+
 #[test]
 fn a_dropped_commit_is_not_missed_after_a_restart_beside_blank_disks() {
     simulate(0..8, |world| async move {
