@@ -65,35 +65,7 @@ impl Control {
         change: FileChange,
     ) -> Result<FileId, Error> {
         self.node.runtime.probe("storage: step asked");
-        // A file in quarantine waits, but without keeping other files waiting.
-        let (turn, file) = loop {
-            let tidying = OptionFuture::from(change.can_wait().then(|| self.tidying.lock())).await;
-            let next = self.next_change.lock().await;
-            let changing =
-                Turn { changing: self.changing.lock().await, queues: [Some(next), tidying] };
-            let file = self.catalog.read(|catalog| catalog.named(name).cloned());
-            let is_free = |catalog: &Catalog| !catalog.reserved().contains_key(name);
-            match &file {
-                _ if !self.catalog.read(is_free) => {
-                    drop(changing);
-                    self.catalog.wait_for(|catalog| is_free(catalog).then_some(())).await;
-                }
-                Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {
-                    drop(changing);
-                    self.after_quarantine(file.id).await;
-                }
-                // Some member may still read the old copies, which shrinking would stop writing.
-                Some(file)
-                    if file.is_switching() && !matches!(change, FileChange::Extend { .. }) =>
-                {
-                    drop(changing);
-                    let is_over =
-                        |it: &Catalog| it.file(file.id).is_none_or(|it| !it.is_switching());
-                    self.catalog.wait_for(|catalog| is_over(catalog).then_some(())).await;
-                }
-                _ => break (changing, file),
-            }
-        };
+        let (turn, file) = self.await_turn(name, change).await;
         match (change, file) {
             (FileChange::Create { size, options, purpose }, None) => {
                 self.create((request, turn), name, size, (options, purpose)).await
@@ -134,6 +106,38 @@ impl Control {
             }
             (FileChange::Delete, Some(file)) => {
                 self.shrink(file.id, Record::Delete { request, file: file.id }).await
+            }
+        }
+    }
+
+    /// A file that is busy waits, but without keeping other files waiting.
+    async fn await_turn(&self, name: &str, change: FileChange) -> (Turn<'_>, Option<Arc<FileMap>>) {
+        loop {
+            let tidying = OptionFuture::from(change.can_wait().then(|| self.tidying.lock())).await;
+            let next = self.next_change.lock().await;
+            let changing =
+                Turn { changing: self.changing.lock().await, queues: [Some(next), tidying] };
+            let file = self.catalog.read(|catalog| catalog.named(name).cloned());
+            let is_free = |catalog: &Catalog| !catalog.reserved().contains_key(name);
+            match &file {
+                _ if !self.catalog.read(is_free) => {
+                    drop(changing);
+                    self.catalog.wait_for(|catalog| is_free(catalog).then_some(())).await;
+                }
+                Some(file) if self.catalog.read(|catalog| catalog.is_shrinking(file.id)) => {
+                    drop(changing);
+                    self.after_quarantine(file.id).await;
+                }
+                // Some member may still read the old copies, which shrinking would stop writing.
+                Some(file)
+                    if file.is_switching() && !matches!(change, FileChange::Extend { .. }) =>
+                {
+                    drop(changing);
+                    let is_over =
+                        |it: &Catalog| it.file(file.id).is_none_or(|it| !it.is_switching());
+                    self.catalog.wait_for(|catalog| is_over(catalog).then_some(())).await;
+                }
+                _ => break (changing, file),
             }
         }
     }
