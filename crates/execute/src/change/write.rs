@@ -277,6 +277,9 @@ impl RowWriter<'_, '_> {
         old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
         let is_deferred = self.executor.locking().defers_lock(self.returns_rows);
         self.executor.work.note_row(table, (old, new), is_deferred);
+        if new.is_some() {
+            self.executor.work.insist_on_change_log();
+        }
         if new.is_some() && self.executor.work.is_draft() {
             self.executor.work.note_new_rows_in_draft(table);
         }

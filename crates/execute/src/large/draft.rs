@@ -90,6 +90,8 @@ pub(crate) enum LogOfDeletes {
     Spilled,
     /// Nowhere, if they are many. The disks had no room.
     Forgone,
+    /// Wherever they fit. The transaction also stores rows, so it does more than empty the disks.
+    Indispensable,
 }
 
 /// Those that have been lost.
@@ -335,6 +337,12 @@ impl Work {
         helps
     }
 
+    /// For each row that is stored.
+    #[inline]
+    pub(crate) fn insist_on_change_log(&mut self) {
+        self.strategy.log_of_deletes = LogOfDeletes::Indispensable;
+    }
+
     /// For a spill of the change log, unless that is to be forgone.
     pub(crate) fn purpose_of_change_log(
         &mut self,
@@ -345,8 +353,9 @@ impl Work {
             return Some(if is_bulk { self.purpose_of_patch(false) } else { Purpose::Growth });
         } else if self.strategy.log_of_deletes == LogOfDeletes::Forgone {
             return None;
+        } else if self.strategy.log_of_deletes == LogOfDeletes::Inline {
+            self.strategy.log_of_deletes = LogOfDeletes::Spilled;
         }
-        self.strategy.log_of_deletes = LogOfDeletes::Spilled;
         let is_patch = is_bulk && self.draft.as_ref().is_some_and(|it| it.has_patched_a_delete);
         Some(if is_patch { self.purpose_of_patch(true) } else { Purpose::FlushingDeletes })
     }

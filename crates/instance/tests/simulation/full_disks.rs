@@ -192,6 +192,11 @@ fn a_large_delete_of_a_published_table_works_on_full_disks() {
             while group.create(&names.next().unwrap(), bytes, options()).await.is_ok() {}
         }
         let (condition, left) = if is_of_all { ("", 0) } else { ("WHERE id % 10 > 0", 6000) };
+        if has_wide_log {
+            let mixed = format!("INSERT INTO old VALUES (0); DELETE FROM old {condition}");
+            let reply = ask(&mut connections[0], &mixed).await;
+            assert_eq!(code(&reply), Some("53100"), "only emptying the disks may cost the slots");
+        }
         let reply = ask(&mut connections[0], &format!("DELETE FROM old {condition}")).await;
         assert_eq!(reply.error, None);
         assert_eq!(ask(&mut connections[0], "SELECT count(*) FROM old").await.results, [[[left]]]);
