@@ -203,7 +203,8 @@ async fn promote(runtime: &Runtime, cluster: &dyn Peer, accepts_loss: bool) -> R
     let standing = conclave_standby::look(cluster, &Settings::default()).await?;
     let loss = |progress: Option<conclave_standby::Progress>| {
         match progress.map(|it| it.through) {
-        _ if standing.role == Role::Demoted => {
+        // A demoted cluster is promoted by way of a standby that has applied nothing.
+        through if standing.role == Role::Demoted || through == Some(Default::default()) => {
             "It has all its own commits, and none that its successor may have made.".to_owned()
         }
         Some(through) if through.since(runtime.wall_clock().into()).as_secs() > 0 => {
@@ -217,7 +218,9 @@ async fn promote(runtime: &Runtime, cluster: &dyn Peer, accepts_loss: bool) -> R
     }
     };
     if standing.role == Role::Primary {
-        return print("The cluster is the primary already.\n");
+        let earlier = conclave_standby::promote(runtime, cluster, &Settings::default()).await?;
+        let loss = earlier.map(|it| format!(" {}", loss(Some(it)))).unwrap_or_default();
+        return print(format_args!("The cluster is the primary already.{loss}\n"));
     } else if !accepts_loss {
         print(format_args!("{}\n", loss(standing.progress.clone())))?;
         bail!(
@@ -286,6 +289,9 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
         lag => format!("{lag} behind"),
     };
     let own = match (status.role, status.standby_through) {
+        (Some(Role::Standby), Some(conclave_stream::Time(0))) => {
+            Some("This cluster's promotion was cut short. Run `conclave standby promote --accept-loss` again.".to_owned())
+        }
         (Some(Role::Standby), Some(through)) => Some(format!("This cluster is a standby, and {}.", behind(through))),
         (Some(Role::Standby), None) => Some("This cluster is a standby.".to_owned()),
         (Some(Role::Demoted), _) => {

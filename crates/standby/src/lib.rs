@@ -19,9 +19,9 @@
 //!    of that. (`follower`)
 //! 2. **Readers see the state after some whole segment.** A batch is written between two commits to the root tree,
 //!    which tell readers of it (`conclave_transaction`). That tree itself, which has the catalog, goes from the state
-//!    after one commit to that after a later one in a single transaction, and never back. (`follower::batch`)
+//!    after one commit to that after a later one in a single transaction if that fits, and never back. (`follower::batch`)
 //! 3. **A batch that was begun can be finished without the primary,** since all of it is first put on the standby's own
-//!    disks. No promotion comes before that. (`follower::inbox`)
+//!    disks. No promotion comes before that, once readers could see any of it. (`follower::inbox`)
 //! 4. **A switchover loses nothing, and the two never both commit.** The primary is demoted by an epoch that names its one
 //!    successor. Each member has seen that, and has ended the commits under way, before the stream's last segment is
 //!    fixed. The successor is promoted only with that segment, and with its own stream already kept for the other.

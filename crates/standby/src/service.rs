@@ -11,7 +11,7 @@ use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Break, Kind, Link, Stream, Time};
 use conclave_transaction::{Database, KeyRange, TreeId};
 use conclave_types::{Epoch, NodeId, codec};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock};
@@ -244,7 +244,15 @@ impl Service {
         let turn = self.runtime().timeout(TURN_PATIENCE, self.0.follower.lock()).await;
         let mut place = turn.map_err(|_| for_now(BUSY))?;
         let view = self.membership().view();
-        if view.role() != Role::Standby || view.timeline.parent != Some(followed) {
+        if view.role() == Role::Primary
+            && matches!(errand, Errand::Promote(None))
+            && let Some(bookmark) = Bookmark::read(&self.0.database).await?
+            && bookmark.handover.is_none()
+        {
+            self.await_members(view.epoch).await;
+            let (applied, through) = (bookmark.applied, bookmark.through);
+            return Ok(codec::encode(&Progress { applied, through, wants: None }));
+        } else if view.role() != Role::Standby || view.timeline.parent != Some(followed) {
             return Err(refused("it is no standby of that cluster"));
         }
         let mut follower = match place.take() {
@@ -278,8 +286,10 @@ impl Service {
         let Shared { database, gate, batch_bytes, progress, .. } = &*self.0;
         let open = || Follower::open(database, gate.clone(), *batch_bytes);
         let mut follower = open().await?;
+        // What has failed here before is left to a relay, unless readers wait for it.
+        let is_due = progress.read(Option::is_none) || follower.keeps_readers_out().await?;
         progress.update(|it| _ = it.get_or_insert_with(|| follower.progress()));
-        if self.runtime().planted(Bug::PromotionLeavesBatch) {
+        if self.runtime().planted(Bug::PromotionLeavesBatch) || !is_due {
             return Ok(follower);
         }
         match follower.finish_batch().await {
@@ -301,7 +311,8 @@ impl Service {
         handover: Option<(Link, String)>,
     ) -> Result<()> {
         let runtime = self.runtime();
-        if !runtime.planted(Bug::PromotionLeavesBatch) {
+        // Trees that nothing keeps yet are left half filled, as by any writer that dies.
+        if !runtime.planted(Bug::PromotionLeavesBatch) && follower.keeps_readers_out().await? {
             follower.finish_batch().await?;
         }
         let bookmark = &mut follower.bookmark;
@@ -316,10 +327,20 @@ impl Service {
             runtime.probe("switchover: step subscribed");
             bookmark.commit(&self.0.database, &Default::default()).await?;
             runtime.probe("switchover: step noted");
+        } else {
+            bookmark.commit(&self.0.database, &Default::default()).await?;
         }
-        self.propose(RoleChange::Promote { timeline }).await?;
+        let epoch = self.propose(RoleChange::Promote { timeline }).await?;
         runtime.probe("switchover: step promoted");
-        Ok(())
+        self.await_members(epoch).await;
+        follower.empty_inbox().await
+    }
+
+    /// Returns once each has seen this epoch, or has been evicted.
+    async fn await_members(&self, epoch: Epoch) {
+        let (membership, call) = (self.membership(), codec::encode(&Call::Seal(epoch)));
+        let ask = |&member| membership.mesh().call(member, Channel::Standby, &call);
+        join_all(Vec::from_iter(membership.view().members.iter().map(ask))).await;
     }
 
     async fn follow(

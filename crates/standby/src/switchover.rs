@@ -122,7 +122,7 @@ async fn make_primary(
 }
 
 /// Makes a cluster the primary with what it has, whatever has become of the other. Returns how far it had come,
-/// unless it was the primary already.
+/// unless it has always been the primary, or became it by a switchover.
 pub async fn promote(
     runtime: &Runtime,
     peer: &dyn Peer,
@@ -136,5 +136,16 @@ pub async fn promote(
         insist(runtime, settings, || ask::<()>(peer, follow.clone(), settings.request_patience))
             .await?;
     }
-    insist(runtime, settings, || make_primary(peer, None, settings)).await
+    let progress = insist(runtime, settings, || make_primary(peer, None, settings)).await?;
+    let Some(followed) =
+        standing.successor.or(standing.timeline.parent).filter(|_| progress.is_none())
+    else {
+        return Ok(progress);
+    };
+    // The answer to an earlier order has been lost.
+    let again = Command::Follower(followed, Errand::Promote(None));
+    match insist(runtime, settings, || ask(peer, again.clone(), settings.request_patience)).await {
+        Err(Error::Refused(_)) => Ok(None),
+        progress => progress.map(Some),
+    }
 }

@@ -20,6 +20,9 @@ use crate::{Result, RowAge, Transaction};
 
 pub const UNFINISHED_KEY: &[u8] = &[RESERVED, b'u'];
 
+/// It is there as well while the root tree itself is written in several transactions.
+pub const UNFINISHED_ROOT_KEY: &[u8] = &[RESERVED, b'r'];
+
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Asks that nothing be replayed until the result is dropped. No invariant rests on that.
@@ -98,15 +101,18 @@ impl Transaction {
         self.attempt.proposal.request.is_local = true;
     }
 
-    /// Must precede a validation in a copy. The root tree is whole at all times.
+    /// Must precede a validation in a copy.
     pub(crate) async fn require_whole_copy(&mut self) -> Result<()> {
         let is_exempt = self.memory.is_of_system()
-            || self.attempt.proposal.reads.wants().all(|it| TreeId::FIXED.contains(&it.tree))
+            || self.attempt.proposal.reads.wants().next().is_none()
             || self.database.runtime().planted(Bug::ReadsPassWithinBatch);
         if is_exempt {
             return Ok(());
         }
-        self.read_stored(TreeId::ROOT, UNFINISHED_KEY, Intent::Read).await?;
+        let is_of_root =
+            self.attempt.proposal.reads.wants().all(|it| TreeId::FIXED.contains(&it.tree));
+        let key = if is_of_root { UNFINISHED_ROOT_KEY } else { UNFINISHED_KEY };
+        self.read_stored(TreeId::ROOT, key, Intent::Read).await?;
         if self.attempt.proposal.reads.last_value().is_none() {
             return Ok(());
         }

@@ -109,7 +109,7 @@ pub use commit::{Commit, Committer, Confirmation, Validated};
 pub use conclave_runs::{Prefixer, Purpose, RunMeta};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
-pub use copy::{ReplayPause, UNFINISHED_KEY, tree_kept_by};
+pub use copy::{ReplayPause, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, tree_kept_by};
 pub use database::{Counts, Database, Meters};
 pub use dirt::{Dirt, DirtMeter};
 pub use draft::{Changed, Changes, Merge, Merged, Round};

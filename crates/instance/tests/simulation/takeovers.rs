@@ -1,5 +1,8 @@
 //! What a standby's sessions and its operator are told, as it follows and as it takes over.
 
+use conclave_instance::Settings;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
 use conclave_simulator::{DeviceSpeed, Probe, Process, World, simulate};
 use conclave_standby::promote;
@@ -7,9 +10,9 @@ use conclave_stream::Time;
 
 use crate::archive_rules::run;
 use crate::drains::{ask, code, connect};
-use crate::run::SECOND;
+use crate::run::{PATIENCE, SECOND};
 use crate::sites::stretched;
-use crate::standbys::{demand_equality, switch_over};
+use crate::standbys::{create, demand_equality, keep_relaying, pair_of, switch_over};
 use crate::switchovers::{Clients, Sites, query};
 
 #[test]
@@ -157,5 +160,94 @@ fn no_transaction_that_began_on_a_standby_can_write_after_the_promotion() {
             let reply = ask(&mut session, "INSERT INTO notes VALUES (1)").await;
             assert_eq!(reply.error, None, "{statements:?}");
         }
+    });
+}
+
+#[test]
+fn every_member_takes_writes_once_a_promotion_has_returned_and_a_second_tells_the_same_time() {
+    simulate(0..4, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        demand_equality(first, second).await;
+        world.within(PATIENCE, second.whole()).await;
+        let (pair, view) = (sites.pair(), second.stack(1).unwrap().membership.view());
+        let slow = view.control.node.0 % 3 + 1;
+        let promoting = async {
+            let told = promote(&pair.runtime, &*pair.standby, &pair.settings).await.unwrap();
+            assert!(second.stack(slow).unwrap().database.is_primary(), "it would refuse a write");
+            told.unwrap().through
+        };
+        conclave_standby::look(&*pair.standby, &pair.settings).await.unwrap();
+        second.node(slow).pause();
+        let waking = async {
+            world.sleep(SECOND / 3).await;
+            second.node(slow).resume();
+        };
+        let (through, ()) = tokio::join!(biased; promoting, waking);
+        let again = promote(&pair.runtime, &*pair.standby, &pair.settings).await.unwrap();
+        assert_eq!(again.map(|it| it.through), Some(through));
+    });
+}
+
+#[test]
+fn a_comparison_sees_a_patch_that_another_instance_has_just_listed() {
+    simulate(0..4, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start(&world).await;
+        run(
+            first,
+            1,
+            "INSERT INTO counts SELECT -i, 0, repeat('x', 200) FROM generate_series(1, 9000) i",
+        )
+        .await;
+        for instance in [1, 2] {
+            demand_equality(first, second).await;
+            run(first, instance, "UPDATE counts SET n = n + 1 WHERE id % 3 = 0").await;
+        }
+        demand_equality(first, second).await;
+    });
+}
+
+/// Its disks lack room for a load into an old table or a new one, or its cache for a change of the catalog.
+#[test]
+fn a_commit_that_does_not_fit_leaves_a_standby_that_can_be_read_and_promoted() {
+    simulate(0..3, async |world: World| {
+        let first =
+            &crate::archive_rules::start(&world, 1, |it| *it = Settings::varied(&world, 4096))
+                .await;
+        run(
+            first,
+            1,
+            "CREATE TABLE old AS SELECT i, sha512(i::text::bytea) FROM generate_series(1, 3000) i",
+        )
+        .await;
+        let mut settings = Settings::varied(&world, 128);
+        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let second = &SimulatedCluster::second(&world, layout, settings.clone());
+        create(first, second, settings).await;
+        demand_equality(first, second).await;
+        let free = second.stack(1).unwrap().group.status().await.unwrap().free_bytes();
+        let rows = format!(
+            "SELECT i, sha512(i::text::bytea) FROM generate_series(1, {}) i",
+            free / 2 / 160
+        );
+        let table = |n| format!("CREATE TABLE t{n} (a text DEFAULT '{}');", "x".repeat(3000));
+        let works = [
+            format!("INSERT INTO old {rows};"),
+            format!("CREATE TABLE new AS {rows};"),
+            (0..100).map(table).collect(),
+        ];
+        let (case, _relay) = (world.seed() as usize % 3, keep_relaying(first, second, false));
+        run(first, 1, &format!("{} UPDATE counts SET n = 1 WHERE id = 1", works[case])).await;
+        world.sleep(60 * SECOND).await;
+        first.node(1).kill();
+        let (pair, look) =
+            (pair_of(&world.runtime(), first, second), "SELECT n FROM counts WHERE id = 1");
+        assert_eq!(query(second, 1, look).await, [i64::from(case == 2)]);
+        world
+            .within(20 * SECOND, promote(&pair.runtime, &*pair.standby, &pair.settings))
+            .await
+            .unwrap();
+        assert_eq!(query(second, 1, "SELECT count(*) FROM old").await, [3000]);
     });
 }

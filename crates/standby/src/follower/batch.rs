@@ -3,9 +3,12 @@
 //! The rows of the root tree are kept back, and committed with the bookmark at the end of a *step*. A batch is one step,
 //! unless those rows are many, or the batch goes on to destroy a tree that they drop.
 
+use std::collections::BTreeMap;
+
+use conclave_runs::RunId;
 use conclave_runtime::Runtime;
 use conclave_stream::{Batch, Commit, Flaw, Link, Segment, Slice};
-use conclave_transaction::{Attachment, TreeId, UNFINISHED_KEY};
+use conclave_transaction::{Attachment, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY};
 use conclave_tree::{Operation, Row};
 use conclave_types::codec;
 use futures::{StreamExt, stream};
@@ -28,6 +31,9 @@ struct Application<'a> {
     root: RootChanges,
     root_bytes: usize,
     place: Place,
+    has_loads: bool,
+    /// The size of each attached run that has yet to be read.
+    loads: BTreeMap<RunId, u64>,
     slices: Reading,
     /// Present once readers have been told of the batch.
     gate: Option<OwnedRwLockWriteGuard<()>>,
@@ -44,6 +50,8 @@ impl Follower {
         self.periods.present = segment.since();
         let (runtime, mut passed) = (self.database.runtime().clone(), self.bookmark.applied);
         let mut done = self.bookmark.commits;
+        let loads = self.attached_to(&segments)?.into_iter();
+        let loads = loads.map(|(_, run)| (run.id, run.bytes())).collect();
         self.watches.expire(runtime.now());
         let mut application = Application {
             follower: self,
@@ -53,6 +61,8 @@ impl Follower {
             root: RootChanges::new(),
             root_bytes: 0,
             place,
+            has_loads: !BTreeMap::is_empty(&loads),
+            loads,
             slices,
             gate: None,
         };
@@ -70,7 +80,7 @@ impl Follower {
             application.runtime.yield_now().await;
         }
         application.write_rows().await?;
-        application.follower.reach(closed, false);
+        application.follower.reach(closed);
         application.end_step(last, 0).await?;
         application.runtime.probe("standby: a batch was applied");
         drop(application);
@@ -119,7 +129,7 @@ impl Application<'_> {
                 .any(|it| it.tree == TreeId::REGISTRY && it.operation == Operation::Delete)
     }
 
-    async fn take_run(&mut self, run: conclave_runs::RunId, is_due: bool) -> Result<()> {
+    async fn take_run(&mut self, run: RunId, is_due: bool) -> Result<()> {
         let damaged =
             |flaw| refused(format_args!("a slice of run {run} in the standby's inbox {flaw}"));
         let mut next = Some(Vec::new());
@@ -133,6 +143,7 @@ impl Application<'_> {
             }
             next = slice.next;
         }
+        self.loads.remove(&run);
         Ok(())
     }
 
@@ -189,8 +200,30 @@ impl Application<'_> {
         bookmark.commit(database, &changes).await
     }
 
+    /// Rows that readers can see cannot be taken back, so no load is begun that the disks are unlikely to hold.
+    async fn require_room(&mut self) -> Result<()> {
+        let loaded: u64 = self.loads.values().sum();
+        let bytes = loaded + self.rows.bytes() as u64;
+        let group = self.follower.database.forest().pages().group();
+        if !self.has_loads || self.follower.keeps_readers_out().await? {
+            return Ok(());
+        }
+        // In two copies: as half full pages, or as runs beside what flushes must leave free.
+        let disks = group.status().await.map_err(for_now)?;
+        let slack = (disks.capacity_bytes() / 8).min(1 << 30);
+        let needed = disks.headroom_bytes() + (5 * bytes).min(5 * bytes / 2 + slack);
+        match needed.checked_sub(disks.free_bytes()) {
+            None => Ok(()),
+            Some(lack) => Err(for_now(format_args!(
+                "the standby's disks lack {} MiB for a load of the primary; add a disk",
+                lack.div_ceil(1 << 20)
+            ))),
+        }
+    }
+
     async fn write_rows(&mut self) -> Result<()> {
         if self.gate.is_none() {
+            self.require_room().await?;
             self.gate = Some(self.follower.gate.clone().write_owned().await);
             self.begin([(UNFINISHED_KEY.to_vec(), Some(Vec::new()))].into()).await?;
             self.runtime.probe("standby: a batch was begun");
@@ -215,9 +248,9 @@ impl Application<'_> {
         (bookmark.applied, bookmark.commits, self.root_bytes) = (applied, commits, 0);
         if bookmark.is_whole() {
             bookmark.batch = Place::default();
-            self.root.insert(UNFINISHED_KEY.to_vec(), None);
+            self.root.extend([UNFINISHED_KEY, UNFINISHED_ROOT_KEY].map(|key| (key.to_vec(), None)));
             bookmark.base.take_if(|(_, proof)| proof.number <= applied.number);
         }
-        bookmark.commit(database, &std::mem::take(&mut self.root)).await
+        bookmark.commit_in_parts(database, std::mem::take(&mut self.root)).await
     }
 }

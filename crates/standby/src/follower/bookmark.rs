@@ -3,8 +3,10 @@
 
 use conclave_storage::DiskGroup;
 use conclave_stream::{Cursors, Link, Time};
-use conclave_transaction::{Database, Error, Intent, RESERVED, TreeId};
-use conclave_types::codec;
+use conclave_transaction::{
+    Database, Error, Intent, RESERVED, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY,
+};
+use conclave_types::{Level, codec};
 use serde::{Deserialize, Serialize};
 
 use super::RootChanges;
@@ -14,6 +16,9 @@ use crate::{Result, for_now, refused};
 pub(crate) const BOOKMARK_KEY: &[u8] = &[RESERVED, b'b'];
 const FORMAT: u8 = 1;
 const FORMAT_WITH_PLACE: u8 = 2;
+
+/// The smallest cache holds the leaves of so many.
+const ROWS_PER_PART: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -78,16 +83,46 @@ impl Bookmark {
 
     /// Commits it together with `changes`. On return all earlier commits of this member are durable too.
     pub(crate) async fn commit(&self, database: &Database, changes: &RootChanges) -> Result<()> {
-        let mut transaction = database.begin_for_system();
-        let attempt = async {
-            for (key, value) in changes {
-                transaction.replay(TreeId::ROOT, key, value.as_deref())?;
-            }
-            transaction.replay(TreeId::ROOT, BOOKMARK_KEY, Some(&self.encode()))?;
-            transaction.commit().await
-        };
-        attempt.await.map_err(for_now)
+        write_root(database, changes, Some(self)).await.map_err(for_now)
     }
+
+    /// The same for any number of `changes`, while a batch keeps readers out. If one transaction cannot hold them,
+    /// the readers of the root tree are kept out too. The least key, which has the catalog's version, comes last.
+    pub(crate) async fn commit_in_parts(
+        &self,
+        database: &Database,
+        mut changes: RootChanges,
+    ) -> Result<()> {
+        match write_root(database, &changes, Some(self)).await {
+            Err(Error::TooLarge) if database.membership().view().level >= Level::V0_5 => {}
+            outcome => return outcome.map_err(for_now),
+        }
+        database.runtime().probe("standby: the root tree was written in parts");
+        let mut last = RootChanges::from_iter(changes.remove_entry(UNFINISHED_KEY));
+        last.extend(changes.pop_first());
+        let notice = [(UNFINISHED_ROOT_KEY.to_vec(), Some(Vec::new()))].into();
+        write_root(database, &notice, None).await.map_err(for_now)?;
+        while !changes.is_empty() {
+            let part = std::iter::from_fn(|| changes.pop_last()).take(ROWS_PER_PART).collect();
+            write_root(database, &part, None).await.map_err(for_now)?;
+        }
+        self.commit(database, &last).await
+    }
+}
+
+async fn write_root(
+    database: &Database,
+    changes: &RootChanges,
+    bookmark: Option<&Bookmark>,
+) -> Result<(), Error> {
+    let mut transaction = database.begin_for_system();
+    for (key, value) in changes {
+        transaction.replay(TreeId::ROOT, key, value.as_deref())?;
+    }
+    if let Some(bookmark) = bookmark {
+        transaction.replay(TreeId::ROOT, BOOKMARK_KEY, Some(&bookmark.encode()))?;
+    }
+    transaction.commit().await
 }
 
 pub(crate) async fn read_root_row(database: &Database, key: &[u8]) -> Result<Option<Vec<u8>>> {

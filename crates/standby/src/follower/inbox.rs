@@ -19,7 +19,7 @@ use crate::{Result, for_now, refused};
 pub(crate) const PREFIX: &str = "db/stream/inbox";
 const HEADER_BYTES: usize = 16;
 
-/// A file doubles, but by no more than this. Between batches none is larger.
+/// A file grows by a quarter, but by no more than this. Between batches none is larger.
 const GROWTH_BYTES_MAX: u64 = 64 << 20;
 
 /// A new file has room for so many batches like its first.
@@ -150,7 +150,7 @@ impl Inbox {
         let (record, (file, place)) = (seal(bytes), self.last.as_mut().expect("a batch was begun"));
         let (size, end) = (file.size(), place.end + room_for_record(record.len()));
         if end > size {
-            let size = end.max(size + size.min(GROWTH_BYTES_MAX));
+            let size = end.max(size + (size / 4).min(GROWTH_BYTES_MAX));
             let size = size.next_multiple_of(self.group.extent_size());
             self.group.extend(file.name(), size).await.map_err(for_now)?;
             file.refresh().await.map_err(for_now)?;

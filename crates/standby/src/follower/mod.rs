@@ -15,7 +15,9 @@ use conclave_runs::RunMeta;
 use conclave_runtime::Bug;
 use conclave_storage::Flaws;
 use conclave_stream::{Commit, Flaw, Link, Segment, Slice, Time, Writer};
-use conclave_transaction::{Attachment, Database, TreeId, UNFINISHED_KEY, tree_kept_by};
+use conclave_transaction::{
+    Attachment, Database, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, tree_kept_by,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
@@ -70,7 +72,7 @@ pub(crate) async fn masters_tree(database: &Database) -> Result<Option<TreeId>> 
 
 /// Whether each cluster has this row of the root tree for itself (invariant 5).
 pub(crate) fn is_local_row(key: &[u8]) -> bool {
-    [BOOKMARK_KEY, UNFINISHED_KEY, conclave_masters::TREE_KEY].contains(&key)
+    [BOOKMARK_KEY, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, conclave_masters::TREE_KEY].contains(&key)
         || tree_kept_by(key).is_some_and(TreeId::is_local)
 }
 
@@ -139,6 +141,16 @@ impl Follower {
         !self.bookmark.is_whole() && self.staged.is_none()
     }
 
+    /// Whether a batch has been begun on trees that readers can see.
+    pub async fn keeps_readers_out(&self) -> Result<bool> {
+        Ok(read_root_row(&self.database, UNFINISHED_KEY).await?.is_some())
+    }
+
+    /// After a promotion.
+    pub async fn empty_inbox(&mut self) -> Result<()> {
+        self.inbox.clear(None).await
+    }
+
     pub fn progress(&self) -> Progress {
         let wants = self.staged.as_ref().map(|it| (it.wanted[0].clone(), it.from.clone()));
         Progress { applied: self.bookmark.applied, through: self.bookmark.through, wants }
@@ -176,16 +188,24 @@ impl Follower {
         }
         let segments = self.those_that_follow(bytes.clone())?;
         let last = segments.last().map_or(after, Segment::link);
+        if let Some(closed) = closed {
+            self.compare_clocks(
+                segments.last().map_or(self.periods.present, Segment::since),
+                closed,
+            );
+        }
         if !segments.is_empty() {
             self.pass_over_lives(&segments).await?;
             let wanted = self.attached_to(&segments)?;
-            let place = self.inbox.begin(&bytes, self.bookmark.unfinished()).await?;
+            let is_needed = !self.bookmark.is_whole() && self.keeps_readers_out().await?;
+            let place =
+                self.inbox.begin(&bytes, self.bookmark.unfinished().filter(|_| is_needed)).await?;
             self.database.runtime().probe("standby: segments were staged");
             self.go_on_with(Staged { segments, wanted, from: Vec::new(), head: place, place })
                 .await?;
         }
         if let Some(closed) = closed.filter(|_| self.bookmark.applied == last) {
-            self.reach(closed, true);
+            self.reach(closed);
         }
         Ok(())
     }

@@ -3,32 +3,53 @@
 
 use std::time::Duration;
 
+use conclave_runtime::Instant;
 use conclave_stream::Time;
 
 use super::Follower;
 
-/// The primary's clocks are taken to be right if they are no further ahead of this member's.
-const LEAD_MAX: Duration = Duration::from_secs(1);
+/// A lead is remembered for at least this long, and so is the greatest of many deliveries.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// A delivery is some time old, so a lead that shows is really greater.
+const MARGIN: Duration = Duration::from_millis(250);
 
 /// Each is named by its first moment. See [`conclave_stream::Segment::since`].
 #[derive(Default)]
 pub(super) struct Periods {
-    /// That of the last segment, and how far it has been closed.
+    /// That of the last segment that was applied.
     pub present: Time,
-    closed: Time,
-    /// The stream's first, or else the last whose clocks have been compared with this member's.
-    trusted: Time,
+    /// The last whose clocks have been compared with this member's.
+    compared: Option<Time>,
+    /// How far those were seen ahead of it, before and since they were `renewed`.
+    leads: [Duration; 2],
+    renewed: Instant,
 }
 
 impl Follower {
-    /// All has been applied up to where the stream was `closed`. If it `is_tip`, that was just now.
-    pub(super) fn reach(&mut self, closed: Time, is_tip: bool) {
-        let (now, periods) = (Time::from(self.database.runtime().wall_clock()), &mut self.periods);
-        if is_tip && closed.since(now) <= LEAD_MAX {
-            periods.trusted = periods.present;
+    /// The primary has just `closed` its stream, in this `period`.
+    pub(super) fn compare_clocks(&mut self, period: Time, closed: Time) {
+        let (runtime, periods) = (self.database.runtime(), &mut self.periods);
+        if periods.compared.replace(period) != Some(period) {
+            periods.leads = Default::default();
         }
-        let has_moved = std::mem::replace(&mut periods.closed, closed) != closed;
-        let may_rise = periods.trusted == periods.present && (closed <= now || has_moved && is_tip);
-        self.bookmark.through = closed.min(if may_rise { now } else { self.bookmark.through });
+        if runtime.now() > periods.renewed + MEMORY {
+            (periods.leads, periods.renewed) = ([periods.leads[1], Duration::ZERO], runtime.now());
+        }
+        periods.leads[1] = periods.leads[1].max(closed.since(runtime.wall_clock().into()));
+    }
+
+    /// All has been applied up to where the stream was `closed`.
+    pub(super) fn reach(&mut self, closed: Time) {
+        let Periods { present, compared, leads: [earlier, later], .. } = self.periods;
+        let lead = Some(earlier.max(later)).filter(|it| !it.is_zero()).map(|it| it + MARGIN);
+        self.bookmark.through = match compared == Some(present) {
+            // The stream's first tick has yet to end.
+            _ if closed == Time(0) => return,
+            true => {
+                Time(closed.0.saturating_sub(lead.unwrap_or_default().as_micros() as u64).max(1))
+            }
+            false => closed.min(self.bookmark.through),
+        };
     }
 }
