@@ -19,4 +19,8 @@ A restore takes earlier periods whole, and cuts only the last by time. It refuse
 **Wrong guesses.** At first a period was believed if no other showed its moments. With all clocks a second behind for two seconds, the simulator then restored nine commits too many.
 So a short period between opposite steps is now refused too. And the steady time was to follow each clock forwards, which would have let one wrong clock end a period.
 
+An independent test then broke the first version in four ways. Of two clocks that disagreed, it took the one whose lead had not changed; but that is the newcomer's, if the steady time has leapt to it.
+Now only a member that agreed before counts. The time also ran on below level 5, where nothing takes the lead off. And a standby only held its time below its own clock, which claimed too much once it lagged,
+and stood still under load. It now measures how far the primary is ahead, and takes that off.
+
 **What no design can do.** Clocks that are all wrong by the same amount, from a cold start on, are the cluster's time. Below level 5 no period can be stored, so the old rules hold during a roll.

@@ -151,7 +151,15 @@ impl Series {
 
     /// Removes all but the latest `count`, which must be at least one. Damaged ones do not count.
     pub async fn keep_latest(&mut self, store: &Arc<dyn Store>, count: usize) -> Result<()> {
-        let oldest_kept = self.sound.keys().rev().nth(count - 1).copied().unwrap_or_default();
+        let mut oldest_kept = self.sound.keys().rev().nth(count - 1).copied().unwrap_or_default();
+        // An archive that began while a backup was being taken builds on the one before.
+        let bases = archive::bases_among(&**store, self.backups().collect()).await?;
+        if let Some((&before, _)) = self.sound.range(..oldest_kept).next_back()
+            && bases.last() == Some(&before)
+            && self.sound.range(before..).count() == 2
+        {
+            oldest_kept = before;
+        }
         let numbers = self.damaged.iter().chain(self.sound.keys()).copied();
         for number in Vec::from_iter(numbers.filter(|&number| number < oldest_kept)) {
             self.remove(store, number).await?;

@@ -91,10 +91,23 @@ impl Compactor {
     pub async fn check_marks(&self, tree: TreeId, marks: Marks) -> Result<Option<String>> {
         let database = self.database();
         // A tree that is still being loaded has no manifest yet, and one that was dropped has none any more.
-        if marks == Marks::default() || !database.is_kept(tree).await? {
+        if !database.is_kept(tree).await? {
             return Ok(None);
         }
-        let generation = database.read_manifest(tree).await?.generation();
+        let manifest = database.read_manifest(tree).await?;
+        // Leaves are marked before a kept tree has runs, so they are looked at again.
+        if marks == Marks::default()
+            && manifest.levels.runs().next().is_some()
+            && database
+                .forest()
+                .check(tree)
+                .await
+                .is_ok_and(|it| it.problems.is_empty() && it.marks == marks)
+            && database.is_kept(tree).await?
+        {
+            return Ok(Some(format!("tree {tree} has runs whose rows its leaves hide")));
+        }
+        let generation = manifest.generation();
         // A flush may have copied several slices that it has yet to publish, so `copied` has no bound.
         let is_ahead = marks.trimmed > generation && database.is_kept(tree).await?;
         Ok(is_ahead.then(|| {

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::UNIX_EPOCH;
 
 use conclave_runtime::Runtime;
-use conclave_types::Epoch;
+use conclave_types::{Epoch, Level};
 use serde::{Deserialize, Serialize};
 
 /// Compare timestamps alone only if no member has left between them.
@@ -31,6 +31,8 @@ pub struct Clock {
     /// The steady time at which the monotonic clock showed zero.
     origin: AtomicU64,
     ignores_time_of_day: AtomicBool,
+    /// Below level 5 nothing takes a lead off. So the time stands still until the time of day has caught up.
+    waits_for_time_of_day: AtomicBool,
     runtime: Runtime,
 }
 
@@ -59,10 +61,19 @@ pub struct Position {
 }
 
 impl Clock {
-    pub(crate) fn new(runtime: &Runtime) -> Self {
+    pub(crate) fn new(runtime: &Runtime, level: Level) -> Self {
         let (generation, timestamp, unix_micros, ignores_time_of_day) = Default::default();
         let (origin, runtime) = (origin_of_day(runtime).into(), runtime.clone());
-        Self { generation, timestamp, unix_micros, origin, ignores_time_of_day, runtime }
+        let waits_for_time_of_day = (level < Level::V0_5).into();
+        Self {
+            generation,
+            timestamp,
+            unix_micros,
+            origin,
+            ignores_time_of_day,
+            waits_for_time_of_day,
+            runtime,
+        }
     }
 
     pub fn now(&self) -> u64 {
@@ -94,6 +105,9 @@ impl Clock {
         if !self.ignores_time_of_day.load(Ordering::Relaxed) {
             self.leap_to(time_of_day(&self.runtime));
         }
+        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
+            return self.unix_micros();
+        }
         let now = self.origin.load(Ordering::SeqCst) + uptime(&self.runtime);
         self.unix_micros.fetch_max(now, Ordering::SeqCst).max(now)
     }
@@ -107,17 +121,27 @@ impl Clock {
 
     /// By how many microseconds the steady time is ahead of this machine's time of day.
     pub fn lead(&self) -> i64 {
+        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
+            return self.unix_micros().wrapping_sub(time_of_day(&self.runtime)).cast_signed();
+        }
         self.origin.load(Ordering::SeqCst).wrapping_sub(origin_of_day(&self.runtime)).cast_signed()
     }
 
-    /// Until this is called, the steady time also leaps forward with the machine's time of day.
+    /// From level 5 on. Until this is called, the steady time also leaps forward with the machine's time of day.
     pub fn ignore_time_of_day(&self) {
+        if self.waits_for_time_of_day.swap(false, Ordering::SeqCst) {
+            let origin = self.unix_micros().saturating_sub(uptime(&self.runtime));
+            raise(&self.origin, origin.max(origin_of_day(&self.runtime)));
+        }
+        self.steady_time();
         self.ignores_time_of_day.store(true, Ordering::Relaxed);
     }
 
     fn leap_to(&self, time: u64) {
         if self.unix_micros() < time {
-            raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
+            if !self.waits_for_time_of_day.load(Ordering::SeqCst) {
+                raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
+            }
             raise(&self.unix_micros, time);
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Bug, Runtime, Task};
 use conclave_transaction::{Database, Error, Result};
-use conclave_tree::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
+use conclave_tree::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, Operation, Row, TreeEntry, TreeId};
 use conclave_types::{Direction, codec};
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -166,15 +166,18 @@ impl Applier {
 }
 
 /// An earlier attempt may have been cut short while it destroyed a tree, which can then take no rows.
-async fn whole_trees(forest: &Forest) -> Result<BTreeSet<TreeId>> {
-    let mut whole = BTreeSet::new();
+async fn whole_trees(database: &Database) -> Result<BTreeSet<TreeId>> {
+    let (forest, mut whole) = (database.forest(), BTreeSet::new());
     for TreeEntry { id, .. } in forest.trees().await?.into_iter().filter(|it| !it.id.is_local()) {
         match forest.borrow_leaves(id, &[], None, Direction::Forward, 1).await {
             Err(conclave_tree::Error::Destroyed(_)) => {
                 forest.pages().runtime().probe("applier: a tree was found half destroyed");
                 forest.destroy(id).await?;
             }
-            leaves => whole.extend([leaves.map(|_| id)?]),
+            leaves => {
+                Box::pin(database.finish_first_listing(id, &leaves?[0])).await?;
+                whole.insert(id);
+            }
         }
     }
     Ok(whole)
@@ -208,7 +211,7 @@ impl Writer {
             turns: Semaphore::new(tasks),
             rows_per_commit,
         };
-        Ok(Self { crew: crew.into(), trees: whole_trees(forest).await? })
+        Ok(Self { crew: crew.into(), trees: whole_trees(database).await? })
     }
 
     /// Makes and destroys the batch's trees, and returns whether there were any. A number is never used again, so

@@ -23,6 +23,9 @@ pub struct Ring {
     pub logs: Vec<Log>,
     /// The node's lives up to this one had ended before the logs were listed.
     pub ended: Incarnation,
+    /// If it is known: no later life had a log in a ring that has been discarded.
+    #[serde(skip)]
+    pub discarded: Option<Incarnation>,
 }
 
 pub type Rings = BTreeMap<NodeId, Ring>;
@@ -32,7 +35,7 @@ pub type Rings = BTreeMap<NodeId, Ring>;
 pub fn rings_of(view: &View, lives: Vec<Life>, live: &[LogSpan]) -> (Rings, bool) {
     let ring = |(&node, &latest): (&NodeId, &Incarnation)| {
         let ended = Incarnation(latest.0 - u64::from(view.member_on(node).is_some()));
-        (node, Ring { logs: Vec::new(), ended })
+        (node, Ring { ended, ..Ring::default() })
     };
     let (mut rings, mut is_complete) = (Rings::from_iter(view.latest_lives.iter().map(ring)), true);
     for Life { member, start, end, kept_from } in lives {
@@ -65,8 +68,9 @@ impl Cursor {
         if ring.logs.iter().any(|log| log.span.member.incarnation == self.life) {
             return Some(self.position);
         }
-        // The ring has been discarded, or is new. No life may have come and gone unseen.
+        // The ring has been discarded, or is new. No log may have come and gone unseen.
         let is_unbroken = match ring.logs.first() {
+            _ if ring.discarded.is_some_and(|last| last <= self.life) => true,
             Some(first) => first.span.member.incarnation == self.life.next(),
             None => ring.ended <= self.life,
         };
@@ -81,7 +85,7 @@ pub struct Cursors(BTreeMap<NodeId, Cursor>);
 impl Cursors {
     /// Before all that the pages on disk may lack.
     pub fn at_start(rings: &Rings) -> Self {
-        let cursor = |Ring { logs, ended }: &Ring| {
+        let cursor = |Ring { logs, ended, .. }: &Ring| {
             let first = logs.iter().find(|log| log.needed_from < log.span.end).or(logs.last());
             match first {
                 Some(log) => {
@@ -131,7 +135,20 @@ impl Cursors {
         )
     }
 
+    /// Whether they have passed records that a log has lost, as when an operator has given up its end.
+    pub(crate) fn are_beyond(&self, rings: &Rings) -> bool {
+        let mut sealed = rings.values().flat_map(|ring| &ring.logs).filter(|log| log.is_sealed);
+        sealed.any(|Log { span: LogSpan { member, end, .. }, .. }| {
+            self.0
+                .get(&member.node)
+                .is_some_and(|it| it.life == member.incarnation && it.position > *end)
+        })
+    }
+
     fn spans_ahead(&self, rings: &Rings) -> Option<Vec<LogSpan>> {
+        if self.are_beyond(rings) {
+            return None;
+        }
         let mut ahead = Vec::new();
         for (node, ring) in rings {
             let cursor = self.0.get(node).copied().unwrap_or_default();
@@ -180,7 +197,11 @@ mod tests {
             let [start, needed_from, end] = places.map(|block| Lsn(block << 12));
             Log { span: LogSpan { member, start, end }, needed_from, is_sealed: life <= ended }
         };
-        let ring = Ring { logs: logs.iter().map(log).collect(), ended: Incarnation(ended) };
+        let ring = Ring {
+            logs: logs.iter().map(log).collect(),
+            ended: Incarnation(ended),
+            discarded: None,
+        };
         [(NodeId(1), ring)].into()
     }
 
@@ -222,6 +243,11 @@ mod tests {
         let cursors = Cursors::at_start(&ring(0, &[(1, [0, 2, 4])]));
         assert_eq!(ends(&cursors, &ring(1, &[(2, [4, 4, 9])])), None, "its log is forgotten");
         assert_eq!(ends(&cursors, &ring(1, &[])), None, "its ring is gone");
+        assert_eq!(
+            ends(&cursors, &ring(1, &[(1, [0, 1, 1]), (2, [1, 1, 9])])),
+            None,
+            "its end is given up"
+        );
         assert_eq!(ends(&Cursors::default(), &ring(39, &[(40, [8, 8, 9])])), None);
     }
 }

@@ -77,7 +77,7 @@ pub(crate) struct Clocks {
     pub began: u64,
     pub ended: u64,
     /// That of each member, in rising order.
-    pub leads: Vec<i64>,
+    pub leads: Vec<(i64, Member)>,
 }
 
 /// The appendix of a segment or an opening.
@@ -108,6 +108,9 @@ pub(crate) struct Dating {
     ceiling: Time,
     #[serde(skip)]
     has_periods: bool,
+    /// Those whose clocks agreed when most last did, as far as this collector has seen.
+    #[serde(skip)]
+    witnesses: Vec<Member>,
 }
 
 impl Dating {
@@ -115,18 +118,26 @@ impl Dating {
     pub fn begin_tick(&mut self, clocks: &Clocks, level: Level) -> Result<(), Break> {
         let (Clocks { leads, .. }, Period { since, lead: before }) = (clocks, self.period);
         let middle = [leads.len() - 1, leads.len()].map(|count| leads[count / 2]);
-        let lead = std::cmp::min_by_key(middle[0], middle[1], |lead| lead.abs_diff(before));
+        // A newcomer's lead is zero if the steady time has leapt to its clock, so that shows nothing.
+        let rank = |(lead, member): (i64, Member)| {
+            (!self.witnesses.contains(&member), lead.abs_diff(before), lead)
+        };
+        let (is_unproven, _, lead) = rank(middle[0]).min(rank(middle[1]));
         let lead = if distance(lead, 0) < LEAD_MIN { 0 } else { lead };
         let [began, ended] =
             [clocks.began, clocks.ended].map(|time| Time(time.saturating_sub_signed(lead)));
         (self.tick, self.has_periods) = ((began, ended), level >= Level::V0_5);
         if self.has_periods {
-            let agreeing = leads.iter().filter(|&&other| distance(other, lead) < SKEW_MAX).count();
+            let agreeing = leads.iter().filter(|it| distance(it.0, lead) < SKEW_MAX).map(|it| it.1);
+            let do_most_agree = 2 * agreeing.clone().count() > leads.len();
+            if do_most_agree {
+                self.witnesses = agreeing.collect();
+            }
             let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
-            match 2 * agreeing > leads.len() {
+            match do_most_agree {
                 true if has_stepped || since == Time::NEVER => self.period.since = ended,
                 // A clock that goes on as most did before needs no other to agree.
-                false if has_stepped || self.closed == Time(0) => self.period.since = Time::NEVER,
+                false if has_stepped || is_unproven => self.period.since = Time::NEVER,
                 _ => {}
             }
             if has_stepped {
@@ -183,10 +194,17 @@ mod tests {
 
     use super::*;
 
+    fn of_members(leads: impl IntoIterator<Item = i64>) -> Vec<(i64, Member)> {
+        let member = |node| Member { node: NodeId(node), incarnation: Incarnation(1) };
+        leads.into_iter().zip((1..).map(member)).collect()
+    }
+
     #[test]
     fn times_stay_within_their_tick_and_do_not_fall_below_those_of_the_dead() {
         let mut dating = Dating::default();
-        dating.begin_tick(&Clocks { began: 10, ended: 90, leads: vec![0] }, Level::V0_5).unwrap();
+        dating
+            .begin_tick(&Clocks { began: 10, ended: 90, leads: of_members([0]) }, Level::V0_5)
+            .unwrap();
         dating.end_tick();
         let mut date = |node, generation, unix_micros| {
             let position = Position { generation: Epoch(generation), ..Position::default() };
@@ -211,7 +229,8 @@ mod tests {
             (105, &[5, 9], u64::MAX, 100),
             (106, &[5, 5], 101 * second, 101),
         ] {
-            let (now, leads) = (now * second, leads.iter().map(|it| it * second as i64).collect());
+            let (now, leads) =
+                (now * second, of_members(leads.iter().map(|it| it * second as i64)));
             dating.begin_tick(&Clocks { began: now, ended: now, leads }, Level::V0_5).unwrap();
             dating.end_tick();
             assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));

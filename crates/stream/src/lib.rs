@@ -6,7 +6,7 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | `cursors` | how far each node's logs have been followed |
+//! | `cursors`, `discards` | how far each node's logs have been followed |
 //! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
 //! | `spool`, `register`, `register_file` | the segments and the readers, on the disks |
@@ -37,6 +37,7 @@ mod attachment;
 mod collector;
 mod cursors;
 mod dating;
+mod discards;
 mod frame;
 mod merge;
 mod rank;

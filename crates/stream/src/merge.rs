@@ -44,6 +44,11 @@ struct Extracted {
 impl Extract {
     async fn read(pages: Pages, ranking: Arc<Ranking>, chunk: Chunk) -> Result<Self> {
         use conclave_redo::Error::{Corrupt, Cut};
+        let is_whole = || {
+            let view = pages.membership().view();
+            view.vote_disks().all(|disk| view.is_online(disk))
+        };
+        let was_whole = is_whole();
         match pages.logs().read(chunk).await {
             Ok(records) => {
                 pages.runtime().aside(async { Self::of(&ranking, chunk, &records) }).await
@@ -51,7 +56,9 @@ impl Extract {
             Err(Cut) if pages.runtime().planted(Bug::StreamSkipsLostRedo) => {
                 Self::of(&ranking, chunk, &Records::default())
             }
-            Err(Cut | Corrupt { .. }) => Err(Break::RedoLost.into()),
+            Err(Cut) => Err(Break::RedoLost.into()),
+            // Otherwise a disk that is away may have it, until the ring wraps.
+            Err(Corrupt { .. }) if was_whole && is_whole() => Err(Break::RedoLost.into()),
             Err(error) => Err(for_now(error)),
         }
     }
@@ -125,6 +132,9 @@ impl<'a> Merge<'a> {
         chunk_bytes: usize,
     ) -> Result<Self> {
         let pages = database.forest().pages();
+        if progress.cursors.are_beyond(&tick.rings) {
+            return Err(Break::Forked.into());
+        }
         progress.dating.begin_tick(&tick.clocks, tick.view.level)?;
         let ranking = Arc::new(Ranking::new(database, tick.view.clone()));
         let chunks = progress.cursors.ahead(&tick.rings, chunk_bytes).ok_or(Break::RedoLost)?;

@@ -300,7 +300,11 @@ pub(crate) mod tests {
 
     fn example() -> Segment {
         let (mut builder, mut progress) = (SegmentBuilder::default(), Progress::default());
-        let clocks = crate::dating::Clocks { began: 1008, ended: 2000, leads: vec![0] };
+        let clocks = crate::dating::Clocks {
+            began: 1008,
+            ended: 2000,
+            leads: vec![(0, commits()[0].member)],
+        };
         progress.dating.begin_tick(&clocks, conclave_types::Level::V0_5).unwrap();
         for commit in commits() {
             progress.cursors.raise(commit.member, commit.end, false);

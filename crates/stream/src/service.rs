@@ -17,7 +17,7 @@ use crate::collector::{Collector, Location};
 use crate::register_file::RegisterFile;
 use crate::tick::{self, Round};
 use crate::{Break, Error, Link, Order, Place, Result, Settings, Status, Time};
-use crate::{attachment, for_now, spool};
+use crate::{attachment, discards, for_now, spool};
 
 const LOOKS_AT_THE_REGISTER: usize = 30;
 const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(70);
@@ -71,12 +71,12 @@ impl Stream {
         let slice_bytes = settings.segment_bytes;
         let collector = Collector::start(database, settings);
         let served = (pages.clone(), collector.clone());
-        membership.mesh().serve_calls(Channel::Stream, move |_, call| {
+        membership.mesh().serve_calls(Channel::Stream, move |asker, call| {
             let ((pages, collector), call) = (served.clone(), codec::decode(&call));
             async move {
                 match call.expect("members speak one protocol") {
                     Call::Tick(round) => codec::encode(&tick::answer(&pages, round).await),
-                    Call::Order(order) => codec::encode(&collector.obey(order).await),
+                    Call::Order(order) => codec::encode(&collector.obey(asker, order).await),
                 }
             }
         });
@@ -155,8 +155,13 @@ impl Stream {
         Ok(codec::encode(&delivery).into())
     }
 
-    /// Lets the collector take what has been logged so far, if it can in a few seconds. Whoever discards a
-    /// ring without this may break the stream.
+    /// Must precede the discarding of the ring of `node`, which breaks the stream unless that has all its logs.
+    pub async fn release_ring(&self, node: conclave_types::NodeId) -> Result<()> {
+        self.catch_up().await;
+        discards::note(self.database.forest().pages(), node).await
+    }
+
+    /// Lets the collector take what has been logged so far, if it can in a few seconds.
     pub async fn catch_up(&self) {
         drop(pass_on(self.database.membership(), Order::Mark).await);
     }
@@ -164,6 +169,9 @@ impl Stream {
 
 /// Looks at every copy of what counts in the spool's or the register's file with this `name`.
 pub async fn check_file(database: &Database, name: &str, repair: bool) -> Result<Flaws> {
+    if name.starts_with(discards::PREFIX) {
+        return Ok(Flaws::default());
+    }
     let (group, membership) = (database.forest().pages().group(), database.membership());
     let load = async || RegisterFile::load(group).await.map_err(for_now);
     let (stored, register, shown) = load().await?;

@@ -53,7 +53,7 @@ pub(crate) struct Answer {
 /// A member's part.
 pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
     let clock = pages.clock();
-    if matches!(round, Round::End) && pages.membership().view().level >= Level::V0_5 {
+    if pages.membership().view().level >= Level::V0_5 {
         // From now on ticks measure the lead.
         clock.ignore_time_of_day();
     }
@@ -91,7 +91,7 @@ impl Tick {
             let steady = if view.level >= Level::V0_5 { reading.steady_time() } else { ended };
             steady.wrapping_sub(now.0).cast_signed()
         };
-        let mut leads = Vec::from_iter(ends.iter().map(lead));
+        let mut leads = Vec::from_iter(ends.iter().map(lead).zip(view.members.iter().copied()));
         leads.sort_unstable();
         let lives = pages.logs().lives().await.map_err(for_now)?;
         assert!(
@@ -100,7 +100,8 @@ impl Tick {
         );
         // Members that have all been evicted would find that nothing happens any more.
         pages.confirm().await.map_err(for_now)?;
-        let (rings, _) = rings_of(&view, lives, &Vec::from_iter(ends.iter().map(|it| it.log)));
+        let (mut rings, _) = rings_of(&view, lives, &Vec::from_iter(ends.iter().map(|it| it.log)));
+        crate::discards::look_up(pages, &mut rings).await?;
         let position = Position { generation, timestamp, index: u32::MAX };
         let boundary = CommitHeader { position, unix_micros, ..CommitHeader::default() };
         Ok(Self { view, boundary, rings, clocks: Clocks { began, ended, leads } })

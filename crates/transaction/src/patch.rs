@@ -295,6 +295,35 @@ impl Database {
         if !self.publish_first(tree, patch).await? {
             return Err(Error::Unavailable);
         }
+        while self.0.runtime.buggify("bulk load: a tree defers to its first runs late") {
+            self.0.runtime.sleep(std::time::Duration::from_millis(10)).await;
+        }
+        self.defer_to_first_runs(tree).await
+    }
+
+    /// A backup may have been taken between the two records of [`Self::list_first_runs`], and the change stream lacks
+    /// the second. So whoever applies that must call this first, for each tree.
+    pub async fn finish_first_listing(
+        &self,
+        tree: TreeId,
+        leaf: &conclave_tree::LeafCopy,
+    ) -> Result<()> {
+        let is_untouched = {
+            let leaf = leaf.leaf();
+            leaf.high().is_none()
+                && leaf.entries().next().is_none()
+                && leaf.marks().trimmed == Generation::NONE
+        };
+        if is_untouched
+            && !self.is_kept(tree).await?
+            && self.read_manifest(tree).await?.levels.runs().next().is_some()
+        {
+            self.defer_to_first_runs(tree).await?;
+        }
+        Ok(())
+    }
+
+    async fn defer_to_first_runs(&self, tree: TreeId) -> Result<()> {
         let logged_at = self.0.forest.mark_as_filled(tree, Generation::NONE.next()).await?;
         self.unless_blocked(self.0.pages.durable(logged_at)).await?;
         self.read_manifest(tree).await.map(drop)

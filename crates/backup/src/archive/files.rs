@@ -162,6 +162,17 @@ impl Shelf {
     }
 }
 
+/// The numbers of those `backups` that have their place in a stream.
+pub(crate) async fn bases_among(store: &dyn Store, backups: Vec<&Manifest>) -> Result<Vec<u64>> {
+    let shelf = Shelf::list(store).await?;
+    let is_base = |backup: &&Manifest| {
+        backup.anchor().is_some_and(|(Link { stream, .. }, _)| {
+            stream != backup.id || shelf.volumes.iter().any(|volume| volume.stream == stream)
+        })
+    };
+    Ok(backups.into_iter().filter(is_base).map(|backup| backup.number).collect())
+}
+
 /// Removes what comes before all of `backups`, and the streams that none of them leads into.
 pub(crate) async fn prune(store: &dyn Store, backups: Vec<&Manifest>) -> Result<()> {
     let starts = Vec::from_iter(backups.into_iter().filter_map(|it| Some(it.anchor()?.0)));

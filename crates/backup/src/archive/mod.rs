@@ -16,7 +16,7 @@ use bytes::Bytes;
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Delivery, Link, Order, Request, Segment, Slice, Start, Time};
 
-pub(crate) use self::files::{END, FOLDER, prune};
+pub(crate) use self::files::{END, FOLDER, bases_among, prune};
 use self::files::{Shelf, Volume, slice_name};
 pub(crate) use self::replay::roll_forward;
 pub use self::route::{Goal, Route};

@@ -196,7 +196,8 @@ impl Attachment {
                 done(self.stack.pages.provide_ring(node, bytes).await?)
             }
             Request::DiscardRing(node) => {
-                self.stack.stream.catch_up().await;
+                let released = self.stack.stream.release_ring(node).await;
+                released.map_err(|error| Error::Failed(error.to_string()))?;
                 done(self.stack.pages.discard_ring(node).await?)
             }
             Request::Backup(request) => done(self.stack.backups.answer(request).await),

@@ -50,8 +50,13 @@ impl Archive {
         Self::begin_as(cluster, "a").await
     }
 
+    /// One that has yet to begin.
+    pub fn named(cluster: &SimulatedCluster, name: &'static str) -> Self {
+        Self { cluster: cluster.clone(), name, files: Arc::default() }
+    }
+
     pub async fn begin_as(cluster: &SimulatedCluster, name: &'static str) -> Self {
-        let archive = Self { cluster: cluster.clone(), name, files: Arc::default() };
+        let archive = Self::named(cluster, name);
         if cluster.world.chance(0.5) {
             drop(crate::backups::take_into(cluster, &archive.files, &Watched::default()).await);
         }

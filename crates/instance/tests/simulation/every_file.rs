@@ -30,7 +30,9 @@ fn kind_of(file: &FileMap) -> &'static str {
         Role::Redo(_) => "redo",
         Role::Run(_) => "run",
         Role::Stream => {
-            let kind = ["spool", "register", "inbox"].into_iter().find(|it| file.name.contains(it));
+            let kind = ["spool", "register", "inbox", "discarded"]
+                .into_iter()
+                .find(|it| file.name.contains(it));
             kind.unwrap_or("untested")
         }
         // The tests of `conclave_pages` can strand a page.

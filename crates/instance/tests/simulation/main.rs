@@ -10,6 +10,7 @@
 
 mod age;
 mod archive_events;
+mod archive_races;
 mod archive_rules;
 mod archives;
 mod backlog;

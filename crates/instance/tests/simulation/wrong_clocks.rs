@@ -113,3 +113,92 @@ fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump()
         assert!(claimed > 40 || !is_relayed_when_mended, "it claims only {claimed}");
     });
 }
+
+#[test]
+fn an_archive_does_not_go_over_to_the_fast_clock_of_a_newcomer() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let (archive, mut record) = (Archive::begin(cluster).await, Record::default());
+        let newcomer = cluster.node(1 + world.seed() as u16 % 2);
+        newcomer.kill();
+        world.sleep(SECOND).await;
+        newcomer.jump_wall_clock(3);
+        newcomer.revive();
+        world.sleep(3 * SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        record.extend(cluster).await;
+        archive.catch_up().await;
+        let goal = Goal::At(record.0[15]);
+        if Route::plan(&*archive.files, None, goal).await.is_ok() {
+            assert_eq!(answer_at(&world, &archive, goal, SUM).await, [16]);
+        }
+        assert_eq!(answer_at(&world, &archive, Goal::Latest, SUM).await, [20]);
+    });
+}
+
+#[test]
+fn below_level_5_a_clock_that_was_ahead_is_forgotten_once_the_others_have_reached_it() {
+    simulate(0..1, async |world: World| {
+        let cluster =
+            &start(&world, 3, |it| it.cluster.first_level = conclave_types::Level::V0_4).await;
+        let (archive, mut record) = (Archive::begin(cluster).await, Record::default());
+        for step in [3, -3, 0, 0] {
+            cluster.node(3).jump_wall_clock(step);
+            record.extend(cluster).await;
+        }
+        archive.catch_up().await;
+        for index in 70..73 {
+            let goal = Goal::At(record.0[index]);
+            assert_eq!(answer_at(&world, &archive, goal, SUM).await, [index as i64 + 1]);
+        }
+    });
+}
+
+#[test]
+fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
+    simulate(0..2, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        first.nodes().iter().for_each(|node| node.jump_wall_clock(1 + world.seed() as i64 % 2));
+        let (_relay, mut record) = (sites.relay(), Record::default());
+        for _ in 0..3 {
+            record.extend(first).await;
+        }
+        let through = (1..=3).find_map(|id| second.stack(id)?.standby.progress()).unwrap().through;
+        assert!((record.0[45]..record.0[59]).contains(&through), "{through}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the clock has run back")]
+fn known_issue_the_clock_rises_under_a_lock_whatever_the_machines_say() {
+    simulate(0..1, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
+        cluster.node(2).jump_wall_clock(-1);
+        let stamp = format!(
+            "{} RETURNING (extract(epoch FROM clock_timestamp()) * 1e6)::bigint",
+            increment(1)
+        );
+        let first = query(cluster, 1, &stamp).await;
+        assert!(first <= query(cluster, 2, &stamp).await, "the clock has run back");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the identifier has fallen")]
+fn known_issue_identifiers_rise_above_those_that_a_promotion_has_left_out() {
+    simulate(0..1, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        crate::standbys::demand_equality(first, second).await;
+        let lost = query(first, 1, "SELECT txid_current()").await;
+        for node in second.nodes() {
+            node.jump_wall_clock(-3600);
+            node.restart();
+        }
+        sites.promote(&*sites.pair().standby).await;
+        world.within(PATIENCE, second.whole()).await;
+        assert!(
+            lost < query(second, 1, "SELECT txid_current()").await,
+            "the identifier has fallen"
+        );
+    });
+}

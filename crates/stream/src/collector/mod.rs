@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_pages::Pages;
-use conclave_runtime::{Bug, Instant, Runtime, Watched};
+use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
 
@@ -27,9 +27,6 @@ use crate::segment::{Progress, SegmentBuilder};
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
 use crate::{Break, Error, Link, Reader, Result, Segment, Settings, Status, Time, for_now};
-
-/// Redo that cannot be read is waited for so many times as long while a vote disk is away.
-const PATIENCE_WITH_ABSENT_DISKS: u32 = 30;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -224,22 +221,19 @@ impl Collector {
                     _ = runtime.timeout_at(next, awaited).await;
                 }
                 Err(error @ Error::Broken(Break::RedoLost))
-                    if self.may_yet_read(*unreadable_since.get_or_insert(runtime.now())) =>
+                    if runtime.now()
+                        < *unreadable_since.get_or_insert(runtime.now())
+                            + self.settings.redo_patience =>
                 {
                     self.rest_after(&error).await;
                 }
                 Err(error @ Error::Broken(_)) => return Err(error),
-                Err(error) => self.rest_after(&error).await,
+                Err(error) => {
+                    unreadable_since = None;
+                    self.rest_after(&error).await;
+                }
             }
         }
-    }
-
-    /// Redo that has been cut cannot be told from redo whose sound copies are out of reach.
-    fn may_yet_read(&self, unreadable_since: Instant) -> bool {
-        let view = self.pages.membership().view();
-        let is_whole = view.vote_disks().all(|disk| view.is_online(disk));
-        let factor = if is_whole { 1 } else { PATIENCE_WITH_ABSENT_DISKS };
-        self.runtime().now() - unreadable_since < self.settings.redo_patience * factor
     }
 
     async fn tick(&self, output: &mut Output, is_marked: bool) -> Result<()> {

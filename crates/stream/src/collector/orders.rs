@@ -1,7 +1,7 @@
 //! What the collector is asked, through any member.
 
 use conclave_runs::RunId;
-use conclave_types::codec;
+use conclave_types::{Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -76,18 +76,19 @@ pub(crate) struct Location {
 }
 
 impl Collector {
-    pub async fn obey(&self, order: Order) -> Result<Vec<u8>> {
+    /// An order changes nothing once its `asker` is evicted, since another may have made a reader of that name since.
+    pub async fn obey(&self, asker: Member, order: Order) -> Result<Vec<u8>> {
         let spool = self.await_state(|state| Some(state.register.spool)).await?;
         let done = |()| Vec::new();
         match order {
             Order::Subscribe { reader, start } => {
                 let least_position = start.least_position();
-                let link = self.subscribe(reader, start).await?;
+                let link = self.subscribe(asker, reader, start).await?;
                 self.leap_to(least_position).await?;
                 Ok(codec::encode(&link))
             }
             Order::Confirm { reader, link, through, has_base } => {
-                let _changing = self.changing.lock().await;
+                let _changing = self.turn_of(asker).await?;
                 self.state.update(|state| {
                     let known = state.reader_in(&reader, link.stream)?;
                     let link = std::cmp::max_by_key(known.link, link, |link| link.number);
@@ -100,11 +101,17 @@ impl Collector {
             }
             Order::Unsubscribe(reader) => {
                 let mut was_known = false;
-                self.change(|it| was_known = it.status.readers.remove(&reader).is_some()).await?;
+                self.change_with(&self.turn_of(asker).await?, |it| {
+                    was_known = it.status.readers.remove(&reader).is_some()
+                })
+                .await?;
                 Ok(codec::encode(&was_known))
             }
             Order::Break { reader, why } => {
-                let chosen = |name: &str, _: &_| reader.as_ref().is_none_or(|it| it == name);
+                let chosen = |name: &str, _: &_| {
+                    reader.as_ref().is_none_or(|it| it == name)
+                        && !self.pages.membership().knows_evicted(asker)
+                };
                 match spool {
                     Some(_) => self.break_readers(spool, why, chosen).await.map(done),
                     None => Ok(Vec::new()),
@@ -126,10 +133,18 @@ impl Collector {
         }
     }
 
-    async fn subscribe(&self, name: String, start: Start) -> Result<Link> {
+    async fn turn_of(&self, asker: Member) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let changing = self.changing.lock().await;
+        match self.pages.membership().knows_evicted(asker) {
+            true => Err(for_now("the instance that asked has been evicted")),
+            false => Ok(changing),
+        }
+    }
+
+    async fn subscribe(&self, asker: Member, name: String, start: Start) -> Result<Link> {
         self.await_state(|it| (it.register.spool.is_none() || it.live().is_some()).then_some(()))
             .await?;
-        let changing = self.changing.lock().await;
+        let changing = self.turn_of(asker).await?;
         let mut register = self.state.read(|state| state.register.clone());
         let known = register.status.readers.get(&name).copied();
         if let Some(reader) = known.filter(|reader| !reader.is_broken) {

@@ -1,0 +1,120 @@
+//! An archive beside what happens only for a moment: a load's last step, another backup, a first start.
+
+use conclave_backup::{Goal, Series, Store};
+use conclave_runtime::Watched;
+use conclave_simulator::{World, simulate};
+
+use crate::archive_events::answer_at;
+use crate::archive_rules::{Reader, run, start};
+use crate::archives::Archive;
+use crate::backups::take_into;
+use crate::drains::{self, increment};
+use crate::run::{PATIENCE, SECOND};
+
+#[test]
+fn a_backup_between_the_two_records_of_a_new_trees_runs_leads_to_all_its_rows() {
+    const LATE: &str = "bulk load: a tree defers to its first runs late";
+    simulate(0..3, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let archive = Archive::begin(cluster).await;
+        world.force_buggify("bulk load: small runs", 1.0);
+        world.force_buggify(LATE, 1.0);
+        let back_up = async {
+            world.until(PATIENCE, || world.probe_count(LATE) > 0).await;
+            take_into(cluster, &archive.files, &Watched::default()).await.unwrap();
+            world.force_buggify(LATE, 0.0);
+        };
+        tokio::join!(biased; run(cluster, 1, "CREATE INDEX ON counts (filler)"), back_up);
+        archive.verify(archive.base().await).await;
+    });
+}
+
+#[test]
+fn a_backup_that_began_before_the_archive_does_not_replace_its_base() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let (archive, progress) = (Archive::named(cluster, "a"), Watched::default());
+        take_into(cluster, &archive.files, &progress).await.unwrap();
+        let before = archive.files.files.lock().clone();
+        take_into(cluster, &archive.files, &progress).await.unwrap();
+        // The archiver begins while the second is under way.
+        let after = std::mem::replace(&mut *archive.files.files.lock(), before);
+        archive.catch_up().await;
+        archive.files.files.lock().extend(after);
+        let store: std::sync::Arc<dyn Store> = archive.files.clone();
+        run(cluster, 1, &increment(1)).await;
+        archive.catch_up().await;
+        Series::read(&*store).await.unwrap().keep_latest(&store, 1).await.unwrap();
+        let sum = "SELECT sum(n)::bigint FROM counts";
+        assert_eq!(answer_at(&world, &archive, Goal::Latest, sum).await, [1]);
+    });
+}
+
+#[test]
+fn an_instance_that_dies_before_it_has_a_log_breaks_no_archive() {
+    simulate(0..3, async |world: World| {
+        let mut cluster = start(&world, 2, |_| {}).await;
+        let archive = Archive::begin(&cluster).await;
+        let (first, stack) = (archive.base().await, cluster.stack(1).unwrap());
+        cluster.add_instance(3);
+        let mut view = stack.membership.view();
+        while view.members.len() < 3 {
+            view = stack.membership.view_after(view.epoch).await.unwrap();
+        }
+        cluster.node(3).kill();
+        world.sleep(20 * SECOND).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        archive.verify(first).await;
+        assert_eq!(archive.last_break(), None);
+    });
+}
+
+#[test]
+fn no_timer_gives_up_redo_that_an_absent_vote_disk_has() {
+    simulate(0..1, async |world: World| {
+        let rare_ticks = |it: &mut conclave_instance::Settings| {
+            (it.stream.tick_period, it.stream.redo_patience) = (20 * SECOND, SECOND / 4);
+        };
+        let cluster = &drains::start_on(&world, (1, 3), rare_ticks).await;
+        world.heal();
+        let (mut reader, group) =
+            (Reader::subscribe(cluster).await, cluster.stack(1).unwrap().group);
+        reader.read_on().await;
+        let files = group.list().await.unwrap();
+        let ring = files.iter().find(|it| it.name == "db/redo-1").unwrap();
+        let blocks =
+            Vec::from_iter(ring.extents().flatten().filter(|it| it.disk.0 != 3).flat_map(|it| {
+                let start =
+                    conclave_disk::RESERVED_BYTES + u64::from(it.extent) * group.extent_size();
+                (start..start + group.extent_size())
+                    .step_by(4096)
+                    .map(move |at| (cluster.drive(it.disk.0), at))
+            }));
+        let before = Vec::from_iter(blocks.iter().map(|(drive, at)| drive.peek(*at, 4096)));
+        run(cluster, 1, &increment(1)).await;
+        world.sleep(SECOND).await;
+        cluster.disk(3).kill();
+        let written =
+            blocks.iter().zip(before).filter(|((drive, at), old)| drive.peek(*at, 4096) != old);
+        written.for_each(|((drive, at), _)| drive.corrupt(*at));
+        world.sleep(60 * SECOND).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(!reader.read_on().await.is_empty());
+    });
+}
+
+/// Its files are just those of an archive whose cluster was lost at that time.
+#[test]
+#[should_panic(expected = "an old copy passes for the latest")]
+fn known_issue_the_latest_moment_of_an_old_copy_of_an_archive_is_an_error() {
+    simulate(0..1, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let archive = Archive::begin(cluster).await;
+        let copy =
+            conclave_backup::MemoryStore { files: archive.files.files.lock().clone().into() };
+        run(cluster, 1, &increment(1)).await;
+        archive.catch_up().await;
+        let plan = conclave_backup::Route::plan(&copy, None, Goal::Latest).await;
+        assert!(plan.is_err(), "an old copy passes for the latest");
+    });
+}
