@@ -128,6 +128,12 @@ impl Sequences {
         }
     }
 
+    /// The first of the values that this instance has cached.
+    pub fn next_cached(&self, tree: TreeId) -> Option<i64> {
+        let mut block = self.0.entries.read().get(&tree)?.cache?;
+        block.take_one()
+    }
+
     /// Skips the values that this instance has cached.
     pub fn empty_cache(&self, tree: TreeId) {
         self.0.entries.write().entry(tree).and_modify(|entry| entry.cache = None);

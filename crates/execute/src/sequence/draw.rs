@@ -156,7 +156,25 @@ impl Drawing<'_, '_> {
         Ok(value)
     }
 
+    /// It has no cache unless what this instance has cached follows the session's last value, which a hub cannot tell.
+    fn definition_for_draw(&self, sequence: &Sequence) -> conclave_sequences::Definition {
+        let mut definition = definition_of(sequence);
+        let follows = |drawn: &super::Drawn| {
+            let next = self.executor.engine.sequences().next_cached(sequence.tree);
+            let values = next.zip(drawn.value_of(sequence.id));
+            values.is_none_or(|(next, last)| next.cmp(&last) == definition.increment.cmp(&0))
+        };
+        if definition.cache > 1
+            && !(self.executor.identity().is_ok_and(|it| follows(&it.drawn))
+                && follows(&self.executor.work.attempt.drawn))
+        {
+            definition.cache = 1;
+        }
+        definition
+    }
+
     async fn take_value(&mut self, sequence: &Arc<Sequence>, must_be_latest: bool) -> Flow<i64> {
+        let definition = self.definition_for_draw(sequence);
         let (source, tape) = (Source::Sequence(sequence.tree), &mut self.executor.work.tape);
         let rows_ahead = tape.supplies.rows_ahead;
         let supply = tape.supplies.of(sequence);
@@ -165,8 +183,7 @@ impl Drawing<'_, '_> {
             return Ok(value);
         }
         if supply.block.left == 0 {
-            let (sequences, definition) =
-                (self.executor.engine.sequences(), definition_of(sequence));
+            let sequences = self.executor.engine.sequences();
             let pause = supply.pause.as_deref();
             let is_simple = count == 1 && pause.is_none() && !must_be_latest;
             let block = match is_simple.then(|| sequences.try_draw(&definition)).flatten() {

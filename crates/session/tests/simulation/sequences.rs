@@ -508,3 +508,34 @@ fn a_statement_draws_anew_after_it_has_read() {
         join(a.run(text), after_a_second(&world, &mut b, &draws(1))).await;
     });
 }
+
+/// At each instance one session draws in a payment, which goes to the hub, and then the same or another draws alone.
+async fn draw_on_the_hub_and_at_home(world: World, is_one_session: bool) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, mut a, _) = crate::remote_sessions::hot_table(&world).await;
+    a.run("ALTER SEQUENCE s CACHE 20").await;
+    for node in 1..=3 {
+        let (mut sessions, mut values) =
+            ([connect(&cluster, node).await, connect(&cluster, node).await], Vec::new());
+        for _ in 0..10 {
+            let payment = "UPDATE t SET n = n + 1 WHERE id = 9 RETURNING nextval('s')";
+            values.push(sessions[0].run(payment).await);
+            values.push(sessions[usize::from(!is_one_session)].run("SELECT nextval('s')").await);
+        }
+        assert!(
+            values.is_sorted_by_key(|it| it.parse::<i64>().unwrap()),
+            "they go back: {values:?}"
+        );
+    }
+}
+
+#[test]
+fn a_sessions_cached_values_rise_wherever_it_runs() {
+    simulate(0..2, |world| draw_on_the_hub_and_at_home(world, true));
+}
+
+#[test]
+#[should_panic(expected = "they go back")]
+fn known_issue_an_instances_cached_values_rise_wherever_its_sessions_run() {
+    simulate(0..2, |world| draw_on_the_hub_and_at_home(world, false));
+}
