@@ -125,6 +125,14 @@ impl Verifier<'_> {
                 self.report_if_lost(index, offered, best);
                 MISSED[..].into()
             }
+            // Beyond the file it is what a missed zeroing has left.
+            (false, _)
+                if offered == Quality::Zeros
+                    && place >= self.end
+                    && self.format.is_write_once() =>
+            {
+                best.into()
+            }
             // It may be the last write, and be read aright another time. The other may be older, or none.
             (false, false) if held == Quality::Junk => {
                 self.report_if_lost(index, offered, best);
