@@ -7,7 +7,7 @@
 **Cause.** They are stored as text and bound anew. PostgreSQL keeps the casts that it had added, and we kept only the types of quoted literals.
 
 **Fix.** The binder notes the type as which each part is used (`bind/operands.rs`). Each cast that PostgreSQL would have, and that the change would lose, is written into the text.
-A part that `BETWEEN` or `IN` uses as two types cannot be written so, and the change gets 0A000.
+A `BETWEEN` that uses a part as two types is spelt out first; refusing it, as the first fix did, stopped honest migrations. Such an `IN` gets 0A000.
 
 **Test.** `written::migrations`.
 

@@ -10,7 +10,10 @@
 
 **Chosen.** One more relation, the *roster*, is in every publication. It is logged, and stored with the slot, by the code that does so for tables.
 
-Below level 5, and in an older slot until a publication next changes, there is none. A name without tables then counts as missing only if the slot has met an older publication that is gone.
+Below level 5, and in an older slot until a publication next changes, there is none. A name is then missing once the stream has shown its row of the catalog go,
+or if it has no table while rows come for a publication that has since been dropped. Going by any dropped publication, the first try, stopped sound slots.
 
-Rows of unpublished tables have no place among a transaction's records. So one that itself drops or creates the publication fails only if it wrote more keys of a wanted table than it logged.
-Failing for any write would have stopped every slot at a migration that also notes its own number.
+Rows of unpublished tables have no records. The decoder first tried to infer them, by counting keys against records, and an independent test showed four ways past that.
+Now a transaction that changes a publication logs a mark where it changes such a table, and every `TRUNCATE` does.
+
+Any other commit is judged by the trees that it writes. While the publication is missing, a sequence or a new index therefore stops the slot too, which PostgreSQL's would not.

@@ -61,6 +61,7 @@ pub struct Attempt {
     pub(crate) is_catalog_read: bool,
     /// Counts the times that `catalog` was replaced, which makes plans void.
     pub catalog_changes: u32,
+    pub(crate) unlogged: crate::change::Unlogged,
     /// In `READ COMMITTED`, the committed one that has replaced those of its savepoints.
     pub(crate) renewed_catalog: Option<Arc<Catalog>>,
     pub configuration: Arc<Configuration>,
@@ -118,6 +119,7 @@ impl Attempt {
             catalog,
             is_catalog_read: false,
             catalog_changes: 0,
+            unlogged: Default::default(),
             renewed_catalog: None,
             isolation: configuration.default_isolation,
             began_read_only: configuration.is_read_only,

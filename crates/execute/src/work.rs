@@ -58,6 +58,7 @@ pub struct Mark {
     noted_locks: usize,
     writes: Writes,
     watches: usize,
+    unlogged: crate::change::Unlogged,
 }
 
 impl Mark {
@@ -501,6 +502,7 @@ impl Work {
         assert!(self.attempt.is_catalog_read, "invariant 3: a savepoint keeps a guessed catalog");
         Mark {
             savepoint: self.transaction.savepoint(),
+            unlogged: self.attempt.unlogged,
             catalog: self.attempt.catalog.clone(),
             configuration: self.attempt.configuration.clone(),
             lasting: self.attempt.lasting.clone(),
@@ -552,6 +554,7 @@ impl Work {
         let configuration = mark.configuration.knowing_names_of(&self.attempt.configuration);
         self.configure(configuration, mark.lasting.clone());
         self.attempt.deferred = mark.deferred.clone();
+        self.attempt.unlogged = mark.unlogged;
         self.unlock_since(mark);
         self.attempt.portals.retain(|portal| portal.statement <= mark.statement);
         let is_older = |it: &HeldCursor| it.declared_by.is_none_or(|it| it <= mark.statement);

@@ -47,8 +47,6 @@ struct Table {
     /// For each of [`Action::ALL`].
     is_wanted: [bool; 4],
     is_described: bool,
-    /// The start of the last transaction that has logged rows of it, and how many keys those can have had.
-    logged: (Lsn, usize),
 }
 
 #[derive(Default)]
@@ -60,8 +58,6 @@ struct Transaction {
     /// The client has had it before.
     is_repeated: bool,
     has_begun: bool,
-    /// The name of a publication that did not exist during some of it.
-    missing: Option<String>,
 }
 
 impl Transaction {
@@ -117,9 +113,8 @@ impl Decoder {
 
     fn enter(&mut self, relation: Arc<Relation>) {
         if relation.oid != Relation::ROSTER {
-            let logged = self.removed.get(&relation.oid).map(|it| it.logged).unwrap_or_default();
             self.trees.insert(relation.tree, relation.oid);
-            let table = Table { relation, is_wanted: [false; 4], is_described: false, logged };
+            let table = Table { relation, is_wanted: [false; 4], is_described: false };
             self.tables.insert(table.relation.oid, table);
         }
     }
@@ -162,19 +157,19 @@ impl Decoder {
         self.select();
         if positions.is_empty() {
             self.require_unpublished(source, commit)?;
-            return match positions.start < self.options.from {
-                true => Ok(()),
-                false => self.require_publications(source, commit, positions.start),
-            };
+            if positions.start >= self.options.from {
+                self.require_publications(source, commit, positions.start)?;
+            }
+            return self.follow_catalog(source, commit, true);
         }
-        let before = self.relations.clone();
+        self.follow_catalog(source, commit, false)?;
+        let was_missing = self.selection.missing.is_some();
         self.transaction = Transaction {
             positions: positions.clone(),
             time: timestamp_of(SystemTime::UNIX_EPOCH + Duration::from_micros(commit.time().0)),
             position: Lsn(positions.start.0 + 2),
             is_repeated: commit_position(positions) < self.options.from,
             has_begun: false,
-            missing: self.selection.missing.clone(),
         };
         for part in commit.change_log() {
             let left = match part.map_err(|flaw| source.damaged(flaw))? {
@@ -191,15 +186,10 @@ impl Decoder {
                 return Err(source.damaged(Flaw::Malformed));
             }
         }
-        if let Some(name) =
-            self.transaction.missing.take().filter(|_| !self.transaction.is_repeated)
-        {
+        self.follow_catalog(source, commit, true)?;
+        if was_missing && !self.transaction.is_repeated {
             self.select();
-            if self.has_unlogged_rows(source, commit, &before)? {
-                return Err(did_not_exist(&name, positions.start));
-            } else if Arc::ptr_eq(&before, &self.relations) {
-                self.require_publications(source, commit, positions.start)?;
-            }
+            self.require_publications(source, commit, positions.start)?;
         }
         if self.transaction.has_begun {
             self.output.commit(positions, self.transaction.time);
@@ -220,7 +210,7 @@ impl Decoder {
         }
     }
 
-    /// Invariant 5, for a commit that changes no publication.
+    /// Invariant 5, for a commit throughout which a publication may have been missing.
     fn require_publications(&self, source: &Source, commit: &Commit, position: Lsn) -> Result<()> {
         match &self.selection.missing {
             Some(name) if written_trees(source, commit)?.any(|it| it != TreeId::ROOT) => {
@@ -230,24 +220,19 @@ impl Decoder {
         }
     }
 
-    /// Whether the transaction wrote a table that is wanted at its start or its end while that was not published.
-    fn has_unlogged_rows(
-        &self,
-        source: &Source,
-        commit: &Commit,
-        before: &Relations,
-    ) -> Result<bool> {
-        let mut written = HashMap::<TreeId, usize>::default();
-        written_trees(source, commit)?.for_each(|tree| *written.entry(tree).or_default() += 1);
-        let lacks_rows = |Table { relation, logged, is_wanted, .. }: &Table| {
-            let logged = if logged.0 == self.transaction.positions.start { logged.1 } else { 0 };
-            // The rows of a table that is written anew are not logged.
-            is_wanted.contains(&true)
-                && before.get(&relation.oid).is_some_and(|it| it.tree == relation.tree)
-                && written.get(&relation.tree).is_some_and(|&count| count > logged)
-        };
-        let gone = self.removed.iter().filter(|(oid, _)| !self.tables.contains_key(oid));
-        Ok(self.tables.values().chain(gone.map(|it| it.1)).any(lacks_rows))
+    fn follow_catalog(&mut self, source: &Source, commit: &Commit, has_ended: bool) -> Result<()> {
+        if !self.relations.contains_key(&Relation::ROSTER) {
+            let mut rows = commit.rows().map_err(|flaw| source.damaged(flaw))?;
+            rows.retain(|row| row.tree == TreeId::ROOT);
+            if !rows.is_empty() {
+                let keeps = |key: &[u8]| {
+                    rows.iter().rfind(|it| it.key == key).map(|it| !it.value.is_empty())
+                };
+                self.selection.follow_catalog(&self.options, has_ended, keeps);
+                self.is_selection_stale = true;
+            }
+        }
+        Ok(())
     }
 
     /// Returns how many of its bytes were missing, or no whole record.
@@ -298,10 +283,11 @@ impl Decoder {
         match record {
             Record::Row { table, action, old, new } => {
                 let table = self.tables.get_mut(&table).ok_or_else(malformed)?;
-                if table.logged.0 != transaction.positions.start {
-                    table.logged = (transaction.positions.start, 0);
+                if let Some(name) = self.selection.lacks(&self.options, &table.relation)
+                    && !transaction.is_repeated
+                {
+                    return Err(did_not_exist(name, transaction.position));
                 }
-                table.logged.1 += 1 + usize::from(action == Action::Update && !old.is_empty());
                 if transaction.admits(table, action, output)? {
                     let sent =
                         output.row(transaction.position, &table.relation, action, [old, new]);
@@ -336,11 +322,7 @@ impl Decoder {
         self.enter(new.clone());
         Arc::make_mut(&mut self.relations).insert(new.oid, new.clone());
         let has_risen = |old: &Table| old.relation.retained_from != new.retained_from;
-        if new.oid == Relation::ROSTER {
-            self.select();
-            let missing = &mut self.transaction.missing;
-            *missing = missing.take().or(self.selection.missing.clone());
-        } else if let Some(horizon) = &new.retained_from
+        if let Some(horizon) = &new.retained_from
             && self.removed.get(&new.oid).is_some_and(has_risen)
             && self.options.wants_messages
             && !self.transaction.is_repeated

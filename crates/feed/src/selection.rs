@@ -3,9 +3,10 @@
 //! As in PostgreSQL, a name means the publication that had it then. Failing that, it means the one that has it now,
 //! which may have been renamed since.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Oid, Publication};
+use conclave_plan::catalog::{ObjectKey, Oid, Publication, object_key};
 use conclave_plan::replication::{Action, FeedOptions, Relation};
 use conclave_plan::stop::error;
 use conclave_value::{Lsn, SqlError};
@@ -17,8 +18,10 @@ pub(crate) struct Selection {
     meant: Vec<Oid>,
     /// A name that means none.
     pub missing: Option<String>,
-    /// The oldest that has been met, and is gone now.
-    first_dropped: Option<Oid>,
+    /// Without a roster, a name that has no table may still mean one. These have none,
+    doubtful: Vec<String>,
+    /// and these are known to have been dropped or renamed.
+    given_up: BTreeSet<String>,
 }
 
 impl Selection {
@@ -28,21 +31,49 @@ impl Selection {
             Some(roster) => roster.publications.iter().collect(),
             None => relations.values().flat_map(|it| &it.publications).collect(),
         };
-        let is_dropped = |oid: &Oid| present.iter().all(|it| it.oid != *oid);
-        self.first_dropped =
-            known.iter().map(|it| it.oid).filter(is_dropped).chain(self.first_dropped).min();
-        (self.meant, self.missing) = Default::default();
+        (self.meant, self.missing, self.doubtful) = Default::default();
         for name in &options.publications {
             let now = present.iter().find(|it| it.name == *name).map(|it| it.oid);
             let then = known.iter().find(|it| it.name == *name);
-            // Without a roster, one that has no table cannot be told from one that is yet to be made.
-            let may_be_successor = self.first_dropped.is_some_and(|it| Some(it) < now);
             match then.or_else(|| known.iter().find(|it| Some(it.oid) == now)) {
                 Some(found) => self.meant.push(found.oid),
-                None if roster.is_some() || may_be_successor => self.missing = Some(name.clone()),
-                None => {}
+                None if roster.is_some() || self.given_up.contains(name) => {
+                    self.missing = Some(name.clone())
+                }
+                None => self.doubtful.push(name.clone()),
             }
         }
+    }
+
+    /// Stands in for a roster, at the start and at the end of a commit. `keeps` says of a row of the catalog that
+    /// it writes whether that is there afterwards. Meanwhile it may have been gone.
+    pub fn follow_catalog(
+        &mut self,
+        options: &FeedOptions,
+        has_ended: bool,
+        keeps: impl Fn(&[u8]) -> Option<bool>,
+    ) {
+        for name in &options.publications {
+            match keeps(&object_key(&ObjectKey::Publication(name.clone()))) {
+                Some(true) if has_ended => self.given_up.remove(name),
+                Some(true) if self.doubtful.contains(name) => continue,
+                Some(_) => self.given_up.insert(name.clone()),
+                None => continue,
+            };
+        }
+    }
+
+    /// The name that keeps a change of this table from being passed over. Without a roster, one that has no table
+    /// may be that of the successor of the table's own publication.
+    pub fn lacks(&self, options: &FeedOptions, relation: &Relation) -> Option<&String> {
+        let is_present = |oid| options.present_publications.iter().any(|it| it.oid == oid);
+        let is_orphan = || {
+            relation
+                .publications
+                .iter()
+                .all(|it| !is_present(it.oid) && !self.meant.contains(&it.oid))
+        };
+        self.doubtful.first().filter(|_| is_orphan())
     }
 
     /// For each of [`Action::ALL`].

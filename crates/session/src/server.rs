@@ -9,7 +9,7 @@ use conclave_runtime::Runtime;
 
 use crate::forward::HubWorker;
 use crate::remote::HostedSessions;
-use crate::sweeper::sweep_temporary_schemas;
+use crate::sweeper::{keep_vintages, sweep_temporary_schemas};
 
 /// Only tasks keep it, so it ends with the incarnation.
 pub(super) struct Server {
@@ -27,6 +27,9 @@ pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Engine {
         engine.tenancies().clone(),
         engine.downgrade(),
     ));
+    if engine.database().membership().view().level < conclave_types::Level::V0_5 {
+        runtime.spawn(keep_vintages(runtime.clone(), engine.downgrade()));
+    }
     runtime.spawn(server.clone().expire_hosted_sessions(runtime.clone()));
     engine.router().start_workers(move || HubWorker::new(server.clone()));
     engine

@@ -24,7 +24,6 @@ pub(crate) async fn sweep_temporary_schemas(
     tenancies: Arc<Tenancies>,
     engine: WeakEngine,
 ) {
-    let mut has_stored_vintages = false;
     loop {
         let has_ended = runtime.timeout(INTERVAL, tenancies.has_ended.notified()).await.is_ok();
         let Some(engine) = engine.upgrade() else { return };
@@ -35,7 +34,6 @@ pub(crate) async fn sweep_temporary_schemas(
             _ = engine.current_catalog().await;
         }
         remove_void_announcements(&engine).await;
-        has_stored_vintages = has_stored_vintages || store_vintages(&engine).await;
         let catalog = engine.latest_catalog();
         let abandoned =
             catalog.relations_from(TEMPORARY_PREFIX).filter_map(|object| match object {
@@ -46,6 +44,19 @@ pub(crate) async fn sweep_temporary_schemas(
             });
         for name in Vec::from_iter(abandoned) {
             drop_schema(&engine, name).await;
+        }
+    }
+}
+
+/// Runs until the upgrade is final. It acts on that at once, since the instance may be restarted next.
+pub(crate) async fn keep_vintages(runtime: conclave_runtime::Runtime, engine: WeakEngine) {
+    while let Some(engine) = engine.upgrade() {
+        let membership = engine.database().membership();
+        let epoch = membership.view().epoch;
+        if engine.database().is_primary() && store_vintages(&engine).await {
+            return;
+        } else if let Ok(Err(_)) = runtime.timeout(INTERVAL, membership.view_after(epoch)).await {
+            break;
         }
     }
 }

@@ -108,6 +108,11 @@ pub fn add_casts(text: &str, types: &std::collections::BTreeMap<u32, String>) ->
     Parser::whole(text, |parser| parser.add_casts(types))
 }
 
+/// The text of an expression with comparisons in place of one `BETWEEN`, if it has any.
+pub fn spell_out_between(text: &str) -> Result<Option<String>> {
+    Parser::whole(text, Parser::spell_out_between)
+}
+
 /// All that [`rewrite`] would offer to replace.
 pub fn references(text: &str) -> Result<Vec<(Referent, String)>> {
     let all = std::cell::RefCell::new(Vec::new());

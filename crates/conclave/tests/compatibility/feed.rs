@@ -377,14 +377,20 @@ fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
 #[test]
 fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
     const INSERT: &str = "INSERT INTO t# VALUES (2)";
+    const RETYPE: &str = "ALTER TABLE t# ALTER id TYPE varchar(1)";
     const DROP: &str = "DROP PUBLICATION p#";
     const CREATE: &str = "CREATE PUBLICATION p# FOR TABLE t#";
     let cluster = &start_cluster(false);
-    let cases: [(&[&str], _, _); 9] = [
+    let cases: [(&[&str], _, _); 14] = [
         (&["ALTER PUBLICATION p# RENAME TO q#", INSERT], "q#", "129"),
         (&[DROP, CREATE, INSERT], "p#", "129"),
         (&[&[DROP, CREATE, INSERT].join(";")], "p#", "129"),
         (&[DROP, INSERT, CREATE], "p#", "1 42704"),
+        (&[DROP, &[INSERT, CREATE].join(";")], "p#", "1 42704"),
+        (&[DROP, "TRUNCATE t#", CREATE], "p#", "1 42704"),
+        (&[&[DROP, "TRUNCATE t#", CREATE].join(";")], "p#", "1 42704"),
+        (&[&[DROP, RETYPE, INSERT, CREATE].join(";")], "p#", "1 42704"),
+        (&[&[DROP, RETYPE, CREATE, INSERT].join(";")], "p#", "129"),
         (&[&[DROP, INSERT, CREATE].join(";")], "p#", "1 42704"),
         (&[&[DROP, INSERT].join(";"), CREATE], "p#", "1 42704"),
         (&[DROP, "CREATE PUBLICATION q# FOR TABLE t#"], "q#", " 42704"),
@@ -426,6 +432,22 @@ fn the_staging_table_of_large_work_is_not_taken_for_anothers_new_table() {
     ask(cluster, "CREATE TABLE t (id text PRIMARY KEY)");
     assert!(!job.query("COMMIT; INSERT INTO t VALUES (1), (9)").is_error());
     assert_eq!(read_slot(cluster, "s", "p"), "19");
+}
+
+#[test]
+#[should_panic(expected = "no row was changed")]
+fn known_issue_a_slot_passes_a_draw_from_a_time_without_its_publication() {
+    let cluster = &start_cluster(false);
+    for sql in [
+        "CREATE TABLE t (id serial PRIMARY KEY)",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        "SELECT nextval('t_id_seq')",
+        "CREATE PUBLICATION p FOR TABLE t",
+        "INSERT INTO t VALUES (9)",
+    ] {
+        ask(cluster, sql);
+    }
+    assert_eq!(read_slot(cluster, "s", "p"), "9", "no row was changed");
 }
 
 fn compare_messages(binary: bool, encoding: &str) {

@@ -19,6 +19,7 @@ mod write;
 use conclave_types::HashSet;
 
 pub use self::load::copy_format;
+pub(crate) use self::publish::Unlogged;
 use self::reference::Pending;
 use self::trigger::Firing;
 pub(crate) use self::trigger::{TRIGGER_NESTING, event_of, precedes_foreign_keys};

@@ -5,11 +5,19 @@ use conclave_plan::replication::{Record, Relation};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
 use conclave_transaction::{ChangeSpiller, SpilledChanges};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use conclave_value::Value;
 
 use super::Changer;
 use crate::work::Work;
+
+/// What a transaction must know to log [`Record::UNPUBLISHED_CHANGE`] in its place.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unlogged {
+    /// Since it last changed a publication.
+    has_changed_rows: bool,
+    has_changed_publications: bool,
+}
 
 impl Changer<'_, '_> {
     /// For each row of a statement that is run in bulk.
@@ -20,6 +28,7 @@ impl Changer<'_, '_> {
         new: Option<&[Value]>,
     ) -> Flow<()> {
         let (database, work) = (self.executor.engine.database(), &mut *self.executor.work);
+        work.note_change(table)?;
         if !table.is_published() || database.runtime().planted(Bug::BulkLogsNoChanges) {
             return Ok(());
         }
@@ -53,6 +62,29 @@ impl Work {
         Ok(transaction.has_many_changes())
     }
 
+    /// For each row that changes.
+    #[inline]
+    pub(super) fn note_change(&mut self, table: &Table) -> Flow<()> {
+        let unlogged = &mut self.attempt.unlogged;
+        if !(unlogged.has_changed_rows || table.is_published() || table.is_temporary()) {
+            unlogged.has_changed_rows = true;
+            if unlogged.has_changed_publications {
+                self.log_record(&Record::UNPUBLISHED_CHANGE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Must precede each statement that changes a publication.
+    pub(crate) fn begin_changing_publications(&mut self) -> Flow<()> {
+        let next = Unlogged { has_changed_rows: false, has_changed_publications: true };
+        let before = std::mem::replace(&mut self.attempt.unlogged, next);
+        if before.has_changed_rows && !before.has_changed_publications {
+            self.log_record(&Record::UNPUBLISHED_CHANGE)?;
+        }
+        Ok(())
+    }
+
     fn log_record(&mut self, record: &Record) -> Flow<()> {
         Ok(self.transaction.log_change(|log| codec::encode_into(record, log))?)
     }
@@ -63,8 +95,11 @@ impl Work {
         cascades: bool,
         restarts_identity: bool,
     ) -> Flow<()> {
+        // It writes no row, by which the feed could tell that a table which is not published has changed.
+        let is_marked =
+            tables.iter().any(|it| !it.is_temporary()) && self.transaction.level() >= Level::V0_4;
         match Vec::from_iter(tables.iter().filter(|it| it.is_published()).map(|it| it.oid)) {
-            tables if tables.is_empty() => Ok(()),
+            tables if tables.is_empty() && !is_marked => Ok(()),
             tables => self.log_record(&Record::Truncate { tables, cascades, restarts_identity }),
         }
     }

@@ -251,6 +251,7 @@ impl RowWriter<'_, '_> {
             }
         }
         self.executor.work.key = key;
+        self.executor.work.note_change(table)?;
         if table.is_published() && self.executor.work.publish(table, old, new)? {
             let purpose = self.executor.work.purpose_of_change_log(new.is_none(), false);
             Box::pin(self.executor.work.transaction.spill_changes(purpose)).await?;

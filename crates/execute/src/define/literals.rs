@@ -33,10 +33,11 @@ pub(super) fn keep_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Res
             let (before, after) = (literals(&old.columns)?, literals(&columns).unwrap_or_default());
             formula.text =
                 pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
-            match lost_casts(&old.columns, &columns, formula)? {
-                casts if casts.is_empty() => break,
-                casts => formula.text = conclave_syntax::add_casts(&formula.text, &casts)?,
-            }
+            formula.text = match lost_casts(&old.columns, &columns, formula) {
+                Ok(casts) if casts.is_empty() => break,
+                Ok(casts) => conclave_syntax::add_casts(&formula.text, &casts)?,
+                Err(error) => conclave_syntax::spell_out_between(&formula.text)?.ok_or(error)?,
+            };
         }
     }
     for (was, column) in old.columns.iter().zip(&mut new.columns) {

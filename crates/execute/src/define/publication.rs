@@ -40,6 +40,7 @@ impl Definer<'_, '_> {
         &mut self,
         statement: &PublicationStatement,
     ) -> Flow<&'static str> {
+        self.executor.work.begin_changing_publications()?;
         let tag = self.edit_publications(statement).await?;
         self.executor.work.publish_roster().map(|()| tag)
     }

@@ -136,7 +136,7 @@ fn a_function_keeps_its_calls_from_a_built_in_one_that_comes_later() {
         roll(&cluster, &processes(&cluster), NEW).await;
         assert_eq!(finalize(&cluster).await, Ok(NEW));
         assert_kept(&cluster).await;
-        world.sleep(3 * SECOND).await;
+        world.sleep(SECOND / 10).await;
         cluster.nodes().iter().for_each(|it| drop(it.restart()));
         settle(&cluster).await;
         assert_kept(&cluster).await;

@@ -36,6 +36,10 @@ impl Operands {
     /// Its own operands are pending from `first` on.
     pub(super) fn note_bound(&mut self, expr: &Expr, first: usize, bound: &mut Expression) {
         for operand in self.pending.drain(first..) {
+            // Such items are given their common type, and only then that of the comparison.
+            if matches!(expr.kind, ExprKind::InList(..)) && operand.used_as == Type::Varchar {
+                continue;
+            }
             let is_cast = operand.own != operand.used_as && needs_cast(&operand, &expr.kind);
             self.all.push(Operand { is_cast, ..operand });
         }

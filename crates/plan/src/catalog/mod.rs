@@ -42,7 +42,7 @@ pub use publication::{Publication, Publishing, require_feed_at};
 pub use retention::{Retention, age_of_value};
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
-pub use store::{VERSION_KEY, decode_version, read_hold, read_version, write_change};
+pub use store::{VERSION_KEY, decode_version, object_key, read_hold, read_version, write_change};
 pub use table::*;
 pub use vintage::Vintage;
 pub(crate) use vintage::{Seniority, added_at};

@@ -39,7 +39,7 @@ const VOID_HOLDS: &[u8] = &[OBJECT_PREFIX, 3];
 const LOGGED_CHANGES: u64 = 1 << 14;
 const BATCH_ROWS: usize = 256;
 
-fn object_key(key: &ObjectKey) -> Vec<u8> {
+pub fn object_key(key: &ObjectKey) -> Vec<u8> {
     let mut stored = vec![if key.is_transient() { TRANSIENT_PREFIX } else { OBJECT_PREFIX }];
     codec::encode_into(key, &mut stored);
     stored

@@ -46,6 +46,13 @@ pub enum Record<'a> {
     Unpublished(Oid),
 }
 
+impl Record<'_> {
+    /// A transaction that changes publications has changed, at this place, a table that is in none. It is
+    /// a truncation of nothing, which earlier releases pass over.
+    pub const UNPUBLISHED_CHANGE: Self =
+        Self::Truncate { tables: Vec::new(), cascades: false, restarts_identity: false };
+}
+
 /// All that the feed knows of a published table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {

@@ -416,6 +416,16 @@ impl Parser<'_> {
         self.forbid_chaining(Precedence::Membership)?;
         let (size, position) = (left.size + self.size() - size_before, left.position);
         self.allow_copies(size, if symmetric { 3 } else { 1 })?;
+        if let (Some(spans), None) = (&self.spans, &self.between) {
+            let spans = [&left.expr, &low, &high].map(|it| spans[&it.position].clone());
+            let [value, low, high] = spans.clone().map(|it| &self.source[it]);
+            let within = |low, high| format!("({value}) >= ({low}) AND ({value}) <= ({high})");
+            let other =
+                if symmetric { format!(" OR {}", within(high, low)) } else { String::new() };
+            let text = format!("({}{other})", within(low, high));
+            let text = if negated { format!("(NOT {text})") } else { text };
+            self.between = Some((spans[0].start..spans[2].end, text));
+        }
         self.deepen()?;
         let mut within = |low: &Expr, high: &Expr| -> Result<Expr> {
             let bounds = [(">=", low), ("<=", high)].map(|(symbol, bound)| {

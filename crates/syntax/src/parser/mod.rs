@@ -46,6 +46,8 @@ pub(crate) struct Parser<'a> {
     references: Option<BTreeMap<usize, Reference>>,
     /// The bytes of each expression met so far, by its position, if anyone wants them.
     spans: Option<BTreeMap<u32, Range<usize>>>,
+    /// With those: the first `BETWEEN` that has ended, and what it stands for.
+    between: Option<(Range<usize>, String)>,
     /// The entries of `WITH` that are in sight, which hide relations.
     common_tables: Vec<String>,
     /// The entries of `WITH` whose statements have not ended, and how often each has been named.
@@ -88,6 +90,17 @@ impl<'a> Parser<'a> {
             }
         }
         Ok(text)
+    }
+
+    /// See [`crate::spell_out_between`].
+    pub fn spell_out_between(&mut self) -> Result<Option<String>> {
+        self.spans = Some(BTreeMap::new());
+        self.expression()?;
+        let source = self.source;
+        Ok(self
+            .between
+            .take()
+            .map(|(at, text)| [&source[..at.start], &text, &source[at.end..]].concat()))
     }
 
     /// See [`crate::add_casts`].
@@ -161,6 +174,7 @@ impl<'a> Parser<'a> {
             enclosing: Vec::new(),
             references: None,
             spans: None,
+            between: None,
             common_tables: Vec::new(),
             mentions: Vec::new(),
             ascii_collation: None,

@@ -116,6 +116,13 @@ insert into lots values ('a', 101), ('a', 102), ('a', 50) on conflict do nothing
 insert into lots values ('b', 70, 1, 1), ('c', 70, 1, 1) returning cents
 insert into lots values ('d', 50, 1, 1), ('e', 50, 1, 1)
 insert into lots values ('f', 100, 199, 100)
+create type stage_of_quota as enum ('a', 'b', 'c')
+create table quotas (used int, quota numeric, stage varchar(5) check (stage in ('a', 'b')), check (used between 0 and quota / 2), check (used not between symmetric quota / 3 and 4))
+alter table quotas alter quota type bigint, alter stage type stage_of_quota using stage::stage_of_quota
+insert into quotas values (3, 10, 'a') returning used
+insert into quotas values (4, 10, 'a')
+insert into quotas values (6, 10, 'a')
+insert into quotas values (3, 10, 'c')
 create table spans (low varchar(5), high varchar(5), check (low < high))
 alter table spans alter low type int using low::int, alter high type int using high::int
 insert into spans values (10, 9) returning *
