@@ -5,6 +5,7 @@ use std::sync::Arc;
 use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
 use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
+use conclave_types::Level;
 use conclave_value::SqlError;
 
 use crate::Engine;
@@ -14,6 +15,8 @@ use crate::Engine;
 pub struct Admission {
     pub database: String,
     pub is_for_maintenance: bool,
+    /// Its channels and advisory locks are not the ledger's.
+    pub is_apart: bool,
     /// Those that administrators have stored.
     pub defaults: Vec<(String, String)>,
 }
@@ -28,7 +31,10 @@ impl Engine {
                 .with_hint(format!("This cluster's database is \"{name}\".")));
         }
         let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
-        Ok(Admission { database: database.into(), is_for_maintenance: database != name, defaults })
+        let is_for_maintenance = database != name;
+        let is_apart =
+            is_for_maintenance && self.database().membership().view().level >= Level::V0_5;
+        Ok(Admission { database: database.into(), is_for_maintenance, is_apart, defaults })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

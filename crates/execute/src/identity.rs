@@ -19,6 +19,8 @@ use crate::work::Work;
 pub struct Identity {
     pub user: User,
     pub database: String,
+    /// See [`crate::Admission::is_apart`].
+    pub is_apart: bool,
     pub canceller: Canceller,
     pub deadline: Arc<Deadline>,
     pub excuses: Arc<Excuses>,
@@ -64,5 +66,12 @@ impl Identity {
 
     pub fn pid(&self) -> Pid {
         self.listing.as_ref().map(|listing| listing.pid).unwrap_or_default()
+    }
+}
+
+impl crate::executor::Executor<'_> {
+    /// The work of such a session is never forwarded.
+    pub(crate) fn is_apart(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.identity.is_apart)
     }
 }

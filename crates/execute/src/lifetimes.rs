@@ -1,5 +1,6 @@
 //! The parts of a transaction's [`crate::work::Work`], by how long each lasts.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +51,10 @@ pub struct Strategy {
     pub is_replayable: bool,
     /// Tables that a draft would read, and that its plans do not name.
     pub subjects: Vec<Arc<Table>>,
+    /// The statements that an answered `ROLLBACK TO` has undone, in order.
+    undone: Vec<RangeInclusive<u32>>,
+    /// The latest time that any attempt has read from the clock.
+    pub latest_time: i64,
     /// The answers that had left when the anchor was set.
     pub(crate) given_before_anchor: Option<Digest>,
 }
@@ -108,8 +113,25 @@ impl Default for Strategy {
             log_of_deletes: LogOfDeletes::Inline,
             is_replayable: true,
             subjects: Vec::new(),
+            undone: Vec::new(),
+            latest_time: i64::MIN,
             given_before_anchor: None,
         }
+    }
+}
+
+impl Strategy {
+    pub fn note_undone(&mut self, statements: RangeInclusive<u32>) {
+        // A replay undoes the same ones again.
+        if self.is_replayable && self.undone.last().is_none_or(|it| it.end() < statements.end()) {
+            while self.undone.pop_if(|it| it.start() >= statements.start()).is_some() {}
+            self.undone.push(statements);
+        }
+    }
+
+    pub(crate) fn is_undone(&self, statement: u32) -> bool {
+        let at = self.undone.partition_point(|it| *it.end() < statement);
+        self.undone.get(at).is_some_and(|it| it.contains(&statement))
     }
 }
 

@@ -6,6 +6,8 @@
 //! | key | value |
 //! |---|---|
 //! | `15`, a position, big-endian | the sender's pid, and a list of channels with payloads |
+//! | `15`, `FD` | the range of positions over which trimmed rows have been noted |
+//! | `15`, `FE`, 12 bits of a channel's hash | the position of the last trimmed row that had such a channel |
 //! | `15`, `FF` | the position of the next row |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,13 +16,15 @@ use std::sync::Arc;
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_transaction::{Cursor, Direction, Error, Intent, Transaction, TreeId};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
+use crate::answers::Hasher;
 use crate::executor::Executor;
 
 const PREFIX: u8 = 15;
+const NOTED_KEY: &[u8] = &[PREFIX, 0xFD];
 const END_KEY: &[u8] = &[PREFIX, 0xFF];
 /// Positions count bytes, and so many more for each row.
 const ROW_OVERHEAD: u64 = 128;
@@ -46,6 +50,22 @@ fn key_at(position: u64) -> Vec<u8> {
     [&[PREFIX][..], &position.to_be_bytes()].concat()
 }
 
+fn key_of_loss(channel: &str) -> [u8; 4] {
+    let mut hasher = Hasher::default();
+    hasher.add(channel.as_bytes());
+    let [high, low, ..] = hasher.finish();
+    [PREFIX, 0xFE, high >> 4, low]
+}
+
+/// A channel of the maintenance database begins with a zero, as no client's name can.
+fn stored_name(executor: &Executor, channel: &str) -> String {
+    [if executor.is_apart() { "\0" } else { "" }, channel].concat()
+}
+
+pub fn shown_name(channel: &str) -> &str {
+    channel.trim_start_matches('\0')
+}
+
 fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
     codec::decode(bytes)
         .map_err(|cause| error!(DATA_CORRUPTED, "a bad row of notifications: {cause}").into())
@@ -63,9 +83,11 @@ pub async fn end_of_queue(engine: &Engine) -> Flow<u64> {
     Ok(end)
 }
 
-/// The first rows from `start` up to `end`, each with its position, and the position after them.
+/// The first rows from `start` up to `end`, each with its position, and the position after them. Rows that have been
+/// trimmed are passed over, unless they may have had something for the `channels`.
 pub async fn read(
     engine: &Engine,
+    channels: &BTreeMap<String, u64>,
     mut start: u64,
     end: u64,
 ) -> Flow<(Vec<(u64, Notifications)>, u64)> {
@@ -85,16 +107,43 @@ pub async fn read(
         }
     };
     if rows.get(0).is_none_or(|(key, _)| key != key_at(start)) {
-        fail!(
-            PROGRAM_LIMIT_EXCEEDED,
-            "this listener has fallen more than {QUEUE_BYTES} bytes of notifications behind"
-        );
+        return Ok((all, Box::pin(skip_trimmed(engine, channels, start)).await?));
     }
     for (_, value) in rows.iter() {
         all.push((start, decode(value)?));
         start += ROW_OVERHEAD + value.len() as u64;
     }
     Ok((all, start))
+}
+
+/// Returns the position of the oldest row.
+async fn skip_trimmed(engine: &Engine, channels: &BTreeMap<String, u64>, start: u64) -> Flow<u64> {
+    let mut transaction = engine.database().begin();
+    transaction.use_snapshot().await?;
+    let cut = read_end(&mut transaction, Intent::Read).await?.saturating_sub(QUEUE_BYTES);
+    let mut is_whole = noted_since(&mut transaction, cut, Intent::Read).await? <= start;
+    for (channel, &since) in channels {
+        let lost = transaction.get(TreeId::ROOT, &key_of_loss(channel), Intent::Read).await?;
+        is_whole &= lost.map(decode::<u64>).transpose()? < Some(start.max(since));
+    }
+    let mut cursor =
+        Cursor::new(TreeId::ROOT, &key_at(cut), Some(NOTED_KEY), Direction::Forward, Intent::Read);
+    let rows = transaction.scan(&mut cursor, 1).await?;
+    transaction.confirm().await?;
+    match rows.get(0).and_then(|(key, _)| key.last_chunk()).filter(|_| is_whole) {
+        Some(oldest) => Ok(u64::from_be_bytes(*oldest)),
+        None => fail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "this listener has fallen more than {QUEUE_BYTES} bytes of notifications behind"
+        ),
+    }
+}
+
+/// From where on all that was trimmed up to `cut` has been noted. A member below level 5 notes nothing.
+async fn noted_since(transaction: &mut Transaction, cut: u64, intent: Intent) -> Flow<u64> {
+    let noted = transaction.get(TreeId::ROOT, NOTED_KEY, intent).await?;
+    let noted = noted.map(decode::<(u64, u64)>).transpose()?;
+    Ok(noted.filter(|(_, until)| *until == cut).map_or(cut, |(since, _)| since))
 }
 
 pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> Flow<()> {
@@ -115,7 +164,8 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
     executor.work.expect_writes();
     executor.leave_snapshot()?;
     executor.work.note_effect(&(channel, payload));
-    if executor.work.attempt.deferred.add_notification(channel, payload) > TRANSACTION_BYTES_MAX {
+    let channel = stored_name(executor, channel);
+    if executor.work.attempt.deferred.add_notification(&channel, payload) > TRANSACTION_BYTES_MAX {
         fail!(
             PROGRAM_LIMIT_EXCEEDED,
             "a transaction can send at most {TRANSACTION_BYTES_MAX} bytes of notifications"
@@ -132,7 +182,7 @@ pub(crate) async fn enqueue(executor: &mut Executor<'_>) -> Flow<()> {
     let work = &mut *executor.work;
     let all = Notifications { pid: work.locks.session().pid, sent };
     if !work.is_draft() {
-        return append(&mut work.transaction, &all).await;
+        return append(executor.engine, &mut work.transaction, &all).await;
     }
     // Its writes to the queue would be dropped. This one only sees to it that it is committed as a draft.
     let end = read_end(&mut work.transaction, Intent::Write).await?;
@@ -146,13 +196,13 @@ pub(crate) async fn adopt(executor: &mut Executor<'_>, transaction: &mut Transac
     match executor.work.attempt.deferred.of_draft.clone() {
         Some(all) => {
             executor.engine.runtime().probe("sql: a draft sent notifications");
-            append(transaction, &all).await
+            append(executor.engine, transaction, &all).await
         }
         None => Ok(()),
     }
 }
 
-async fn append(transaction: &mut Transaction, all: &Notifications) -> Flow<()> {
+async fn append(engine: &Engine, transaction: &mut Transaction, all: &Notifications) -> Flow<()> {
     let (pid, mut rest) = (all.pid, all.sent.clone().into_iter().peekable());
     let start = read_end(transaction, Intent::Write).await?;
     let mut end = start;
@@ -169,13 +219,33 @@ async fn append(transaction: &mut Transaction, all: &Notifications) -> Flow<()> 
     }
     transaction.put(TreeId::ROOT, END_KEY, &codec::encode(&end))?;
     if end > QUEUE_BYTES {
-        let [low, high] = [start, end].map(|it| key_at(it.saturating_sub(QUEUE_BYTES)));
-        let mut cursor =
-            Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Write);
-        while let Some(oldest) =
-            Some(transaction.scan(&mut cursor, BATCH_ROWS).await?).filter(|it| !it.is_empty())
-        {
-            oldest.iter().try_for_each(|(key, _)| transaction.delete(TreeId::ROOT, key))?;
+        let takes_notes = engine.database().membership().view().level >= Level::V0_5;
+        trim(transaction, start.saturating_sub(QUEUE_BYTES), end - QUEUE_BYTES, takes_notes)
+            .await?;
+    }
+    Ok(())
+}
+
+async fn trim(transaction: &mut Transaction, from: u64, cut: u64, takes_notes: bool) -> Flow<()> {
+    let ([low, high], mut losses) = ([from, cut].map(key_at), BTreeMap::new());
+    let mut cursor =
+        Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Write);
+    while let Some(oldest) =
+        Some(transaction.scan(&mut cursor, BATCH_ROWS).await?).filter(|it| !it.is_empty())
+    {
+        for (key, value) in oldest.iter() {
+            let position = u64::from_be_bytes(*key.last_chunk().expect("it is a row's"));
+            let Notifications { sent, .. } = decode(value)?;
+            losses.extend(sent.iter().map(|(channel, _)| (key_of_loss(channel), position)));
+            transaction.delete(TreeId::ROOT, key)?;
+        }
+    }
+    if takes_notes {
+        let since = noted_since(transaction, from, Intent::Write).await?;
+        transaction.put(TreeId::ROOT, NOTED_KEY, &codec::encode(&(since, cut)))?;
+        for (key, position) in losses {
+            transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
+            transaction.put(TreeId::ROOT, &key, &codec::encode(&position))?;
         }
     }
     Ok(())
@@ -185,6 +255,7 @@ pub(crate) async fn listen(executor: &mut Executor<'_>, channel: &str) -> Flow<(
     if executor.work.attempt.configuration.channels.len() >= CHANNELS_MAX {
         fail!(PROGRAM_LIMIT_EXCEEDED, "a session can listen on at most {CHANNELS_MAX} channels");
     }
+    let channel = &stored_name(executor, channel);
     // An `UNLISTEN` takes effect only with the commit, so this one has never stopped.
     let start = match executor.work.initial_configuration().channels.get(channel) {
         Some(&start) => start,
@@ -194,7 +265,10 @@ pub(crate) async fn listen(executor: &mut Executor<'_>, channel: &str) -> Flow<(
 }
 
 pub(crate) fn unlisten(executor: &mut Executor, channel: Option<&str>) -> Flow<()> {
-    change_channels(executor, |all| all.retain(|own, _| channel.is_some_and(|it| it != own)))
+    let channel = channel.map(|it| stored_name(executor, it));
+    change_channels(executor, |all| {
+        all.retain(|own, _| channel.as_ref().is_some_and(|it| it != own))
+    })
 }
 
 /// They are part of the configuration, and so follow commits and rollbacks as a `SET` does.
@@ -223,6 +297,8 @@ mod tests {
         let row = Notifications { pid: 7, sent: vec![("jobs".to_owned(), "1".to_owned())] };
         assert_eq!(codec::encode(&row), b"\x07\x01\x04jobs\x011");
         assert_eq!(key_at(258), [15, 0, 0, 0, 0, 0, 0, 1, 2]);
+        assert_eq!(key_of_loss("abc"), [15, 0xFE, 0x0B, 0x78]);
+        assert_eq!(codec::encode(&(1_u64, 300_u64)), [1, 0xAC, 2]);
     }
 
     #[test]

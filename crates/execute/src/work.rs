@@ -546,6 +546,10 @@ impl Work {
         }
     }
 
+    pub fn statements_since(&self, mark: &Mark) -> std::ops::RangeInclusive<u32> {
+        mark.statement + 1..=self.attempt.statement
+    }
+
     pub fn roll_back_to(&mut self, mark: &Mark) {
         self.transaction.rollback_to(mark.savepoint);
         self.note_rollback_in_draft(mark.watches);
@@ -557,6 +561,7 @@ impl Work {
         self.attempt.unlogged = mark.unlogged;
         self.unlock_since(mark);
         self.attempt.portals.retain(|portal| portal.statement <= mark.statement);
+        self.attempt.effects.finished_portals.forget_after(mark.statement);
         let is_older = |it: &HeldCursor| it.declared_by.is_none_or(|it| it <= mark.statement);
         self.attempt
             .held_cursors

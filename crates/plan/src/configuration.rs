@@ -481,7 +481,7 @@ impl Configuration {
     /// Whether [`Self::borrowed`] has all that its statements depend on.
     #[inline]
     pub fn can_be_borrowed(&self) -> bool {
-        (self.date_order, self.encoding) == Default::default()
+        (self.date_order, self.encoding, self.is_for_maintenance) == Default::default()
     }
 
     /// All that a statement's rows can depend on, in some encoding.

@@ -38,6 +38,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub fn depends_on_encoding(&self) -> bool {
+        matches!(self, Self::Query(text) | Self::Parse { text, .. } if !text.is_ascii())
+    }
+
     /// The same with its statement's text converted. Parameters are converted as they are read.
     pub fn in_utf8(mut self, encoding: Encoding) -> Self {
         if let Self::Query(text) | Self::Parse { text, .. } = &mut self

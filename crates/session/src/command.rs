@@ -1,5 +1,6 @@
 //! Performs one step, and deals with the statements that concern the session and not the data.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use conclave_execute::change::Changer;
@@ -33,6 +34,8 @@ pub(super) struct Block {
     savepoints: Vec<(String, Mark, usize)>,
     charge: Charge,
     verdict: Option<Ending>,
+    /// The statements that it has rolled back, until its client has been told.
+    pub undone: Vec<RangeInclusive<u32>>,
 }
 
 pub(super) fn in_failed_transaction() -> SqlError {
@@ -105,7 +108,7 @@ impl Block {
 
     /// As in PostgreSQL, the locks since the last savepoint go at once.
     pub fn fail(&mut self, work: &mut Work) {
-        self.is_failed = true;
+        (self.is_failed, self.verdict) = (true, self.verdict.and(Some(Ending::RolledBack)));
         self.savepoints.last().inspect(|(_, mark, _)| work.unlock_since(mark));
     }
 
@@ -171,6 +174,11 @@ impl Block {
             Step::Drop { portal, was_open } => {
                 *was_open = drop_portal(executor.work, *portal);
                 Ok(())
+            }
+            Step::Require(encoding) if *encoding != executor.work.context.encoding => {
+                conclave_plan::stop::unsupported!(
+                    "text that is not ASCII between a change of client_encoding and the next Sync"
+                )
             }
             Step::Fail(error) => {
                 executor.work.attempt.statement += 1;
@@ -325,6 +333,10 @@ impl Block {
             RollbackTo(name) => {
                 let position = self.savepoint(name)?;
                 self.savepoints.truncate(position + 1);
+                // A change of schema relies on having its tables to itself, even while it is only replayed.
+                if !executor.catalog().is_private {
+                    self.undone.push(executor.work.statements_since(&self.savepoints[position].1));
+                }
                 executor.work.roll_back_to(&self.savepoints[position].1);
                 executor.work.attempt.effects.rollbacks += 1;
                 self.is_failed = false;
@@ -498,8 +510,10 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
         None => {
             let outcome = Responder::new(executor).answer(plan, arguments, &run.formats).await?;
             let outcome = plan.fields.is_some().then_some(outcome);
-            let finished = &mut executor.work.attempt.effects.finished_portals;
-            run.portal.into_iter().for_each(|portal| finished.add(portal, outcome));
+            let Attempt { effects, statement, .. } = &mut executor.work.attempt;
+            run.portal
+                .into_iter()
+                .for_each(|portal| effects.finished_portals.add(portal, outcome, *statement));
             Ok(())
         }
     }

@@ -4,7 +4,7 @@ use std::mem::replace;
 
 use conclave_execute::Engine;
 use conclave_plan::protocol::{Client, Response};
-use conclave_plan::stop::{Stop, blames_a_failure, not_serving};
+use conclave_plan::stop::{Abort, Stop, blames_a_failure, not_serving};
 use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
 use conclave_transaction::Error;
@@ -29,7 +29,16 @@ impl Session {
         stop: Stop,
         began: Instant,
     ) -> (SqlError, bool) {
-        let mut error = script.work.explained(script.work.redacted(stop.into_error()));
+        let error = match (stop, script.new_steps()) {
+            // Its replay had been interrupted before.
+            (Stop::Abort(Abort::Interrupted(_)), [Step::Fail(first), ..])
+                if is_interruption(first) =>
+            {
+                first.clone()
+            }
+            (stop, _) => stop.into_error(),
+        };
+        let mut error = script.work.explained(script.work.redacted(error));
         let is_refusal = blames_a_failure(&error);
         if is_refusal
             && let [Step::Continue(.., commits)] = script.steps[..]

@@ -142,7 +142,7 @@ impl Session {
         admission: &Admission,
         options: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let Admission { database, is_for_maintenance, defaults } = admission;
+        let Admission { database, is_for_maintenance, is_apart, defaults } = admission;
         let mut configuration = Configuration::at_startup(&user, defaults, options)?;
         configuration.is_for_maintenance = *is_for_maintenance;
         let configuration = Arc::new(configuration);
@@ -157,6 +157,7 @@ impl Session {
             listing: None,
             user,
             database: database.to_owned(),
+            is_apart: *is_apart,
             canceller,
             startup: configuration.clone(),
             drawn: Drawn::default(),
@@ -364,6 +365,9 @@ impl Session {
                 Some(engine) => Interrupts::Session { identity, engine, deadline },
                 None => Interrupts::Unserved(&identity.canceller, clock.zip(deadline)),
             };
+            if request.depends_on_encoding() && !steps.iter().all(Step::is_framing) {
+                steps.push(Step::Require(encoding));
+            }
             self.names.resolve(request.in_utf8(encoding), Reader { engine, interrupts }, steps);
         }
         for portal in self.names.dropped.drain(..) {

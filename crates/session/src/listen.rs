@@ -6,7 +6,7 @@ use conclave_execute::{Engine, notify};
 use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
-use conclave_value::SqlError;
+use conclave_value::{Encoding, SqlError};
 
 use crate::{Session, State};
 
@@ -45,13 +45,18 @@ impl Session {
         };
         let (start, end) = (self.heard.max(first), notify::end_of_queue(engine).await?);
         if start < end {
-            let (rows, next) = notify::read(engine, start, end).await?;
+            let (rows, next) = notify::read(engine, channels, start, end).await?;
             for (position, row) in &rows {
                 for (channel, payload) in row
                     .sent
                     .iter()
                     .filter(|it| channels.get(&it.0).is_some_and(|it| it <= position))
                 {
+                    let channel = notify::shown_name(channel);
+                    if self.configuration.encoding != Encoding::Utf8 {
+                        let mut text = [channel, payload].concat().into_bytes();
+                        self.configuration.encoding.convert_from(0, &mut text)?;
+                    }
                     client.send(Response::Notification { pid: row.pid, channel, payload });
                 }
             }

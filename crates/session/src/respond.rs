@@ -14,9 +14,21 @@ use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_value::copy::{CopyEncoder, CopyOptions};
 use conclave_value::{Context, Value};
 
+use crate::step::Step;
+
 /// Returns whether the portal was open.
 pub(crate) fn drop_portal(work: &mut Work, id: u64) -> bool {
     work.attempt.portals.extract_if(.., |portal| portal.id == id).next().is_some()
+}
+
+/// For a step whose rows are taken back. The next fetch would go on beyond them.
+pub(crate) fn fail_portal_of(step: &Step, work: &mut Work) {
+    let portals = &mut work.attempt.portals;
+    let read = portals.extract_if(.., |portal| step.fetches_from(portal)).next();
+    portals.extend(read.map(Portal::into_failed));
+    if let Step::Resume { portal, .. } = step {
+        work.attempt.effects.finished_portals.add(*portal, None, 0);
+    }
 }
 
 /// Answers one of a client's statements.
@@ -331,7 +343,11 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         if count < limit {
             portal.failure.map_or(Ok(()), Err)?;
-            self.executor.work.attempt.effects.finished_portals.add(id, Some(outcome));
+            self.executor.work.attempt.effects.finished_portals.add(
+                id,
+                Some(outcome),
+                portal.statement,
+            );
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
         if portal.stored.is_none()
@@ -362,8 +378,10 @@ impl<'e, 'a> Responder<'e, 'a> {
         // One at a time, so that the others are left if it is interrupted.
         for position in (0..self.executor.work.attempt.portals.len()).rev() {
             let mut portal = self.executor.work.attempt.portals.swap_remove(position);
-            self.drain(&mut portal).await?;
+            let outcome = self.drain(&mut portal).await;
+            let portal = if outcome.is_ok() { portal } else { portal.into_failed() };
             self.executor.work.attempt.portals.push(portal);
+            outcome?;
         }
         Ok(())
     }

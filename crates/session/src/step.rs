@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use conclave_execute::Engine;
-use conclave_execute::executor::{Executor, Interrupts};
+use conclave_execute::executor::{Executor, Interrupts, Portal};
 use conclave_execute::statement::Statement;
 use conclave_plan::bind::Binder;
 use conclave_plan::catalog::{Catalog, Object, Oid};
@@ -17,7 +17,7 @@ use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{CopyDirection, TransactionControl};
 use conclave_value::{
-    Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text, fuel,
+    Cast, Coercion, Context, Encoding, Result, SqlError, TimeZone, Type, Value, client_text, fuel,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub(super) enum Step {
         portal: u64,
         was_open: bool,
     },
+    /// Fails unless this is still the client's, in which the next text has been read. It has no answer.
+    Require(Encoding),
     /// Describes a portal with these result formats, or else the statement itself.
     Describe(Arc<Prepared>, Option<Formats>),
     Execute(Execute),
@@ -164,6 +166,7 @@ impl Step {
             Self::Execute(run) => run.prepared.statement.tree.as_ref(),
             Self::Close
             | Self::Drop { .. }
+            | Self::Require(_)
             | Self::Resume { .. }
             | Self::Continue(..)
             | Self::Fail(_) => None,
@@ -227,7 +230,12 @@ impl Step {
     pub fn is_framing(&self) -> bool {
         matches!(
             self,
-            Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Drop { .. } | Self::Describe(..)
+            Self::Parse(_)
+                | Self::Bind(_)
+                | Self::Close
+                | Self::Drop { .. }
+                | Self::Require(_)
+                | Self::Describe(..)
         )
     }
 
@@ -243,6 +251,16 @@ impl Step {
             .statement
             .planned()
             .is_some_and(|it| !matches!(it, ast::Statement::Lock { .. }))
+    }
+
+    pub fn fetches_from(&self, portal: &Portal) -> bool {
+        match (self, self.tree()) {
+            (Self::Resume { portal: id, .. }, _) => portal.id == *id,
+            (Self::Execute(_), Some(ast::Statement::Fetch { name, .. })) => {
+                portal.name.as_ref() == Some(name)
+            }
+            _ => false,
+        }
     }
 
     pub fn is_empty_query(&self) -> bool {
@@ -280,7 +298,7 @@ impl Step {
     /// Whether a transaction that has failed accepts it.
     pub fn is_way_out(&self) -> bool {
         use TransactionControl::{Commit, Rollback, RollbackTo};
-        matches!(self, Self::Close | Self::Drop { .. } | Self::Fail(_))
+        matches!(self, Self::Close | Self::Drop { .. } | Self::Require(_) | Self::Fail(_))
             || self.is_empty_query()
             || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
     }
@@ -337,7 +355,7 @@ impl Step {
                     formats.is_none().then(|| Response::ParameterDescription(types.clone()));
                 [parameters, Some(fields.map_or(Response::NoData, columns))]
             }
-            Self::Drop { .. } => [None, None],
+            Self::Drop { .. } | Self::Require(_) => [None, None],
             _ => [Some(Response::CloseComplete), None],
         };
         Ok(answers.into_iter().flatten())
@@ -710,7 +728,7 @@ pub(super) fn wire_argument(
             Value::from_text(base, &context.encoding.decode(bytes)?, context)
         }
         (Some(bytes), Format::Binary) => match context.encoding.of_binary(base)? {
-            conclave_value::Encoding::Utf8 => Value::from_binary(base, bytes),
+            Encoding::Utf8 => Value::from_binary(base, bytes),
             other => Value::from_binary(base, other.decode(bytes)?.as_bytes()),
         },
     }

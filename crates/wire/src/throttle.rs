@@ -142,6 +142,8 @@ impl Throttle {
             Some(pace) => pace.hold_back(&self.runtime, places).await,
             None => places.await,
         };
+        // So a crowd queues here even on one processor, and not among the others' tasks.
+        self.runtime.yield_now().await;
         if is_long { self.runtime.aside(slice).await } else { slice.await }
     }
 
@@ -168,4 +170,26 @@ async fn until_woken() {
         |_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending },
     )
     .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_simulator::simulate;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_crowd_that_is_held_back_does_not_all_run_in_one_round_of_the_scheduler() {
+        simulate(0..1, async |world| {
+            let runtime = &world.runtime();
+            let gate = Gate::new(runtime);
+            let throttle = Throttle::new(runtime, &gate, Duration::ZERO, &Settings::default());
+            throttle.charge(Duration::from_secs(1));
+            let request = |_| Box::pin(async { throttle.run(None, pin!(async {})).await });
+            let mut crowd = Vec::from_iter((0..200).map(request));
+            let served = crowd.iter_mut().filter_map(FutureExt::now_or_never).count();
+            assert!(served <= gate.width, "{served}");
+        });
+    }
 }

@@ -178,3 +178,59 @@ fn sizes_tell_full_tables_from_empty_ones() {
         assert!(!both.statement(sql).is_error(), "{sql}");
     }
 }
+
+#[test]
+fn the_maintenance_database_has_its_own_channels_and_advisory_locks() {
+    let cluster = start_cluster(false);
+    let [own, outside, beside] = &mut [(1, "conclave"), (1, "postgres"), (2, "postgres")]
+        .map(|(instance, database)| open(&cluster, instance, "conclave", database).unwrap());
+    let lock = "listen jobs; select pg_try_advisory_lock(7)";
+    expect(own, lock, "row 't'");
+    expect(outside, lock, "row 't'");
+    expect(beside, lock, "row 'f'");
+    let heard = |peer: &mut Peer, sql: &str| {
+        let answer = peer.query(sql);
+        let is_heard = answer.lines.iter().any(|it| it.starts_with("A "));
+        if is_heard { answer } else { peer.until(b'A', &[]) }.to_string()
+    };
+    assert!(heard(own, "notify jobs, 'ledger'").contains("ledger"));
+    for said in [heard(outside, "notify jobs, 'roles'"), heard(beside, "")] {
+        assert!(said.contains("jobs\\x00roles") && !said.contains("ledger"), "{said}");
+    }
+}
+
+#[test]
+fn the_information_schema_shows_a_role_what_it_may_use() {
+    let mut both = Comparison::start();
+    both.statement(
+        "create role bank; create schema closed; create sequence numbers;
+        create table hidden (k int primary key); create table seen (k int primary key references hidden);
+        create table written (k int primary key references seen check (k > 0));
+        create view shown as table hidden; create view unshown as table seen;
+        create function open() returns trigger language plpgsql as 'begin return new; end';
+        create function secret() returns int language sql as 'select 1';
+        create trigger a before insert on seen for each row execute function open();
+        create trigger b before insert on written for each row execute function open();
+        revoke execute on function secret from public;
+        grant select on seen, shown to bank; grant insert on written to bank; set role bank",
+    );
+    for (columns, view, schema) in [
+        ("schema_name", "schemata", "schema_name"),
+        ("table_name", "tables", "table_schema"),
+        ("table_name, view_definition", "views", "table_schema"),
+        ("table_name, column_name", "columns", "table_schema"),
+        ("table_name", "table_constraints", "table_schema"),
+        ("constraint_name", "key_column_usage", "table_schema"),
+        ("constraint_name", "constraint_column_usage", "table_schema"),
+        ("constraint_name", "referential_constraints", "constraint_schema"),
+        ("constraint_name", "check_constraints", "constraint_schema"),
+        ("sequence_name", "sequences", "sequence_schema"),
+        ("routine_name, routine_definition", "routines", "routine_schema"),
+        ("trigger_name", "triggers", "trigger_schema"),
+    ] {
+        both.statement(&format!(
+            "select distinct concat({columns}) from information_schema.{view}
+             where {schema} in ('public', 'closed')"
+        ));
+    }
+}

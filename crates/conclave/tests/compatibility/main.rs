@@ -5,6 +5,7 @@
 //! `CONCLAVE_SEED` and `CONCLAVE_ROUNDS` vary and multiply the generated cases.
 
 mod clients;
+mod conversations;
 mod databases;
 mod expressions;
 mod feed;

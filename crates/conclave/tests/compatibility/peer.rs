@@ -197,11 +197,15 @@ impl Peer {
 
     /// Sends the messages, and listens until one with the tag `last` comes or the server hangs up.
     pub fn until(&mut self, last: u8, messages: &[Vec<u8>]) -> Transcript {
+        self.until_any(&[last], messages)
+    }
+
+    pub fn until_any(&mut self, last: &[u8], messages: &[Vec<u8>]) -> Transcript {
         self.send(&messages.concat());
         let mut transcript = Transcript::default();
         while let Some((tag, body)) = self.receive() {
             record(tag, &body, &mut transcript);
-            if tag == last {
+            if last.contains(&tag) {
                 return transcript;
             }
         }

@@ -281,6 +281,15 @@ fn a_call_that_ends_transactions_is_answered_once_under_a_row_limit() {
     comparison.statement("select sum(n) from t");
 }
 
+/// As JDBC's `setTime` sends it.
+#[test]
+fn a_time_may_have_an_offset() {
+    let mut comparison = Comparison::start();
+    for time in ["16:30:00+01", "16:30:00.5-03:30", "16:30 +00:19:32"] {
+        compare(&mut comparison, b'Z', &[run("select $1::time", &[time]), sync()]);
+    }
+}
+
 #[test]
 fn discard_all_stands_whatever_follows_it() {
     let mut comparison = with_table();

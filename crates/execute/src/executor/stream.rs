@@ -104,24 +104,30 @@ impl Executor<'_> {
 
 /// The latest portals that have given all their rows. Any other that is not open has been lost.
 #[derive(Default)]
-pub struct FinishedPortals(VecDeque<(u64, Option<Outcome>)>);
+pub struct FinishedPortals(VecDeque<(u64, Option<Outcome>, u32)>);
 
 impl FinishedPortals {
     /// As many as a session can name.
     const MAX: usize = 1000;
 
-    /// Only one that gave rows has an `outcome` to repeat.
-    pub fn add(&mut self, id: u64, outcome: Option<Outcome>) {
+    /// Only one that gave rows has an `outcome` to repeat. The `statement` has opened it.
+    pub fn add(&mut self, id: u64, outcome: Option<Outcome>, statement: u32) {
         if self.0.len() == Self::MAX {
             self.0.pop_front();
         }
-        self.0.push_back((id, outcome));
+        self.0.push_back((id, outcome, statement));
+    }
+
+    pub(crate) fn forget_after(&mut self, statement: u32) {
+        self.0.retain(|it| it.2 <= statement);
     }
 
     /// What running it once more comes to.
     pub fn run_again(&self, id: u64) -> Flow<Outcome> {
-        match self.0.iter().find(|it| it.0 == id) {
-            Some((_, Some(outcome))) => Ok(Outcome { count: outcome.count.map(|_| 0), ..*outcome }),
+        match self.0.iter().rfind(|it| it.0 == id) {
+            Some((_, Some(outcome), _)) => {
+                Ok(Outcome { count: outcome.count.map(|_| 0), ..*outcome })
+            }
             Some(_) => fail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again"),
             None => fail!(INVALID_CURSOR_NAME, "the portal does not exist any more"),
         }

@@ -28,6 +28,10 @@ impl Patience {
         let limit = lock_timeout.into_iter().chain(statement_timeout).min();
         Self { limit, is_of_statement: limit == statement_timeout }
     }
+
+    pub fn at_most(self, limit: Duration) -> Self {
+        Self { limit: Some(self.limit.map_or(limit, |own| own.min(limit))), ..self }
+    }
 }
 
 impl Executor<'_> {
@@ -147,6 +151,14 @@ impl Executor<'_> {
     /// Must precede any change of the table's rows or definition.
     pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
         if self.has_access_at_once(table)? {
+            return Ok(());
+        }
+        let work = &*self.work;
+        // A replay commits only if it answers the same `ROLLBACK TO` again, so nobody will see this write.
+        if work.answers.is_replaying()
+            && !work.is_draft()
+            && work.strategy.is_undone(work.attempt.statement)
+        {
             return Ok(());
         }
         match self.others_hold_on(table) {

@@ -188,6 +188,7 @@ impl Locking<'_, '_> {
         arguments: &[Value],
     ) -> Flow<Value> {
         let mut lock = lock_of(arguments);
+        lock.key.extend(self.executor.is_apart().then_some(0));
         if self.executor.engine.runtime().planted(Bug::AdvisoryLocksAreLocal) {
             lock.key.extend(self.executor.work.locks.session().origin.node.0.to_be_bytes());
         }

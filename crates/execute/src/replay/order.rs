@@ -48,6 +48,7 @@ impl Drawing<'_, '_> {
             .then(|| self.executor.work.tape.draws.repeat(Source::Clock));
         Ok(repeated.flatten().unwrap_or_else(|| {
             let now = timestamp_of(self.executor.engine.runtime().wall_clock());
+            self.executor.work.strategy.latest_time = now;
             self.executor.work.tape.record_anew(
                 Source::Clock,
                 self.executor.work.attempt.statement,

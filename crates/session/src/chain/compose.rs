@@ -172,9 +172,7 @@ impl Session {
     ) -> Option<Chain> {
         assert!(self.is_idle(), "a call is a whole transaction");
         let mut part = parts.next().filter(|_| {
-            !self.configuration.is_for_maintenance
-                && self.configuration.can_be_borrowed()
-                && self.configuration.channels.is_empty()
+            self.configuration.can_be_borrowed() && self.configuration.channels.is_empty()
         })?;
         let text = if let CallForm::Query(text) = part.form { Some(text) } else { None };
         let (mut around, mut buffers) =
@@ -336,6 +334,8 @@ impl Session {
                 engine.runtime().probe("sql: a call was too new for a chain");
                 return None;
             }
+            // Only the first call is sure to begin at the time with which its arguments are read.
+            (chain.call_count == 0 || !spells_now((source, literals), types)).then_some(())?;
             codec::encode_into(values, arguments);
             let (asker, access_set) =
                 ((&**catalog, catalog.rights_of(role)), &mut access_sets[chain.call_count]);
@@ -359,6 +359,18 @@ impl Session {
         });
         Some(())
     }
+}
+
+#[inline]
+fn spells_now((source, literals): (Source, &[Value]), types: &[Type]) -> bool {
+    let text = |at: usize| match source {
+        Source::Lifted(..) => literals[at].as_str().map(str::as_bytes),
+        Source::Portal(it) => it.parameters[at],
+    };
+    types.iter().enumerate().any(|(at, base)| {
+        matches!(base.element().unwrap_or(*base), Type::Timestamp | Type::TimestampTz)
+            && text(at).is_some_and(|it| it.windows(3).any(|it| it.eq_ignore_ascii_case(b"now")))
+    })
 }
 
 #[inline]

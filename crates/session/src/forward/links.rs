@@ -149,7 +149,12 @@ impl Runner {
         }
         let work = &mut script.work;
         engine.router().renew_forwarded(&mut work.transaction, forwarded);
-        work.renew(catalog, configuration, open.occasion.now + i64::from(position));
+        let last_time = work.context.now.max(work.strategy.latest_time);
+        work.renew(
+            catalog,
+            configuration,
+            if position == 0 { open.occasion.now } else { last_time + 1 },
+        );
         work.locks =
             TransactionLocks::new(SessionId { pid: open.occasion.pid, origin: forwarded.origin });
         work.locks.principal = open.occasion.locker;

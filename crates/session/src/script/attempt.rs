@@ -16,6 +16,7 @@ use conclave_value::SqlError;
 use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
 use crate::command::Block;
 use crate::forward::send_batch;
+use crate::respond::fail_portal_of;
 use crate::step::Step;
 
 impl Script {
@@ -99,6 +100,7 @@ impl Script {
             failed = Some(self.steps.len() - self.first);
         }
         let ending = self.block.ending(self.closes);
+        assert!(failed.is_none() || ending != Ending::Committed, "invariant 2: an error commits");
         executor
             .locking()
             .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
@@ -236,9 +238,12 @@ async fn take_step(
     executor: &mut Executor<'_>,
 ) -> Flow<()> {
     let (statement, mark) = (executor.work.attempt.statement, executor.work.answers.mark());
-    let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
+    let is_guarded = is_new && block.has_savepoints() && !step.ends_transaction();
+    let undo = is_guarded.then(|| executor.work.before_step());
     executor.is_in_step = true;
-    let outcome = match block.perform(step, executor).await {
+    let outcome = block.perform(step, executor).await;
+    let has_answered = outcome.is_ok();
+    let outcome = match outcome {
         Err(Stop::Retry(Retry::Barred(table))) => {
             Box::pin(wait_out_bar(step, table, executor)).await
         }
@@ -258,6 +263,12 @@ async fn take_step(
         outcome => outcome,
     };
     executor.is_in_step = false;
+    if let Err(Stop::Error(_) | Stop::Abort(_)) = outcome
+        && has_answered
+    {
+        executor.work.answers.take_back(mark);
+        fail_portal_of(step, executor.work);
+    }
     let outcome = match outcome {
         Err(Stop::Abort(Abort::Interrupted(error))) if let Some(undo) = undo => {
             // From now on the step is just its error, unless some of its rows have left.

@@ -239,7 +239,13 @@ impl Script {
         self.work.attempt.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction)
-            && (self.work.request.is_one_statement
+            && (self
+                .new_steps()
+                .iter()
+                .skip(self.unanswered())
+                .rev()
+                .skip(1)
+                .all(Step::is_framing)
                 || !(self.has_savepoints || is_interruption(error)));
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
     }
@@ -258,6 +264,7 @@ impl Script {
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.deliver(client, true);
+        self.block.undone.drain(..).for_each(|it| self.work.strategy.note_undone(it));
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
         Step::announce(answered, &self.work.attempt.catalog);
         failed.inspect(|_| self.work.tape.failures.note_failure(self.work.attempt.statement));

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_execute::executor::{Executor, Origin};
-use conclave_execute::locks::access::Patience;
 use conclave_execute::{Engine, routine};
 use conclave_plan::catalog::Table;
 use conclave_plan::plan::Body;
@@ -20,6 +19,8 @@ use crate::step::Step;
 
 /// A transaction with fewer gets through by chance soon enough, and needs no lane.
 const WIDE_STATEMENTS: usize = 10;
+/// How long a replay that has been interrupted may wait for a lock, to save its savepoints.
+const LAST_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Script {
     /// All that the transaction will use, if that can be told.
@@ -256,12 +257,12 @@ impl Script {
         let is_meant = self.guarded.take().is_some_and(|it| Some(it) == self.work.answers.given())
             && self.work.answers.is_replaying()
             && error.state != SqlState::DEADLOCK_DETECTED;
-        let Some(step) =
-            self.steps.get_mut(self.first).filter(|it| is_meant && !it.ends_transaction())
-        else {
+        let next = self.new_steps().iter().find(|it| !it.is_framing());
+        let is_meant = is_meant && !next.is_some_and(Step::ends_transaction);
+        let Some(step) = self.steps.get_mut(self.first).filter(|_| is_meant) else {
             return false;
         };
-        (*step, self.patience) = (Step::Fail(error.clone()), Patience::default());
+        (*step, self.patience) = (Step::Fail(error.clone()), self.patience.at_most(LAST_PATIENCE));
         true
     }
 }

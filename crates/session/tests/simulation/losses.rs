@@ -246,3 +246,97 @@ fn a_whole_block_that_is_interrupted_stays_failed() {
         }
     });
 }
+
+#[test]
+fn a_commit_that_fails_beside_a_savepoint_has_ended_without_effect() {
+    simulate(0..1, async |world| {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(SCHEMA).await;
+        let deferred = "CREATE FUNCTION second() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                INSERT INTO payments VALUES (2); RETURN NULL;
+            END $$;
+            CREATE CONSTRAINT TRIGGER second AFTER INSERT ON payments INITIALLY DEFERRED
+                FOR EACH ROW WHEN (new.id = 1) EXECUTE FUNCTION second()";
+        first.run(deferred).await;
+        for (loss, is_simple) in LOSSES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let (mut scene, mut client) = Scene::set(&world, &cluster, loss).await;
+            client.run(&format!("BEGIN; SAVEPOINT s; {FIRST}")).await;
+            scene.strike_before(&mut client).await;
+            let commit = async |it: &mut Connection| match is_simple {
+                true => it.query("COMMIT").await,
+                false => under_one_sync(it, &["COMMIT"], 0).await,
+            };
+            let told = scene.strike(&mut client, commit).await.map_or("", |_| "1 2");
+            assert_eq!(scene.stored().await, told, "{loss:?}");
+            assert_eq!(client.inbox.status, Some(TransactionStatus::Idle));
+        }
+    });
+}
+
+/// Beside a change of schema, a replay has to wait even for a write that is undone.
+const UNDONE_WRITE: &str = "SAVEPOINT w; UPDATE accounts SET n = 1 WHERE id = 2; CREATE TABLE undone (); ROLLBACK TO w; RELEASE w";
+
+#[test]
+fn an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(SCHEMA).await;
+        client.run("SET lock_timeout = 500").await;
+        let cases = [(&["COMMIT"][..], 700), (&["SAVEPOINT s", SECOND], 700), (&[SECOND], 5000)];
+        for (texts, hold_millis) in cases {
+            client.run(&format!("BEGIN; {UNDONE_WRITE}; SAVEPOINT s")).await;
+            client.run("INSERT INTO payments VALUES (1)").await;
+            other.run("BEGIN; LOCK accounts").await;
+            let release = async {
+                world.sleep(Duration::from_millis(hold_millis)).await;
+                other.run("COMMIT").await
+            };
+            let request =
+                world.within(Duration::from_secs(3), under_one_sync(&mut client, texts, 0));
+            assert_eq!(join(request, release).await.0, Err("55P03".into()), "{texts:?}");
+            client.refusal("ROLLBACK TO s").await;
+            assert_eq!(client.query("COMMIT").await.is_ok(), texts == ["COMMIT"]);
+            assert_eq!(other.run("TABLE payments").await, "");
+        }
+    });
+}
+
+fn pay_beside_a_lock_after(undone: &'static str) {
+    simulate(0..1, move |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(SCHEMA).await;
+        client.run(&format!("BEGIN; SET lock_timeout = 500; {undone}")).await;
+        other.run("BEGIN; LOCK accounts").await;
+        assert!(client.query(SECOND).await.is_ok(), "it waits for a table that it has let go of");
+        assert_eq!(client.refusal("UPDATE accounts SET n = 1 WHERE id = 2").await, "55P03");
+    });
+}
+
+#[test]
+fn a_write_that_was_rolled_back_waits_for_no_later_lock() {
+    pay_beside_a_lock_after("SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a table that it has let go of")]
+fn known_issue_a_write_undone_with_a_change_of_schema_waits_for_no_later_lock() {
+    pay_beside_a_lock_after(UNDONE_WRITE);
+}
+
+/// Nothing interrupts a wait for a page, on a worker or in a session.
+#[test]
+#[should_panic(expected = "it has outlasted its timeout")]
+fn known_issue_a_call_that_waits_for_a_paused_instance_heeds_its_timeout() {
+    simulate(0..1, async |world| {
+        let (cluster, mut client, mut other) = pair(&world).await;
+        client.run(&format!("{SCHEMA}; SET statement_timeout = 200")).await;
+        let credit = "UPDATE accounts SET n = n + 1 WHERE id = 1";
+        for _ in 0..5 {
+            client.call(credit).await.unwrap();
+        }
+        other.run(credit).await;
+        cluster.node(2).pause();
+        let answer = world.runtime().timeout(Duration::from_millis(500), client.call(credit)).await;
+        assert!(answer.is_ok(), "it has outlasted its timeout");
+    });
+}

@@ -160,3 +160,49 @@ fn none_is_lost_doubled_or_out_of_order_while_instances_die() {
         assert_eq!(listener.inbox.heard.join(" "), turns);
     });
 }
+
+#[test]
+fn a_flood_on_another_channel_closes_no_listener() {
+    listen_beside_a_flood_on("'other'");
+}
+
+#[test]
+#[should_panic(expected = "54000")]
+fn known_issue_a_flood_on_thousands_of_other_channels_closes_no_listener() {
+    listen_beside_a_flood_on("'other' || n");
+}
+
+fn listen_beside_a_flood_on(channels: &'static str) {
+    simulate(0..2, move |world| async move {
+        let settings = Settings { transaction_memory_bytes: 128 << 20, ..Settings::small() };
+        let cluster = start_with(&world, 2, settings).await;
+        let (mut sender, mut listener) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        listener.run("LISTEN jobs").await;
+        sender.run("NOTIFY jobs, 'before'").await;
+        hear_all(&world, &mut listener, 1).await;
+        sender
+            .run(&format!(
+                "SELECT count(pg_notify({channels}, '')) FROM generate_series(1, 20000) n"
+            ))
+            .await;
+        for _ in 0..125 {
+            sender
+                .run("SELECT pg_notify('other', rpad(n::text, 7000)) FROM generate_series(1, 20) n")
+                .await;
+        }
+        sender.run("NOTIFY jobs, 'after'").await;
+        hear_all(&world, &mut listener, 2).await;
+        assert_eq!(listener.inbox.heard, ["before", "after"]);
+    });
+}
+
+#[test]
+fn a_listener_hears_nothing_that_its_encoding_would_garble() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut sender, mut listener) = pair(&world).await;
+        listener.run("SET client_encoding = latin1; LISTEN paid").await;
+        sender.run("NOTIFY paid, 'Müller'; NOTIFY paid, '5 €'").await;
+        assert_eq!(hear(&mut listener).await.unwrap_err(), "22P05");
+        assert_eq!(listener.inbox.heard, ["Müller"]);
+    });
+}

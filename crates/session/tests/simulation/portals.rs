@@ -124,3 +124,44 @@ fn framing_that_has_left_is_not_sent_again_by_another_run() {
         assert_eq!((client.inbox.parsed, client.inbox.described), (5001, 1));
     });
 }
+
+#[test]
+fn a_cursor_whose_fetch_has_timed_out_skips_no_rows() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(&format!("{TABLE}; SET lock_timeout = 300")).await;
+        let (query, portal) = ("SELECT id FROM t ORDER BY id FOR UPDATE", || Bytes::from("p"));
+        let execute = vec![Request::Execute { portal: portal(), row_limit: 10 }, Request::Sync];
+        for fetch in [execute, vec![Request::Query("FETCH 10 FROM c".into())]] {
+            other.run("BEGIN; SELECT FROM t WHERE id = 15 FOR UPDATE").await;
+            client.run(&format!("BEGIN; DECLARE c CURSOR FOR {query}")).await;
+            let [parse, Request::Bind(mut bind), ..] = extended(query, &[], 0) else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            bind.portal = portal();
+            client
+                .send([parse, Request::Bind(bind)].into_iter().chain(fetch.clone()))
+                .await
+                .unwrap();
+            client.run("SAVEPOINT s").await;
+            assert_eq!(client.send(fetch.clone()).await.unwrap_err(), "55P03");
+            client.run("ROLLBACK TO s").await;
+            other.run("ROLLBACK").await;
+            assert_eq!(client.send(fetch).await.unwrap_err(), "55000");
+            client.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn no_text_is_read_in_an_encoding_that_its_batch_has_left() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        let latin = "SELECT FROM set_config('client_encoding', 'latin1', false)";
+        for (first, answer) in [("SET lock_timeout = 1", Ok("1")), (latin, Err("0A000"))] {
+            let both = [extended(first, &[], 0), extended("SELECT length('é')", &[], 0)].concat();
+            let outcome = client.send(both.into_iter().chain([Request::Sync])).await;
+            assert_eq!(outcome.map(|it| it.concat()).as_deref().map_err(|it| &**it), answer);
+        }
+    });
+}

@@ -132,3 +132,15 @@ fn a_slow_reader_holds_up_nobody_on_a_table_that_it_may_not_write() {
         assert_eq!(connect(&cluster, 1).await.run("SELECT count(*) FROM own").await, "1");
     });
 }
+
+#[test]
+#[should_panic(expected = "the path has a schema that the role may not use")]
+fn known_issue_a_search_path_passes_over_a_schema_without_usage() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = crate::pair(&world).await;
+        client.run("CREATE ROLE bank; CREATE SCHEMA private").await;
+        client.run("SET search_path = private, public; SET ROLE bank").await;
+        let first = client.run("SELECT current_schema()").await;
+        assert_eq!(first, "public", "the path has a schema that the role may not use");
+    });
+}

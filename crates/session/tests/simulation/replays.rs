@@ -174,7 +174,7 @@ fn a_timeout_limits_a_replay_that_the_same_message_causes() {
             simulate(0..1, move |world| async move {
                 let (_cluster, mut a, mut b) = pair(&world).await;
                 a.run(SETUP).await;
-                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); ROLLBACK TO w; RELEASE w")
+                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); CREATE TABLE undone (); ROLLBACK TO w; RELEASE w")
                     .await;
                 b.run("BEGIN; LOCK small").await;
                 let text = format!("{before} SET {timeout} = 200; TABLE rate");

@@ -13,7 +13,8 @@ const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id in
     CREATE TABLE rows (id int PRIMARY KEY); INSERT INTO rows VALUES (1)";
 
 /// It leaves no lock, but a replay of it waits for whoever holds the table.
-const UNDONE_INSERT: &str = "SAVEPOINT w; INSERT INTO t VALUES (1); ROLLBACK TO w; RELEASE w";
+const UNDONE_INSERT: &str =
+    "SAVEPOINT w; INSERT INTO t VALUES (1); CREATE TABLE undone (); ROLLBACK TO w; RELEASE w";
 
 async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
     world.sleep(Duration::from_millis(millis)).await;

@@ -262,3 +262,29 @@ fn the_timeout_of_a_declined_call_counts_its_time_in_the_chain() {
     })
     .assert_reached(&["sql: a hub declined a call of a chain"]);
 }
+
+#[test]
+fn a_call_begins_after_the_last_reading_of_the_clock_in_its_chain() {
+    use conclave_session::{CallForm, CallPart};
+    simulate(0..3, async |world| {
+        let (_cluster, mut client, _) = crate::pair(&world).await;
+        let table = "CREATE TABLE stamps (id int PRIMARY KEY,
+            began timestamptz DEFAULT now(), ran timestamptz DEFAULT clock_timestamp())";
+        client.run(table).await;
+        let texts = Vec::from_iter((0..200).map(|id| format!("INSERT INTO stamps VALUES ({id})")));
+        let (engine, mut done) = (client.engine.clone().unwrap(), 5);
+        for text in &texts[..done] {
+            client.call(text).await.unwrap();
+        }
+        while done < texts.len() {
+            let forms = texts[done..].iter().map(|text| CallForm::Query(text.as_bytes()));
+            let calls = forms.map(|form| CallPart { bytes: 1, form, is_last: true });
+            let mut chain = client.session.begin_chain(&engine, calls).unwrap();
+            world.sleep(std::time::Duration::from_millis(1)).await;
+            done += client.session.run_chain(&engine, &mut chain, &mut client.inbox).await;
+        }
+        let early =
+            "SELECT count(*) FROM stamps a JOIN stamps b ON b.id = a.id + 1 AND b.began < a.ran";
+        assert_eq!(client.run(early).await, "0");
+    });
+}

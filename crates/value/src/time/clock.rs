@@ -14,7 +14,14 @@ pub(crate) fn parse_time(text: &str) -> Result<i64> {
         let is_plain = part.bytes().all(|byte| byte.is_ascii_digit()) && part.len() <= 2;
         part.parse::<i64>().ok().filter(|_| is_plain)
     };
-    let (clock, fraction) = trim_space(text).split_once('.').unwrap_or((trim_space(text), "0"));
+    // JDBC adds an offset, which means nothing to this type.
+    let is_offset = |offset: &str| {
+        let parts: Option<Vec<_>> = offset.split(':').map(number).collect();
+        matches!(parts.as_deref(), Some([0..16] | [0..16, 0..60] | [0..16, 0..60, 0..60]))
+    };
+    let zoned = trim_space(text).split_once(['+', '-']).filter(|(_, offset)| is_offset(offset));
+    let local = trim_space(zoned.map_or(text, |(local, _)| local));
+    let (clock, fraction) = local.split_once('.').unwrap_or((local, "0"));
     let parts: Option<Vec<_>> = clock.split(':').map(number).collect();
     let is_fraction = fraction.bytes().all(|byte| byte.is_ascii_digit());
     let (hours, minutes, seconds) = match parts.as_deref() {

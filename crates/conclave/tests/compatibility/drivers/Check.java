@@ -65,6 +65,25 @@ public class Check {
             call.setInt(2, 21);
             call.execute();
             assert call.getInt(1) == 42;
+
+            connection.createStatement().execute("create table paid (id int primary key, at time);"
+                    + "create procedure pay(inout id int) language plpgsql as 'begin insert into paid values (id); commit; end'");
+            var limited = connection.prepareStatement("call pay(1)");
+            limited.setMaxRows(10);
+            assert limited.executeQuery().next();
+
+            try (Connection saving = DriverManager.getConnection(url + "?autosave=always", environment.get("PGUSER"), environment.get("PGPASSWORD"))) {
+                saving.setAutoCommit(false);
+                saving.createStatement().execute("select at from paid where id = 1");
+                var payment = saving.prepareStatement("insert into paid values (2, ?)");
+                payment.setTime(1, Time.valueOf("16:30:00"));
+                payment.execute();
+                connection.createStatement().execute("update paid set at = '09:00' where id = 1");
+                boolean hasCommitted = true;
+                try { saving.createStatement().execute("insert into paid values (3)"); } catch (SQLException skipped) {}
+                try { saving.commit(); } catch (SQLException error) { hasCommitted = false; }
+                assert hasCommitted == connection.createStatement().executeQuery("select from paid where id = 2").next();
+            }
         }
     }
 }
