@@ -204,17 +204,42 @@ fn recover(stage: &mut Stage) {
     stage.repeat();
 }
 
+fn note_moment(stage: &mut Stage, path: &Path) {
+    let (began, choice) = (stage.crowd.now(), Choice::Time(SystemTime::now()));
+    stage.backups.push(Taken { path: path.into(), choice, span: began..stage.crowd.now() });
+}
+
+/// A moment is restored at which the hub's clock is wrong, and one after all clocks have been, either way.
+pub fn archive_through_wrong_clocks(stage: &mut Stage) {
+    let (cluster, path) = (stage.cluster, next_path(stage));
+    let set = |processes: &[Process], seconds| {
+        processes.iter().for_each(|&process| cluster.set_wall_clock(process, seconds));
+        // A process looks at its clock's setting once a second.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        sleep_up_to(1000);
+    };
+    let all = cluster.instances();
+    set(&all, 0);
+    let archiver = Running::start(cluster.command([OsStr::new("archive"), path.as_os_str()]));
+    catch_up(stage);
+    set(&[Process::Instance(stage.hub())], 86_400);
+    note_moment(stage, &path);
+    catch_up(stage);
+    [50, -3600, 0].into_iter().for_each(|seconds| set(&all, seconds));
+    catch_up(stage);
+    note_moment(stage, &path);
+    catch_up(stage);
+    drop(archiver);
+    cluster.succeed([OsStr::new("archive"), path.as_os_str(), "--forget".as_ref()]);
+}
+
 /// A moment just before the hub's death is restored, and one after all the failures.
 pub fn archive_through_failures(stage: &mut Stage) {
     let (cluster, path) = (stage.cluster, next_path(stage));
-    let note_moment = |stage: &mut Stage| {
-        let (began, choice) = (stage.crowd.now(), Choice::Time(SystemTime::now()));
-        stage.backups.push(Taken { path: path.clone(), choice, span: began..stage.crowd.now() });
-    };
     let start = || Running::start(cluster.command([OsStr::new("archive"), path.as_os_str()]));
     let first = start();
     catch_up(stage);
-    note_moment(stage);
+    note_moment(stage, &path);
     instances::kill_with_redo_unwritten(stage, stage.hub());
     recover(stage);
     drop(first);
@@ -224,7 +249,7 @@ pub fn archive_through_failures(stage: &mut Stage) {
     instances::kill_everything(stage, 1);
     stage.await_whole();
     std::thread::sleep(LINGER);
-    note_moment(stage);
+    note_moment(stage, &path);
     catch_up(stage);
     drop(second);
     cluster.succeed([OsStr::new("archive"), path.as_os_str(), "--forget".as_ref()]);

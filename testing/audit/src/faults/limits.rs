@@ -88,6 +88,7 @@ pub fn outgrow_snapshot_memory(stage: &mut Stage) {
 }
 
 pub fn jump_clocks(stage: &mut Stage, hub: u16) {
+    super::backups::archive_through_wrong_clocks(stage);
     let cluster = stage.cluster;
     let jump = || {
         for process in [cluster.instances(), cluster.disks()].concat() {

@@ -297,7 +297,7 @@ pub enum Fault {
     FullDisks,
     /// The hub's log fills up, and it dies then
     FullLog,
-    /// Wall clocks jump by days, either way, and the hub dies then
+    /// Wall clocks jump by days, either way, beside an archive that is restored, and the hub dies then
     ClockJumps,
     /// Up to a dozen faults of any kind overlap, at random offsets. A failure group may return blank or old
     Storm,
