@@ -102,6 +102,20 @@ fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
     });
 }
 
+/// The seats then come to count in other groups, and nothing tells which of them is the new one.
+#[test]
+#[should_panic(expected = "the outcome is Stops")]
+fn known_issue_a_writer_and_a_vote_disk_may_die_just_as_two_hosts_become_three() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::with(&world, 3, 2, 1 << 20).await;
+        let mut disk = Some(scene.cluster.disk(3));
+        world.observe(move |_, Published { view, .. }| {
+            disk.take_if(|_| view.has_online_seat(DiskId(11))).inspect(|disk| disk.kill());
+        });
+        the_writer_dies_as_hosts_are_added(scene, &[11], Some(DiskId(1))).await;
+    });
+}
+
 /// The one seat that stays drops a commit, and the copy on the seat that moves rots: on its old disk, or on its new one.
 #[test]
 fn a_moved_seat_denies_nothing_that_either_of_its_disks_may_have_had() {

@@ -272,3 +272,23 @@ fn a_file_without_a_birth_is_known_to_be_younger_than_an_absence() {
         assert_eq!([old.is_unmirrored(), new.is_unmirrored()], [false, true]);
     });
 }
+
+/// Nearly full disks would otherwise refuse writes for as long as the site is away.
+#[test]
+#[should_panic(expected = "old rows may be rewritten with one copy")]
+fn known_issue_old_rows_keep_two_copies_on_full_disks_while_a_site_is_lost() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut zones) =
+            (Cluster::with_five_votes(&world).await, conclave_cluster::Zones::default());
+        for (id, disk) in &cluster.whole().await.disks {
+            zones.put_group(disk.failure_group, [1, 1, 2, 2, 3, 1, 2][usize::from(id.0) - 1]);
+        }
+        let life = cluster.next_life(1).await;
+        life.membership.propose(conclave_cluster::Change::SetZones(zones)).await.unwrap();
+        cluster.disk(7).kill();
+        world.sleep(Duration::from_secs(70)).await;
+        let group = life.layers.for_purpose(conclave_storage::Purpose::Compacting);
+        let run = group.create("run", BLOCK, Options::database()).await;
+        assert!(run.is_err(), "old rows may be rewritten with one copy");
+    });
+}
