@@ -437,8 +437,9 @@ fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
         work.set_read_only(is_read_only);
     }
     // A report of several statements should never fail because the data has moved on.
-    work.strategy.wants_snapshot |=
-        work.attempt.configuration.is_read_only && work.request.is_interactive;
+    work.strategy.wants_snapshot |= work.attempt.configuration.is_read_only
+        && work.request.is_interactive
+        && !work.is_read_committed();
     Ok(())
 }
 
@@ -477,6 +478,7 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
     executor.work.read_catalog(executor.engine).await?;
     executor.begin_statement()?;
     executor.heed_revocations().await?;
+    executor.work.note_statement_for_promise();
     let (engine, interrupts) = (executor.engine, executor.interrupts());
     let Work { context, attempt: Attempt { catalog, .. }, .. } = &*executor.work;
     run.bind(Surroundings { engine, catalog, context, interrupts })?;

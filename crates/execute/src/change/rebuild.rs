@@ -35,14 +35,19 @@ type Aged = (Vec<u8>, Option<RowAge>);
 /// A key and a value, or no value for an entry that goes.
 pub(super) type Entry = (Vec<u8>, Option<Aged>);
 
+impl Filler {
+    fn reaches_outside(&self) -> bool {
+        self.calls_routines
+            || self.values.iter().any(|(_, value)| value.any(&is_bound_to_its_moment))
+    }
+}
+
 impl Rebuild {
     /// Whether the entries of a row can be found again from its before-image.
     fn can_follow(&self, old: &Table) -> bool {
         // A new column is in no key yet.
         let is_repeatable = |it: &Filler| {
-            !it.calls_routines
-                && !it.values.iter().any(|(_, value)| value.any(&is_bound_to_its_moment))
-                && (!it.is_volatile() || it.values[0].0 == old.columns.len())
+            !it.reaches_outside() && (!it.is_volatile() || it.values[0].0 == old.columns.len())
         };
         self.filler.as_ref().is_none_or(is_repeatable)
             && (old.key.is_empty() || !self.new.key.is_empty())
@@ -127,11 +132,17 @@ impl Changer<'_, '_> {
         }
         let (mut reader, mut frame) = (TableReader::whole(old), rebuild.frame());
         let (mut row, proven) = (Vec::new(), rebuild.as_verified(old));
+        // Values that follow from their row alone are the same whenever they are worked out.
+        let outside = rebuild.filler.as_ref().filter(|it| it.reaches_outside());
         while let Some(before) = reader.next(self.executor).await? {
             row.clear();
             row.extend_from_slice(before);
             self.convert((old, rebuild), &mut row, Some(&mut frame)).await?;
             self.check_row(&proven, &row)?;
+            if let Some(filler) = outside {
+                let columns = old.key.iter().chain(filler.values.iter().map(|(column, _)| column));
+                self.executor.work.note_effect(&Vec::from_iter(columns.map(|&at| &row[at])));
+            }
             loader.push(&row, self.executor).await?;
         }
         loader.finish(self.executor).await

@@ -253,6 +253,7 @@ impl Definer<'_, '_> {
             return self.changer().rebuild(old, new, &[Path::Primary], Some(filler)).await;
         };
         column.admit(&missing)?;
+        self.executor.work.note_effect(&missing);
         column.missing = missing;
         if column.not_null && column.missing.is_null() {
             self.changer().put_verified(old, new).await

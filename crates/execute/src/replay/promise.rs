@@ -87,6 +87,15 @@ impl Work {
         self.attempt.effects.old_reads = matters.then(OldReads::default);
     }
 
+    /// Must precede the binding of each of the client's statements. Even one that reads no row rests on the schema.
+    #[inline]
+    pub fn note_statement_for_promise(&mut self) {
+        if matches!(self.promise(), Promise::Fresh | Promise::SerialAndFresh) {
+            self.transaction.rely_on_reads();
+            self.attempt.effects.old_reads.iter_mut().for_each(|it| it.has_statement = true);
+        }
+    }
+
     async fn require_fresh_rows(&mut self, engine: &Engine, tables: &BTreeSet<TreeId>) -> Flow<()> {
         let latest = engine.current_catalog().await?;
         let has_schema = match &self.draft {
@@ -108,7 +117,8 @@ impl Executor<'_> {
     #[inline]
     pub(crate) fn note_uses_for_promise(&mut self, uses: &Uses) {
         if let Some(reads) = &mut self.work.attempt.effects.old_reads {
-            reads.has_statement |= self.depth == 0;
+            // A cursor's volatile function must see the latest rows too.
+            reads.has_statement |= self.as_of.is_none();
             reads.tables.extend(uses.tables.iter().map(|it| it.storage_id()));
         }
     }

@@ -69,7 +69,15 @@ impl Work {
 
     async fn renew_catalog(&mut self, engine: &Engine) -> Flow<()> {
         self.forget_catalog(engine);
-        self.read_catalog(engine).await?;
+        while let Err(stop) = self.read_catalog(engine).await {
+            // The schema has changed once more meanwhile.
+            let Stop::Retry(Retry::Conflict) = stop else { return Err(stop) };
+            self.tape.spending.lose_attempt()?;
+            let notes = std::mem::take(self.transaction.notes_mut());
+            self.transaction.rewind();
+            *self.transaction.notes_mut() = notes;
+            self.forget_catalog(engine);
+        }
         self.attempt.renewed_catalog = Some(self.attempt.catalog.clone());
         Ok(())
     }

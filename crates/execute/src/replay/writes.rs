@@ -61,8 +61,11 @@ fn hash_of_change(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -
     });
     let is_new =
         |new: &[Value], at| !old.map_or(&Value::Null, |old| &old[at]).is_identical(&new[at]);
+    // With the values that it replaces, no two updates of a row can trade places.
+    let replaced = old.zip(new).map(|(old, new)| columns(table, old, |at| is_new(new, at)));
+    let values = new.map(|new| columns(table, new, |at| is_new(new, at)));
     // A new table's oid differs from run to run.
-    hash_of(&(&table.name, identity, new.map(|new| columns(table, new, |at| is_new(new, at)))))
+    hash_of(&(&table.name, identity, replaced, values))
 }
 
 impl Writes {

@@ -121,3 +121,16 @@ fn so_do_the_locks_that_it_has_asked_for() {
         locks.map(|it| vec!["DELETE FROM account".to_owned(), it.to_owned()]).into()
     });
 }
+
+#[test]
+fn so_do_the_order_of_updates_and_what_a_routine_fills_a_column_with() {
+    assert_bound_to_the_rate(|| {
+        let function = "CREATE OR REPLACE FUNCTION fee() RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT n FROM rate); END'";
+        let changes = [
+            "UPDATE account SET n = (SELECT n FROM rate); UPDATE account SET n = (SELECT 3 - n FROM rate)",
+            "ALTER TABLE account ALTER n TYPE bigint USING n + fee()",
+        ];
+        changes.map(|it| vec![function.to_owned(), it.to_owned()]).into()
+    });
+}

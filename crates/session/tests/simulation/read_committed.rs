@@ -243,3 +243,69 @@ fn a_statement_that_cannot_have_the_latest_rows_gets_no_older_ones() {
         }
     });
 }
+
+#[test]
+fn a_statement_in_one_message_with_begin_sees_what_was_committed_in_between() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLES).await;
+        let text = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; SELECT FROM pg_sleep(2); {POLL}"
+        );
+        let add = async {
+            world.sleep(Duration::from_secs(1)).await;
+            other.run(ADD).await
+        };
+        assert_eq!(join(client.run(&text), add).await.0.trim(), "1");
+    });
+}
+
+#[test]
+fn a_statement_on_an_old_snapshot_finds_new_tables() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {WIDE}")).await;
+        for first in [DECLARE, "LOCK copy", "ALTER TABLE t ALTER n TYPE bigint", "SELECT"] {
+            for look in ["TABLE new", "SELECT count(to_regclass('new'))"] {
+                client.run(&format!("BEGIN ISOLATION LEVEL READ COMMITTED; {first}; SELECT")).await;
+                other.run("CREATE TABLE new AS SELECT 1 AS n").await;
+                assert_eq!(client.run(look).await, "1", "{first}; {look}");
+                client.run("ROLLBACK; DROP TABLE new").await;
+            }
+        }
+    });
+}
+
+#[test]
+fn changes_of_other_tables_fail_no_statement() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLES).await;
+        let churn = async |node| {
+            let mut migrator = connect(&cluster, node).await;
+            loop {
+                migrator.run("BEGIN; LOCK copy; COMMIT").await;
+            }
+        };
+        let poll = async {
+            client.run("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY").await;
+            for count in 0..100 {
+                assert_eq!(client.run(POLL).await, count.to_string());
+                other.run(ADD).await;
+            }
+        };
+        tokio::select! { biased; () = poll => {}, _ = join_all([1, 2].map(churn)) => {} }
+    });
+}
+
+#[test]
+fn large_work_that_polls_for_a_table_notices_when_it_has_come() {
+    simulate(0..1, |world| async move {
+        const LOOK: &str = "SELECT count(to_regclass('new'))";
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLES).await;
+        client.run(&format!("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK copy; {LOOK}")).await;
+        other.run("CREATE TABLE new ()").await;
+        assert_eq!(client.query(LOOK).await, Err("40001".into()), "it has missed the table again");
+    });
+}
