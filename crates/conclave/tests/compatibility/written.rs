@@ -504,6 +504,7 @@ fn a_query_locks_the_rows_that_postgresql_locks() {
         "select * from w order by v limit 1 for update",
         "select * from hidden order by v limit 1 for share",
         "select * from w join u using (k) for update",
+        "select * from (select k, v, (select k from u for share) n from t) q order by v limit 1 for update",
         "select * from w, u where w.k = 2 and w.v = u.k for update of w",
         "select * from w left join u using (k) where u.k is null for update of w",
         "select * from (select * from t order by v limit 2) q join u using (k) for update",

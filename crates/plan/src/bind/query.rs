@@ -67,7 +67,7 @@ impl Binder<'_> {
         let locking = super::locks::combined(query.locking.as_ref(), inherited)?;
         let locking = locking.as_ref();
         let bind = |binder: &mut Self| {
-            let mark = binder.lock_mark();
+            let (mark, volatile_count) = (binder.lock_mark(), binder.volatile_count);
             let selection = match &query.body {
                 QueryBody::Select(select) => binder.select(select, query, locking, is_loop)?,
                 _ if query.locking.is_some() => unsupported!("FOR UPDATE on this kind of query"),
@@ -80,8 +80,9 @@ impl Binder<'_> {
                     binder.over_columns(node, columns, query)?
                 }
             };
-            let is_plain =
-                is_locked_by_reader && selection.outputs.iter().all(Expression::is_steady);
+            let is_plain = is_locked_by_reader
+                && (binder.volatile_count == volatile_count
+                    || selection.outputs.iter().all(Expression::is_steady));
             binder.arrange(selection, query, if is_plain { binder.lock_mark() } else { mark })
         };
         let ((Query { node, outputs }, names), correlated) =
