@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `discard_all_stands_whatever_follows_it` (compatibility).
+
+**The first fix** also committed the statements before it, as an independent test of that fix showed. After those it now gets 25001, as in PostgreSQL
+(`a_request_that_fails_outside_a_block_is_answered_and_leaves_nothing`).

@@ -11,3 +11,6 @@
 **Cost.** Such a client must send `ROLLBACK`, as it must after any other error.
 
 **Tests.** `a_whole_block_that_is_interrupted_stays_failed` (session).
+
+**The first fix went too far,** as an independent test of it showed. A timeout before the `BEGIN` no longer leaves a failed block. One on the lock of a deferred key still does,
+where PostgreSQL has ended it: a whole block waits for all its locks together. That errs towards refusing, and is a known issue.

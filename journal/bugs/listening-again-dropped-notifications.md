@@ -11,3 +11,6 @@
 **Cost.** That read.
 
 **Tests.** `listening_again_and_ceasing_to_drop_nothing_that_came_before` (session).
+
+**The first fix** missed an `UNLISTEN` within a block, and read only one batch, as an independent test of it showed. A listener now hears its whole backlog before any block
+(`a_block_that_stops_listening_drops_nothing_from_before_it`). By reading, it still goes ahead if a failure blocks the queue for 250 ms.

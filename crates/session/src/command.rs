@@ -246,7 +246,7 @@ impl Block {
             Some(Reset(Some(name))) => {
                 executor.set_parameter(name, None, false).map(|()| "RESET")?
             }
-            Some(DiscardAll) if self.is_explicit || run.sent == Sent::InBlock => {
+            Some(DiscardAll) if self.is_block(run.sent, executor.work) => {
                 fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {

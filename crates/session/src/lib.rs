@@ -95,6 +95,8 @@ pub struct Session {
     /// How far it has got in the queue of notifications.
     heard: u64,
     has_more_to_hear: bool,
+    /// Where that ended when it last looked.
+    queue_end: u64,
     /// That of the last engine, for the time without one.
     clock: Option<Runtime>,
 
@@ -178,6 +180,7 @@ impl Session {
             was_blocked: false,
             heard: 0,
             has_more_to_hear: false,
+            queue_end: 0,
             clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
@@ -439,6 +442,11 @@ impl Session {
         const TRANSACTIONS_PER_YIELD: usize = 8;
         let (mut done, mut transactions) = (0, 0);
         let mut rest = steps.drain(..);
+        // It cannot fail. In place of its answer, an error would have the simple query after it passed over.
+        while let [Step::Close, ..] = rest.as_slice() {
+            client.send(Response::CloseComplete);
+            done += rest.next().into_iter().count();
+        }
         while rest.len() > 0 || (closes && self.is_in_implicit_transaction()) {
             let ends = |step: &Step| step.ends_transaction() || step.commits_at_once();
             let length = rest.as_slice().iter().position(ends).map_or(rest.len(), |end| end + 1);
@@ -449,9 +457,10 @@ impl Session {
                 || segment.last().is_some_and(Step::commits_at_once)
                 || (is_idle && segment.iter().all(Step::only_prepares));
             if let Some(engine) = engine.filter(|_| is_idle && self.listening_period().is_some())
-                && segment.iter().any(Step::stops_listening)
+                && (!closes
+                    || segment.iter().any(|it| it.stops_listening() || it.begins_transaction()))
             {
-                Box::pin(self.hear_in_request(engine, client)).await;
+                Box::pin(self.hear_backlog(engine, client)).await?;
             }
             let segment = rest.by_ref().take(length);
             let mut progress = match (engine, &self.state) {

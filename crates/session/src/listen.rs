@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use conclave_execute::{Engine, notify};
-use conclave_plan::protocol::{Client, Response};
+use conclave_plan::protocol::{Client, Disconnected, Response};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
 use conclave_value::{Encoding, SqlError};
@@ -38,6 +38,21 @@ impl Session {
         }
     }
 
+    /// Must precede a transaction in which it may stop listening.
+    pub(super) async fn hear_backlog(
+        &mut self,
+        engine: &Engine,
+        client: &mut dyn Client,
+    ) -> Result<(), Disconnected> {
+        self.hear_in_request(engine, client).await;
+        let end = self.queue_end;
+        while self.has_more_to_hear && self.heard < end {
+            client.flush().await?;
+            self.hear_in_request(engine, client).await;
+        }
+        Ok(())
+    }
+
     async fn read_queue(&mut self, engine: &Engine, client: &mut dyn Client) -> Flow<()> {
         let channels = &self.configuration.channels;
         let (Some(&first), State::Idle) = (channels.values().min(), &self.state) else {
@@ -61,7 +76,7 @@ impl Session {
                 }
             }
             let next = if engine.runtime().planted(Bug::ListenerSkipsBacklog) { end } else { next };
-            (self.heard, self.has_more_to_hear) = (next, next < end);
+            (self.heard, self.has_more_to_hear, self.queue_end) = (next, next < end, end);
         }
         Ok(())
     }

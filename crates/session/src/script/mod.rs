@@ -246,8 +246,17 @@ impl Script {
                 .rev()
                 .skip(1)
                 .all(Step::is_framing)
-                || !(self.has_savepoints || is_interruption(error)));
+                || !(self.has_savepoints
+                    || (is_interruption(error) && self.may_have_begun_block())));
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
+    }
+
+    /// How far a hub has got is not known.
+    fn may_have_begun_block(&self) -> bool {
+        let later = self.new_steps().iter().skip(self.work.attempt.step);
+        self.block.is_explicit
+            || self.phase == Phase::InDoubt
+            || !later.filter(|it| !it.is_framing()).skip(1).any(Step::begins_transaction)
     }
 
     /// The first of the new steps whose answer has not left.

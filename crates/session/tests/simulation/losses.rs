@@ -340,3 +340,32 @@ fn known_issue_a_call_that_waits_for_a_paused_instance_heeds_its_timeout() {
         assert!(answer.is_ok(), "it has outlasted its timeout");
     });
 }
+
+#[test]
+fn a_request_that_fails_outside_a_block_is_answered_and_leaves_nothing() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(&format!("{SCHEMA}; SET statement_timeout = 500")).await;
+        let discards = under_one_sync(&mut client, &[SECOND, "DISCARD ALL", SECOND], 0).await;
+        assert_eq!(discards.unwrap_err(), "25001");
+        let close = Request::Close(conclave_session::Target::Statement("s".into()));
+        let query = Request::Query("SELECT pg_sleep(2); BEGIN; SELECT 1; COMMIT".into());
+        assert_eq!(client.send([close, query]).await.unwrap_err(), "57014");
+        assert_eq!(client.inbox.status, Some(TransactionStatus::Idle));
+        assert_eq!(client.run("TABLE payments").await, "");
+    });
+}
+
+/// It waits for the locks of its statements and of its commit together.
+#[test]
+#[should_panic(expected = "its block has outlived its commit")]
+fn known_issue_a_whole_block_that_times_out_on_a_deferred_key_has_ended() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(&format!("{SCHEMA}; SET lock_timeout = 500")).await;
+        client.run("CREATE TABLE entries (id int REFERENCES accounts INITIALLY DEFERRED)").await;
+        other.run("BEGIN; SELECT FROM accounts FOR UPDATE").await;
+        client.refusal("BEGIN; INSERT INTO entries VALUES (1); COMMIT").await;
+        assert!(client.session.is_idle(), "its block has outlived its commit");
+    });
+}

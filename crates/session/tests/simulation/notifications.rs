@@ -206,3 +206,18 @@ fn a_listener_hears_nothing_that_its_encoding_would_garble() {
         assert_eq!(listener.inbox.heard, ["Müller"]);
     });
 }
+
+#[test]
+fn a_block_that_stops_listening_drops_nothing_from_before_it() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut sender, mut listener) = pair(&world).await;
+        listener.run("LISTEN jobs").await;
+        sender
+            .run("SELECT pg_notify('jobs', rpad(n::text, 999)) FROM generate_series(1, 99) n")
+            .await;
+        for text in ["BEGIN", "UNLISTEN jobs", "COMMIT"] {
+            listener.run(text).await;
+        }
+        assert_eq!(listener.inbox.heard.len(), 99);
+    });
+}
