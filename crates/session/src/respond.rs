@@ -351,6 +351,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
         if portal.stored.is_none()
+            && portal.frame.snapshot.is_none()
             && portal.plan.uses.scans
             && self.executor.work.request.is_interactive
         {

@@ -34,8 +34,8 @@ fn notifications_and_channels_follow_their_transactions() {
         listener.run("LISTEN jobs; BEGIN; COMMIT; BEGIN; LISTEN other; ROLLBACK").await;
         sender.run("BEGIN; NOTIFY jobs, 'a'; NOTIFY other, 'b'; NOTIFY jobs, 'a'; SAVEPOINT s; NOTIFY jobs, 'c'").await;
         assert_eq!(hear(&mut listener).await.unwrap(), "");
-        sender.run("ROLLBACK TO s; SELECT pg_notify('jobs', 'd'); COMMIT; BEGIN; NOTIFY jobs, 'e'; ROLLBACK").await;
         listener.run("BEGIN").await;
+        sender.run("ROLLBACK TO s; SELECT pg_notify('jobs', 'd'); COMMIT; BEGIN; NOTIFY jobs, 'e'; ROLLBACK").await;
         assert_eq!(hear(&mut listener).await.unwrap(), "");
         listener.run("COMMIT").await;
         assert_eq!(hear(&mut listener).await.unwrap(), "a d");

@@ -165,3 +165,28 @@ fn no_text_is_read_in_an_encoding_that_its_batch_has_left() {
         }
     });
 }
+
+#[test]
+fn a_portal_of_read_committed_keeps_its_rows_beside_a_later_commit() {
+    simulate(0..2, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLE}; {GRANT}")).await;
+        let (mut client, portal) = (log_in(&cluster, 1).await, || Bytes::from("p"));
+        let fetch = || [Request::Execute { portal: portal(), row_limit: 1 }, Request::Sync];
+        for begin in ["BEGIN READ ONLY", "BEGIN"] {
+            let [parse, Request::Bind(mut bind), ..] =
+                extended("SELECT n FROM t ORDER BY id", &[], 0)
+            else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            bind.portal = portal();
+            client.run(begin).await;
+            let first = client.send([parse, Request::Bind(bind)].into_iter().chain(fetch())).await;
+            other.run("UPDATE t SET n = n + 1 WHERE id < 9").await;
+            assert_eq!(client.send(fetch()).await, first);
+            assert_eq!(client.run(BALANCE).await, other.run(BALANCE).await);
+            assert_eq!(client.send(fetch()).await, first);
+            client.run("COMMIT").await;
+        }
+    });
+}
