@@ -11,6 +11,6 @@ for the rest the timer was the only guard. And an answer that rested on no new r
 **Fix.** Both are deleted. `Transaction::confirm`, which precedes whatever leaves, always asks the vote disks, and `Script::conclude` calls it for every request that commits no write.
 Only a bare `ROLLBACK` is answered without, since it is true anywhere. Adding callers of `rely_on_membership`, as the find proposed, would have left the next one out.
 
-**Cost.** One shared round trip to the vote disks for each request of an open transaction, and for `BEGIN`, `SET` and `SHOW`. A payment that is sent whole pays nothing.
+**Cost.** One shared round trip to the vote disks for each request of an open transaction, and for `BEGIN`, `SET` and `SHOW`. A payment that is sent whole pays nothing. [The figures](../checks/what-the-fixes-of-0.5.0-cost.md).
 
 **Test.** `evicted::no_kind_of_statement_is_answered` sends 17 kinds of statement at five levels to such an instance. The simulator can now suspend a process, and `ask_a_sleeper` does so.

@@ -10,6 +10,9 @@ Nor can a master see a wait at another master. And a report could arrive after i
 **Fix.** The holder's own instance decides, by what the session is doing and not by a longer list of failures. A request with little to do that has taken over `lock_blocking_grace`
 is waiting for the cluster, and its own deadline bounds that. Such time is deducted, as is a wait for another's row. A report that is too old for the session's transaction is dropped.
 
+**Wrong guesses.** A wait for an advisory lock on the hub looked the same, which an existing test caught; the hub's reports tell it apart. And an independent test of the fix still saw long statements ended.
+Those are now excused while they stand still.
+
 **Cost.** If a holder waits for a row at another master, the requests behind it are not added to that row's holder, who is ended by its own waiters alone: after 30 s at worst.
 
 **Test.** `blockers::a_holder_is_not_ended_for_the_time_that_another_instances_failure_takes`.

@@ -45,6 +45,8 @@ pub struct Deadline {
     blocked: AtomicU64,
     /// Since the last pulse.
     has_got_on: AtomicBool,
+    /// Since when it has not got on, if anybody has asked since it last did. Otherwise zero.
+    still_since: AtomicU64,
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
     is_renewed: AtomicBool,
@@ -93,6 +95,7 @@ impl Deadline {
 
     pub(crate) fn note_progress(&self) {
         self.has_got_on.store(true, Ordering::Relaxed);
+        self.still_since.store(0, Ordering::Relaxed);
     }
 
     /// Starts it anew, unless it has been lifted, as a hub has said that it waits for a lock.
@@ -140,11 +143,13 @@ impl Deadline {
         self.is_held_back.load(Ordering::Relaxed)
     }
 
-    /// Whether only the cluster can be keeping the request.
-    pub(crate) fn has_no_reason_to_last(&self) -> bool {
-        !(self.is_long_by_nature()
-            || self.is_held_back()
-            || self.is_renewed.load(Ordering::Relaxed))
+    /// Whether only the cluster can be keeping the request: it has little to do, or has stood still for over `grace`.
+    pub(crate) fn has_no_reason_to_last(&self, now: Instant, grace: Duration) -> bool {
+        let (now, order) = (now.as_nanos(), Ordering::Relaxed);
+        let since = self.still_since.compare_exchange(0, now, order, order).err().unwrap_or(now);
+        let is_at_work =
+            self.is_long_by_nature() && Duration::from_nanos(now.saturating_sub(since)) <= grace;
+        !(is_at_work || self.is_held_back() || self.is_renewed.load(order))
     }
 
     pub fn is_long_by_nature(&self) -> bool {

@@ -208,13 +208,13 @@ impl Activity {
         (!state.is_running).then(|| now.duration_since(state.changed_at))
     }
 
-    /// Whether its request waits for another's row, or has taken over `grace` although it has little to do.
+    /// Whether its request waits for another's row, or has taken over `grace` without being at work.
     pub(crate) fn is_held_up(&self, now: Instant, grace: Duration) -> bool {
         let state = self.state.lock();
-        let is_short = self.deadline.has_no_reason_to_last();
+        let is_idle = self.deadline.has_no_reason_to_last(now, grace);
         match state.blockage {
             Some(blockage) => matches!(blockage, Blockage::Lock(LockKind::Row | LockKind::Key)),
-            None => state.is_running && is_short && now.duration_since(state.changed_at) > grace,
+            None => state.is_running && is_idle && now.duration_since(state.changed_at) > grace,
         }
     }
 

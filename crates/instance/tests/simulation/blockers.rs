@@ -36,7 +36,9 @@ async fn hold_a_row_behind_a_failure(world: World) {
     });
     world.sleep(20 * MILLISECOND).await;
     let hold = async {
-        for text in ["SELECT n FROM other WHERE id = 1", "COMMIT", "SELECT 1"] {
+        let short = "SELECT n FROM other WHERE id = 1";
+        let long = format!("SELECT count(*) FROM generate_series(1, 200000); {short}");
+        for text in [if world.seed() % 4 < 2 { short } else { &long }, "COMMIT", "SELECT 1"] {
             let reply = holder.query(&[text.to_owned().into()]).await;
             assert!(reply.is_ok_and(|it| code(&it) != Some("25P03")), "it was ended at {text}");
         }

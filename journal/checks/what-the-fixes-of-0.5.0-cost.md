@@ -1,0 +1,13 @@
+# What the fixes of 0.5.0 cost
+
+97ba58e9 (0.4.1) and 6e69a618 in turn, three times each, on a 32-core machine that ran nothing else. Both were release builds without the recorded profile, with 16 codegen units.
+Each run had a new cluster of 3 instances and 6 disks, and `conclave bench --case customers --accounts 200000` in a closed loop. The books verified after each.
+
+| transfers a second | 0.4.1 | with the fixes | medians |
+|---|---|---|---|
+| sent whole, 1,000 connections, 10 s | 158,233; 155,589; 147,244 | 160,308; 148,256; 153,614 | −1%, within the range |
+| statement by statement, 200 connections, 10 s | 2,016; 1,938; 1,920 | 1,433; 1,404; 1,497 | −26% |
+| statement by statement, one connection, 4 s | 333; 326; 266 | 148; 199; 211 | −39% |
+
+The p99 of whole transfers was 11.7 to 13.0 ms, and is 11.6 to 12.2. The fixes were not timed one by one. The loss is put down to the
+[proof of membership](../bugs/an-evicted-instance-answered-on-an-old-proof.md), which each request now needs, also while it holds a hot row.
