@@ -201,13 +201,13 @@ fn every_secret_can_be_changed_while_the_cluster_serves() {
 
 #[test]
 fn an_encrypted_backup_shows_no_row_and_needs_its_key() {
-    let (cluster, place) = (start_cluster(false), tempfile::tempdir().unwrap());
+    let cluster = start_cluster(false);
     succeed(
         &mut Peer::log_in(&cluster, 1),
         "CREATE TABLE notes (text text); INSERT INTO notes VALUES ('a secret row')",
     );
     let [path, key, other] =
-        ["backup", "key", "other"].map(|it| place.path().join(it).display().to_string());
+        ["backup", "key", "other"].map(|it| cluster.scratch_path(it).display().to_string());
     fs::write(&key, "01".repeat(32)).unwrap();
     fs::write(&other, "02".repeat(32)).unwrap();
     for _ in 0..2 {
