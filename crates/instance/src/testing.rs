@@ -57,6 +57,8 @@ pub struct SimulatedCluster {
     fences: conclave_cluster::testing::Fences,
     instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
     added_disks: Arc<Mutex<Vec<u16>>>,
+    /// Whether an instance may end with the error that asks to give up a log's end. Otherwise that fails the test.
+    pub may_doubt_log_ends: Arc<Mutex<bool>>,
 }
 
 impl SimulatedCluster {
@@ -127,6 +129,7 @@ impl SimulatedCluster {
             fences,
             instances: Arc::default(),
             added_disks: Arc::default(),
+            may_doubt_log_ends: Arc::default(),
         };
 
         cluster.deployment.config.disks.iter().for_each(|disk| cluster.start_disk(disk));
@@ -212,8 +215,10 @@ impl SimulatedCluster {
 
     fn start_instance(&self, node: NodeId) {
         let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
+        let may_refuse = self.may_doubt_log_ends.clone();
         self.node(node.0).start(move |runtime| {
             let (deployment, settings, instances) = parts.clone();
+            let may_refuse = may_refuse.clone();
             async move {
                 let instance = Arc::new(
                     Instance::new(&runtime, &deployment, node, settings).expect("free ports"),
@@ -224,6 +229,11 @@ impl SimulatedCluster {
                 match error.downcast_ref() {
                     Some(OtherRelease(..) | Outdated(_)) => {
                         runtime.probe("instance: refused as too old")
+                    }
+                    _ if *may_refuse.lock()
+                        && format!("{error:#}").contains("--give-up-damaged-log-ends") =>
+                    {
+                        runtime.probe("instance: refused for a log's end")
                     }
                     _ => panic!("instance {node} gave up: {error:#}"),
                 }
