@@ -274,38 +274,73 @@ fn a_cluster_that_is_given_sites_moves_its_votes_and_copies_by_itself() {
 }
 
 /// The whole load and its oracles. Other faults overlap those of the sites, so the cluster may have to wait.
+async fn lose_sites_in_turn(world: World, while_away: impl AsyncFn(&Faults, Loss)) {
+    let mut shape = Shape::draw(&world);
+    let (disk_size, instances) = (shape.layout.disk_size, shape.layout.instances.clamp(2, 5));
+    let layout = stretched(instances, *world.choose(&[4, 5, 6]));
+    shape.layout = Layout { disk_size, vote_disk_size: disk_size, ..layout };
+    shape.settings.storage.vote_patience = Some(*world.choose(&[SECOND / 2, 10 * SECOND]));
+    let strike = async |faults: &Faults| {
+        let run = faults.run();
+        for _ in 0..3 {
+            heal(&run.cluster);
+            run.sleep_up_to(*world.choose(&[SECOND, 8 * SECOND])).await;
+            run.rush(50 * MILLISECOND);
+            run.sleep_up_to(50 * MILLISECOND).await;
+            let (site, loss) = (*world.choose(&[1, 1, 2, 2, 3]), *world.choose(&LOSSES));
+            lose(&run.cluster, site, loss);
+            while_away(faults, loss).await;
+        }
+    };
+    scenario_with(world.clone(), shape, strike).await;
+}
+
 #[test]
 fn every_promise_is_kept_while_sites_come_and_go() {
-    simulate(0..12, |world| async move {
-        let mut shape = Shape::draw(&world);
-        let (disk_size, instances) = (shape.layout.disk_size, shape.layout.instances.clamp(2, 5));
-        let layout = stretched(instances, *world.choose(&[4, 5, 6]));
-        shape.layout = Layout { disk_size, vote_disk_size: disk_size, ..layout };
-        shape.settings.storage.vote_patience = Some(*world.choose(&[SECOND / 2, 10 * SECOND]));
-        let strike = async |faults: &Faults| {
-            let run = faults.run();
-            for _ in 0..3 {
+    simulate(0..12, |world| {
+        lose_sites_in_turn(world, async |faults: &Faults, _| {
+            let (run, world) = (faults.run(), &faults.run().world);
+            let absence = world.random_duration(SECOND..*world.choose(&[3 * SECOND, 12 * SECOND]));
+            let other_fault = async {
+                run.sleep_up_to(absence).await;
+                if world.chance(0.4) {
+                    faults.any_passing_fault().await;
+                }
+            };
+            let return_of_the_site = async {
+                world.sleep(absence).await;
                 heal(&run.cluster);
-                run.sleep_up_to(*world.choose(&[SECOND, 8 * SECOND])).await;
-                run.rush(50 * MILLISECOND);
-                run.sleep_up_to(50 * MILLISECOND).await;
-                lose(&run.cluster, *world.choose(&[1, 1, 2, 2, 3]), *world.choose(&LOSSES));
-                let absence =
-                    world.random_duration(SECOND..*world.choose(&[3 * SECOND, 12 * SECOND]));
-                let other_fault = async {
-                    run.sleep_up_to(absence).await;
-                    if world.chance(0.4) {
-                        faults.any_passing_fault().await;
-                    }
-                };
-                let return_of_the_site = async {
-                    world.sleep(absence).await;
+            };
+            tokio::join!(biased; other_fault, return_of_the_site);
+        })
+    });
+}
+
+#[test]
+fn every_promise_is_kept_while_a_site_stays_away_for_all_of_another_fault() {
+    simulate(0..12, |world| {
+        lose_sites_in_turn(world, async |faults: &Faults, loss| {
+            let (run, world) = (faults.run(), &faults.run().world);
+            // Some faults wait for an instance to serve. It cannot if it is cut off, or if the site had last copies.
+            let is_site_needed = matches!(loss, Loss::CutOff | Loss::CutFromOne)
+                || run.is_reshaping.get()
+                || newest_view(&run.cluster).is_none_or(|view| view.disks_away().count() > 0);
+            let late_return = async {
+                world.sleep(PATIENCE / 2).await;
+                if is_site_needed {
                     heal(&run.cluster);
-                };
-                tokio::join!(biased; other_fault, return_of_the_site);
+                }
+                std::future::pending().await
+            };
+            run.sleep_up_to(*world.choose(&[3 * SECOND, 12 * SECOND])).await;
+            if world.chance(0.4) {
+                tokio::select! {
+                    biased;
+                    () = faults.any_passing_fault() => {}
+                    () = late_return => {}
+                }
             }
-        };
-        scenario_with(world.clone(), shape, strike).await;
+        })
     });
 }
 
