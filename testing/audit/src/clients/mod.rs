@@ -101,6 +101,8 @@ pub struct Crowd {
     pub pauses: Pauses,
     /// It is odd from just before the cluster is demoted until it is the primary again.
     pub role_changes: AtomicU32,
+    /// It is odd from the start of a fault that may lose a slot until the start of one that must not.
+    pub slot_hazards: AtomicU32,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -138,6 +140,7 @@ impl Crowd {
             load,
             pauses: Pauses::default(),
             role_changes: AtomicU32::new(0),
+            slot_hazards: AtomicU32::new(0),
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),

@@ -23,6 +23,7 @@ mod slow;
 mod storms;
 mod upgrades;
 
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -378,12 +379,44 @@ impl Fault {
     pub const OF_THE_OFFICE: &[Self] =
         &[Self::KillInLargeWork, Self::PauseInLargeWork, Self::KillLockHolders];
 
+    /// These only end or pause processes, which is no cause to lose a slot of the feed.
+    const KEEPING_SLOTS: &[Self] = &[
+        Self::KillOne,
+        Self::KillControl,
+        Self::KillHub,
+        Self::KillHubAndHeir,
+        Self::KillHome,
+        Self::KillSeveral,
+        Self::KillWithRedoUnwritten,
+        Self::KillAllInstances,
+        Self::KillEverything,
+        Self::KillDuringRecovery,
+        Self::RestartAtOnce,
+        Self::RollingRestart,
+        Self::DrainHub,
+        Self::DrainHome,
+        Self::PauseOne,
+        Self::PauseControl,
+        Self::PauseHub,
+        Self::PauseHome,
+        Self::ArchiveThroughFailures,
+        Self::FollowThroughFailures,
+    ];
+
+    fn note_hazard_to_slots(self, stage: &Stage) {
+        let hazards = &stage.crowd.slot_hazards;
+        if hazards.load(Ordering::SeqCst).is_multiple_of(2) != Self::KEEPING_SLOTS.contains(&self) {
+            hazards.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
 
     #[expect(clippy::too_many_lines, reason = "it is a table, with a line for each fault")]
     pub(crate) fn inflict(self, stage: &mut Stage) {
+        self.note_hazard_to_slots(stage);
         let all = Vec::from_iter(stage.instances());
         let (one, control, hub) = (stage.ordinary(), stage.control(), stage.hub());
         let several = Vec::from_iter(stage.instances().filter(|&id| id != one));

@@ -39,7 +39,12 @@ async fn follow(mut client: Client) {
     let (runtime, crowd) = (client.runtime.clone(), client.crowd.clone());
     let (mut follower, mut deadline) =
         (Follower::new(&runtime, client.dialer.clone(), "audit"), None);
+    let hazards = || crowd.slot_hazards.load(Ordering::SeqCst);
+    let mut hazards_at_birth = 0;
     for life in 0.. {
+        if follower.replica.is_none() {
+            hazards_at_birth = hazards();
+        }
         let (instance, is_last) = (client.instance, !crowd.is_working());
         client.move_on();
         let step = async {
@@ -62,7 +67,12 @@ async fn follow(mut client: Client) {
         match outcome {
             Ok(Ok(true)) => break,
             // The faults that damage or fill disks, or set clocks, may lose a slot. It has then said so.
-            Ok(Err(error)) if error.is("55000") => follower.replica = None,
+            Ok(Err(error))
+                if error.is("55000")
+                    && (hazards_at_birth % 2 == 1 || hazards() > hazards_at_birth) =>
+            {
+                follower.replica = None
+            }
             // A standby serves no slot.
             Ok(Err(error)) if error.is("25006") && (before % 2 == 1 || role_changes() > before) => {
                 runtime.sleep(RETRY_PERIOD).await
