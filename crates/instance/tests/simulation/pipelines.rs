@@ -307,10 +307,23 @@ fn nothing_is_run_after_an_unknown_outcome() {
         world.partition(&cluster.nodes(), &cluster.disks());
         queue_increments(&mut connection, [9, 9]);
         connection.queue(&[Statement::new("DELETE FROM counts", &[])]);
-        for expected in ["08007", "08007", DRAINED] {
-            assert_eq!(code(&connection.reply().await.unwrap()), Some(expected));
+        assert_eq!(code(&connection.reply().await.unwrap()), Some("08007"));
+        // The second call may arrive too late for the first one's chain, and then never begins.
+        let second = connection.reply().await.unwrap();
+        let is_chained = code(&second) != Some(DRAINED);
+        if is_chained {
+            assert_eq!(code(&second), Some("08007"));
+            world.runtime().probe("test: both outcomes were unknown");
         }
-    });
+        assert_eq!(code(&connection.reply().await.unwrap()), Some(DRAINED));
+        world.sleep(SECOND).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        world.sleep(3 * SECOND).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let sum = ask(&mut connection, "SELECT sum(n) FROM counts").await.results[0][0][0];
+        assert!((8..=9 + i64::from(is_chained)).contains(&sum), "the sum is {sum}");
+    })
+    .assert_reached(&["test: both outcomes were unknown"]);
 }
 
 /// The first failure ends with the hub's eviction, and the second blocks the call's next run.
