@@ -719,3 +719,109 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Dropped checksums cost a part of a plain file, on three vote disks](bugs/dropped-checksums-on-three-vote-disks.md)
 - [Migrations of serial columns starved, or got 40P01](bugs/migrations-of-serial-columns-starved.md)
 - [Spared runs could stop a tree's flushes](bugs/spared-runs-stopped-flushes.md)
+
+## Decisions, checks and bugs of 0.5.0
+
+- [Digests that forget no field, and checks that no flag skips](decisions/600-digests-and-skipped-checks.md)
+- [What a transaction has been promised](decisions/601-the-promise-of-a-transaction.md)
+- [Differences in locks, levels and sequences that stay](decisions/602-differences-that-have-a-serial-order.md)
+- [The vintage of a routine](decisions/610-the-vintage-of-a-routine.md)
+- [The roster of publications](decisions/611-the-roster-of-publications.md)
+- [Every answer is checked against its request as it leaves](decisions/620-answers-in-turn.md)
+- [A transaction that is lost with its savepoints says so until it ends](decisions/621-lost-savepoints.md)
+- [The catalog attests checksums that only two groups were given](decisions/630-the-catalog-attests-checksums.md)
+- [Two disks speak for a seat that has just moved](decisions/631-two-disks-speak-for-a-moved-seat.md)
+- [A steady time, and periods](decisions/640-a-steady-time-and-periods.md)
+- [Records, verdicts, and a note of what was shown](decisions/641-records-and-verdicts.md)
+- [What the steady time does not mend](decisions/642-what-the-steady-time-does-not-mend.md)
+- [Strictness of the fault tests](checks/strictness-of-the-fault-tests.md)
+- [What the fixes of 0.5.0 cost](checks/what-the-fixes-of-0.5.0-cost.md)
+- [A backup beside a rewrite gave an empty table](bugs/a-backup-beside-a-rewrite-emptied-the-table.md)
+- [A backup destroyed other backups](bugs/a-backup-destroyed-other-backups.md)
+- [A batch that did not fit blocked the promotion](bugs/a-batch-that-did-not-fit-blocked-the-promotion.md)
+- [Under REPEATABLE READ, large work's `UPDATE` and `DELETE` searched the latest rows](bugs/a-bulk-change-under-repeatable-read.md)
+- [A cached sequence ran backwards](bugs/a-cached-sequence-ran-backwards.md)
+- [A check computed in its column's new type](bugs/a-check-computed-in-its-columns-new-type.md)
+- [`check` and `scrub` passed a plain file that could not be read](bugs/a-check-passed-a-lost-plain-file.md)
+- [`check` stopped at the first loss, and did not say so](bugs/a-check-stopped-at-the-first-loss.md)
+- [A crowd passed the gate on one processor](bugs/a-crowd-passed-the-gate.md)
+- [A ctid outlived an update](bugs/a-ctid-outlived-an-update.md)
+- [A cut between one site and the third stalls commits (open)](bugs/a-cut-to-the-third-site-stalls-commits.md)
+- [A dead member's truncation wiped a later write](bugs/a-dead-members-truncation-wiped-a-later-write.md)
+- [A default of NULL passed for a value](bugs/a-default-of-null-passed-for-a-value.md)
+- [A drain cut off a command that was writing a file](bugs/a-drain-cut-off-a-files-write.md)
+- [Giving up a log's end forked the stream unseen](bugs/a-given-up-log-end-forked-the-stream-unseen.md)
+- [A growing file stopped payments](bugs/a-growing-file-stopped-payments.md)
+- [A read of a log that hung was never sent elsewhere](bugs/a-hung-read-of-a-log-was-never-sent-elsewhere.md)
+- [An upload beside a change of retention was stored in the table's old layout](bugs/a-kept-load-in-another-layout.md)
+- [An instance that never had a log broke the archive](bugs/a-life-without-a-log-broke-the-archive.md)
+- [The lost last block of a plain file could not be written again](bugs/a-lost-last-block-could-not-be-rewritten.md)
+- [A small move from a table without a key took a thousand times as long](bugs/a-move-without-a-key-crawls.md)
+- [A seat that had just moved could deny nothing](bugs/a-moved-seat-could-deny-nothing.md)
+- [A new built-in function took the calls of the user's](bugs/a-new-built-in-took-a-functions-calls.md)
+- [A slot that had been refused was still listed](bugs/a-refused-slot-was-listed.md)
+- [A removed instance's commits were applied over later ones](bugs/a-removed-instances-commits-were-applied-again.md)
+- [A renamed publication skipped its backlog](bugs/a-renamed-publication-skipped-its-backlog.md)
+- [A repeated query lost its index](bugs/a-repeated-query-lost-its-index.md)
+- [A replay swapped an answered lock, and took a sequence for locked that was not](bugs/a-replay-takes-other-locks.md)
+- [A resync kept junk beyond the end of a run's file](bugs/a-resync-kept-junk-beyond-a-run.md)
+- [A role closed every listener](bugs/a-role-closed-every-listener.md)
+- [A routine's cursors acted otherwise](bugs/a-routines-cursors-acted-otherwise.md)
+- [A row borrowed the register of FOUND](bugs/a-row-borrowed-the-register-of-found.md)
+- [A scheduled backup pruned a new archive](bugs/a-scheduled-backup-pruned-a-new-archive.md)
+- [`scrub` passed without a disk](bugs/a-scrub-passed-without-a-disk.md)
+- [A timer gave up redo that an absent disk had](bugs/a-timer-gave-up-redo-that-an-absent-disk-had.md)
+- [A wrong clock made restores and promotions claim commits that they lacked](bugs/a-wrong-clock-made-restores-and-promotions-claim-too-much.md)
+- [A statement that had been answered committed other rows than it had worked out](bugs/an-answered-statement-commits-other-rows.md)
+- [An evicted instance answered on an old proof](bugs/an-evicted-instance-answered-on-an-old-proof.md)
+- [Large work committed an oid that another table had got meanwhile](bugs/an-oid-that-a-draft-has-used.md)
+- [An older will replaced a newer one](bugs/an-older-will-replaced-a-newer.md)
+- [Any lack of room beside a large delete cost all slots](bugs/any-lack-of-room-beside-a-delete-cost-the-slots.md)
+- [The births of runs had no level](bugs/births-had-no-level.md)
+- [A CALL under a row limit was answered at its first COMMIT](bugs/call-was-answered-at-its-first-commit.md)
+- [A cancelled COPY shifted all later answers](bugs/cancelled-copy-shifted-all-answers.md)
+- [A pipelined call began before the last had ended](bugs/chained-call-began-before-the-last-ended.md)
+- [A portal lived on after it was closed](bugs/closed-portals-lived-on.md)
+- [Commands that crossed, or were cut short](bugs/commands-that-crossed-or-were-cut-short.md)
+- [A commit seemed to succeed after its savepoints were lost](bugs/commit-succeeded-without-its-savepoints.md)
+- [`standby compare` missed a fresh patch](bugs/compare-missed-a-fresh-patch.md)
+- [Copies of a type stayed as they were](bugs/copies-of-a-type-stayed-old.md)
+- [Copies stayed on a dead disk, and `status` did not say so](bugs/copies-stayed-on-a-dead-disk.md)
+- [DISCARD ALL was undone by a later error](bugs/discard-all-was-undone.md)
+- [Each outage lengthened the next](bugs/each-outage-lengthened-the-next.md)
+- [An error took the place of the answer to Close](bugs/error-took-the-place-of-a-close.md)
+- [The examples called a booked payment refused](bugs/examples-refused-a-booked-payment.md)
+- [FOR UPDATE locked other rows than it said](bugs/for-update-locked-other-rows.md)
+- [A second run sent ParseComplete and its like again](bugs/framing-was-sent-twice.md)
+- [Going back found what it could not use](bugs/going-back-found-what-it-could-not-use.md)
+- [Grouping sets merged two keys](bugs/grouping-sets-merged-two-keys.md)
+- [Innocent holders were ended with 25P03](bugs/innocent-holders-were-ended.md)
+- [A whole block that timed out had ended](bugs/interrupted-block-had-ended.md)
+- [A transaction with one snapshot saw later commits, or missed earlier ones](bugs/later-commits-in-one-snapshot.md)
+- [Listening again dropped notifications](bugs/listening-again-dropped-notifications.md)
+- [After a transaction had written a table anew, its locks excluded nobody](bugs/locks-after-a-rewrite.md)
+- [A request of thousands of short statements got 57P03 on a sound cluster](bugs/many-short-statements-were-overdue.md)
+- [Monitoring said that all was well when it was not](bugs/monitors-said-well-when-it-was-not.md)
+- [A notification was garbled](bugs/notification-was-garbled.md)
+- [One rotten bit cost the stream's files their sound copy too](bugs/one-rotten-bit-cost-the-spool-its-sound-copy.md)
+- [One slow disk stopped all commits](bugs/one-slow-disk-stopped-all-commits.md)
+- [A pipelined COPY committed without its first rows](bugs/pipelined-copy-dropped-its-first-rows.md)
+- [A portal that had a snapshot asked for another](bugs/portal-with-a-snapshot-asked-for-another.md)
+- [Preparing a statement fixed the snapshot](bugs/preparing-fixed-the-snapshot.md)
+- [READ COMMITTED read one old snapshot for ever](bugs/read-committed-on-an-old-snapshot.md)
+- [A READ COMMITTED transaction committed ahead of large work that came before it](bugs/read-committed-passes-a-bar.md)
+- [A COMMIT that got an error was committed](bugs/refused-commit-was-committed.md)
+- [A savepoint turned the timeouts off](bugs/savepoint-turned-the-timeouts-off.md)
+- [Secrets that everybody could read were used](bugs/secrets-that-everybody-could-read.md)
+- [`setval(s, max(id))` went back over values that others had drawn](bugs/setval-from-an-old-snapshot.md)
+- [Small faults of a promotion](bugs/small-faults-of-promotion.md)
+- [Small silent differences](bugs/small-silent-differences.md)
+- [Text was read in the former encoding](bugs/text-was-read-in-the-former-encoding.md)
+- [The feed did not hear a slow client](bugs/the-feed-did-not-hear-a-slow-client.md)
+- [The feed ignored its client's encoding](bugs/the-feed-ignored-its-clients-encoding.md)
+- [The feed named rows otherwise than was asked](bugs/the-feed-named-rows-otherwise.md)
+- [JDBC could not set a time](bugs/time-with-an-offset-was-refused.md)
+- [A fetch that timed out skipped its rows](bugs/timed-out-fetch-skipped-its-rows.md)
+- [The maintenance database shared locks and channels, and roles saw all objects](bugs/two-databases-shared-their-names.md)
+- [Unrelated commits changed places when two clocks differed](bugs/unrelated-commits-changed-places-under-skewed-clocks.md)
+- [What the sum of writes and the promise of a level had missed](bugs/what-the-sum-and-the-promise-missed.md)

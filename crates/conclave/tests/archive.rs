@@ -314,7 +314,8 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
     let (asleep, gate, first) = (is_awake.write(), is_awake.clone(), Arc::new(OnceLock::new()));
     interpose(&mut place, move |request| {
         let head = String::from_utf8_lossy(request.split(|&it| it == b'?').next().unwrap());
-        let is_read_back = head.starts_with("GET") && head.contains("/pages-");
+        let is_read_back =
+            head.starts_with("GET") && ["/pages-", "/redo-"].iter().any(|it| head.contains(it));
         if is_read_back && *first.get_or_init(|| head.to_string()) == head {
             _ = sender.send(());
             drop(gate.read());
@@ -322,10 +323,10 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
     });
     let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
     let mut sleeper = Running::start(&mut place.command(&cluster, "backup"));
-    read_back.recv().unwrap();
-    place.shell("fs.rm '/buckets/ledger/the books/lock' '/buckets/ledger/the books/draft'");
+    read_back.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+    place.shell("fs.rm '/buckets/ledger/the books/lock'");
     let pages = place.shell("fs.ls '/buckets/ledger/the books/'");
-    assert!(pages.contains("pages-") && !pages.contains("lock"), "{pages}");
+    assert!(pages.contains("redo-") && !pages.contains("lock"), "{pages}");
 
     drop(asleep);
     assert!(!sleeper.0.wait().unwrap().success());
