@@ -325,10 +325,10 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
     let mut sleeper = Running::start(&mut place.command(&cluster, "backup"));
     read_back.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
     place.shell("fs.rm '/buckets/ledger/the books/lock'");
-    let pages = place.shell("fs.ls '/buckets/ledger/the books/'");
-    assert!(pages.contains("redo-") && !pages.contains("lock"), "{pages}");
+    let files = place.shell("fs.ls '/buckets/ledger/the books/'");
+    assert!(files.contains("draft") && !files.contains("lock"), "{files}");
 
     drop(asleep);
     assert!(!sleeper.0.wait().unwrap().success());
-    assert_eq!(place.shell("fs.ls '/buckets/ledger/the books/'"), pages);
+    assert_eq!(place.shell("fs.ls '/buckets/ledger/the books/'"), files);
 }
