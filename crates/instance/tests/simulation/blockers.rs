@@ -38,7 +38,7 @@ async fn hold_a_row_behind_a_failure(world: World) {
     let hold = async {
         let short = "SELECT n FROM other WHERE id = 1";
         let long = format!("SELECT count(*) FROM generate_series(1, 200000); {short}");
-        for text in [if world.seed() % 4 < 2 { short } else { &long }, "COMMIT", "SELECT 1"] {
+        for text in [if world.seed() % 16 < 8 { short } else { &long }, "COMMIT", "SELECT 1"] {
             let reply = holder.query(&[text.to_owned().into()]).await;
             assert!(reply.is_ok_and(|it| code(&it) != Some("25P03")), "it was ended at {text}");
         }
@@ -48,5 +48,5 @@ async fn hold_a_row_behind_a_failure(world: World) {
 
 #[test]
 fn a_holder_is_not_ended_for_the_time_that_another_instances_failure_takes() {
-    simulate(0..8, hold_a_row_behind_a_failure);
+    simulate(0..16, hold_a_row_behind_a_failure);
 }

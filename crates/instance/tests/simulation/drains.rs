@@ -465,7 +465,7 @@ fn an_instance_is_added_removed_and_added_again() {
         attach(&cluster).await.provide_ring(NodeId(3), 1 << 20).await.unwrap();
         cluster.add_instance(3);
         let clients = Clients::start(&cluster);
-        for how in [Some(Stop::Drain), None] {
+        for (removals, how) in (1..).zip([Some(Stop::Drain), None]) {
             world.within(PATIENCE, cluster.whole()).await;
             world.sleep(2 * SECOND).await;
             let mut session = attach(&cluster).await;
@@ -478,7 +478,12 @@ fn an_instance_is_added_removed_and_added_again() {
             for _ in 0..2 {
                 assert_eq!(world.within(PATIENCE, session.discard_ring(NodeId(3))).await, Ok(true));
             }
-            assert_eq!(session.list().await.unwrap().len(), files);
+            // Each removal leaves one empty file, which names the ring's last log.
+            let listed = session.list().await.unwrap();
+            let marks = listed
+                .iter()
+                .filter(|it| it.name.starts_with("db/stream/discarded-3-") && it.size == 0);
+            assert_eq!((listed.len(), marks.count()), (files + removals, removals));
             cluster.node(3).revive();
         }
         // The log in its new ring is as good as any.

@@ -145,15 +145,16 @@ async fn verify(run: &Run) {
 
 async fn the_office_is_struck(world: World) {
     let shape = Shape::draw(&world);
-    the_office_is_struck_in(world, shape).await;
+    the_office_is_struck_in(world, shape, false).await;
 }
 
-async fn the_office_is_struck_in(world: World, mut shape: Shape) {
+async fn the_office_is_struck_in(world: World, mut shape: Shape, awaits_a_patch: bool) {
     shape.layout.instances = shape.layout.instances.min(3);
     shape.accounts = 12;
     shape.settings.transaction.long_read_leaves = 1;
     let sql = &mut shape.settings.sql;
     sql.load_threshold_bytes = *world.choose(&[4, 4, 1024]) << 10;
+    let awaits_a_patch = awaits_a_patch && sql.load_threshold_bytes < 1 << 20;
     (sql.small_table_rows, sql.deadlock_timeout) = (*world.choose(&[1, 20]), SECOND);
     let cluster =
         SimulatedCluster::start_with(&world, shape.layout.clone(), shape.settings.clone()).await;
@@ -173,6 +174,12 @@ async fn the_office_is_struck_in(world: World, mut shape: Shape) {
         false => world.sleep(10 * SECOND).await,
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
+    // Few of the drawn jobs commit a patch, so they go on until one has.
+    for _ in 0..if awaits_a_patch { 60 } else { 0 } {
+        if world.probe_count("transaction: patches were listed") == 0 {
+            world.sleep(SECOND).await;
+        }
+    }
     run.stop();
     disks::await_all(&run, clients).await;
     world.within(PATIENCE, verify(&run)).await;
@@ -195,7 +202,7 @@ fn large_work_has_a_serial_order_beside_small() {
 #[test]
 fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
     simulate(0..8, |world| {
-        the_office_is_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world))
+        the_office_is_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world), true)
     })
     .assert_reached(&["transaction: patches were listed", crate::tenants::SIDE_BY_SIDE]);
 }

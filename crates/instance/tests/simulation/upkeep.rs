@@ -98,6 +98,7 @@ fn assert_only_problem(report: &CheckReport, text: &str) {
         [only] => only.description.contains(text),
         [cause, effect] => {
             cause.description.contains(text)
+                && ["no sound copy", "has no file", "its manifest has only"].contains(&text)
                 && effect.description.starts_with("table notes cannot be read in full")
         }
         _ => false,
