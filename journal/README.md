@@ -825,3 +825,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The maintenance database shared locks and channels, and roles saw all objects](bugs/two-databases-shared-their-names.md)
 - [Unrelated commits changed places when two clocks differed](bugs/unrelated-commits-changed-places-under-skewed-clocks.md)
 - [What the sum of writes and the promise of a level had missed](bugs/what-the-sum-and-the-promise-missed.md)
+- [Tests that changed for 0.5.0](checks/changed-tests-0.5.0.md)

@@ -7,7 +7,7 @@ use crate::drains::{ask, code, connect, increment, start};
 use crate::run::{MILLISECOND, SECOND};
 
 /// The holder needs a page of an instance that cannot write its log, and that the others still hear.
-async fn hold_a_row_behind_a_failure(world: World) {
+async fn hold_a_row_behind_a_failure(world: World, is_long: bool) {
     world.configure(|settings| settings.buggify = false);
     let cluster = start(&world, 3).await;
     let (mut holder, mut victim) =
@@ -38,7 +38,7 @@ async fn hold_a_row_behind_a_failure(world: World) {
     let hold = async {
         let short = "SELECT n FROM other WHERE id = 1";
         let long = format!("SELECT count(*) FROM generate_series(1, 200000); {short}");
-        for text in [if world.seed() % 16 < 8 { short } else { &long }, "COMMIT", "SELECT 1"] {
+        for text in [if is_long { &long } else { short }, "COMMIT", "SELECT 1"] {
             let reply = holder.query(&[text.to_owned().into()]).await;
             assert!(reply.is_ok_and(|it| code(&it) != Some("25P03")), "it was ended at {text}");
         }
@@ -48,5 +48,7 @@ async fn hold_a_row_behind_a_failure(world: World) {
 
 #[test]
 fn a_holder_is_not_ended_for_the_time_that_another_instances_failure_takes() {
-    simulate(0..16, hold_a_row_behind_a_failure);
+    for is_long in [false, true] {
+        simulate(0..8, move |world| hold_a_row_behind_a_failure(world, is_long));
+    }
 }

@@ -168,18 +168,15 @@ async fn the_office_is_struck_in(world: World, mut shape: Shape, awaits_a_patch:
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND, large_work)));
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND / 20, small_work)));
     }
+    if awaits_a_patch {
+        world.until(PATIENCE, || world.probe_count("transaction: patches were listed") > 0).await;
+    }
     let _operator = disks::start_operator(&run);
     match world.chance(0.5) {
         true => Faults::new(&ledger).strike().await,
         false => world.sleep(10 * SECOND).await,
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
-    // Few of the drawn jobs commit a patch, so they go on until one has.
-    for _ in 0..if awaits_a_patch { 60 } else { 0 } {
-        if world.probe_count("transaction: patches were listed") == 0 {
-            world.sleep(SECOND).await;
-        }
-    }
     run.stop();
     disks::await_all(&run, clients).await;
     world.within(PATIENCE, verify(&run)).await;
@@ -201,10 +198,14 @@ fn large_work_has_a_serial_order_beside_small() {
 
 #[test]
 fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
-    simulate(0..8, |world| {
-        the_office_is_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world), true)
-    })
-    .assert_reached(&["transaction: patches were listed", crate::tenants::SIDE_BY_SIDE]);
+    let strike = |awaits_a_patch| {
+        simulate(0..8, move |world| {
+            let shape = Shape::draw(&world).with_ranges(&world);
+            the_office_is_struck_in(world, shape, awaits_a_patch)
+        })
+    };
+    strike(false).assert_reached(&[crate::tenants::SIDE_BY_SIDE]);
+    strike(true).assert_reached(&["transaction: patches were listed"]);
 }
 
 #[test]
