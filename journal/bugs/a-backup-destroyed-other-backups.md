@@ -18,6 +18,8 @@ command: it counts as damaged. The runs of a backup that had found no room staye
 **What that broke,** as an independent test of the fix found. The number of an unreadable latest manifest is a guess. Once it could be read again its own number won, and a later backup
 took the same. Now the number in an earlier manifest's name counts (`a_manifest_that_was_unreadable_for_a_while_keeps_its_place_in_the_series`).
 
+And a late removal of an earlier `draft` could spoil the condition of the live command's write, and end it, which `late_requests_of_an_earlier_command…` showed in one run of three. The write is now tried again, after another look at the lock.
+
 **Cost.** In a bucket, two more small requests for each write, and one for each removal. An archive's volumes pay nothing.
 
 **Tests.** `backup_outages::no_outage_of_reads_costs_an_earlier_backup_a_byte`, `backup_outages::the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them`,

@@ -324,9 +324,13 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
     let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
     let mut sleeper = Running::start(&mut place.command(&cluster, "backup"));
     read_back.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
-    place.shell("fs.rm '/buckets/ledger/the books/lock'");
-    let files = place.shell("fs.ls '/buckets/ledger/the books/'");
-    assert!(files.contains("draft") && !files.contains("lock"), "{files}");
+    let files = cluster.await_until("the lock stays away", || {
+        place.shell("fs.rm '/buckets/ledger/the books/lock'");
+        // A renewal that has passed its condition may still land.
+        thread::sleep(std::time::Duration::from_secs(2));
+        Some(place.shell("fs.ls '/buckets/ledger/the books/'")).filter(|it| !it.contains("lock"))
+    });
+    assert!(files.contains("draft"), "{files}");
 
     drop(asleep);
     assert!(!sleeper.0.wait().unwrap().success());

@@ -17,6 +17,9 @@ use self::client::{Call, Client, unchanged};
 use self::lease::{LOCK_OBJECT, Lease};
 use crate::{Access, Store};
 
+/// How often a write is tried whose condition the late requests of earlier commands keep spoiling.
+const REPLACEMENTS_MAX: u32 = 8;
+
 /// It uses the machine directly, so it is not for simulations.
 pub(crate) struct Bucket {
     client: Client,
@@ -49,14 +52,20 @@ impl Bucket {
 
     /// However late this write arrives, it cannot undo that of the lock's next holder.
     async fn replace(&self, name: String, contents: Bytes) -> io::Result<()> {
-        let condition = unchanged(self.client.find(&name, Some(1)).await?);
-        match self.change(name.clone(), Call::Put(contents.clone(), Some(condition))).await {
-            // An earlier attempt may have succeeded unheard.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                let found = self.client.find(&name, Some(contents.len() as u64 + 1)).await?;
-                found.filter(|it| it.body == contents).map(drop).ok_or(error)
+        let mut attempts = 1..REPLACEMENTS_MAX;
+        loop {
+            let condition = unchanged(self.client.find(&name, Some(1)).await?);
+            match self.change(name.clone(), Call::Put(contents.clone(), Some(condition))).await {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    // An earlier attempt may have succeeded unheard.
+                    let found = self.client.find(&name, Some(contents.len() as u64 + 1)).await?;
+                    if found.is_some_and(|it| it.body == contents) {
+                        return Ok(());
+                    }
+                    attempts.next().ok_or(error)?;
+                }
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 }
