@@ -69,7 +69,8 @@
 //!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
 //! - *A zone's members and disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
 //!   and no disk that some side reaches goes before that is settled.
-//! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]).
+//! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]). It also resigns
+//!   if its recovery or checkpoint stands still, and waits for nothing outside it (`jobs`).
 //! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
 //!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).
 //! - *Nothing grows with age.* Every list in a heartbeat has a limit, and a record that has no room
@@ -92,6 +93,7 @@ mod fixture;
 mod format;
 mod give_up;
 mod history;
+mod jobs;
 mod knowledge;
 mod lineage;
 mod membership;
@@ -122,6 +124,7 @@ pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
+pub use jobs::{Awaited, Job, JobKind, Standstill};
 pub use membership::{Membership, Published, join};
 pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};

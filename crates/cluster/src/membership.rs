@@ -12,6 +12,7 @@ use conclave_types::{DiskId, Epoch, Member, NodeId};
 
 use crate::agent::Agent;
 use crate::evidence::DiskEvidence;
+use crate::jobs::{Job, JobKind, Standstill};
 use crate::record::Record;
 use crate::waits::{DiskWait, Need, Waiting};
 use crate::{Change, Config, EpochSummary, Error, Evicted, ProposeError, Settings, Timing, View};
@@ -220,6 +221,16 @@ impl Membership {
     /// See [`Self::note_wait`].
     pub fn disk_waits(&self) -> Vec<DiskWait> {
         self.agent().waits.list()
+    }
+
+    /// Has the watchdog follow `job`, until what is returned is dropped.
+    pub fn watch_job(&self, kind: JobKind, job: &Job) -> impl Drop + Send + Sync + use<> {
+        self.agent().jobs.watch(kind, job)
+    }
+
+    /// Those of such jobs that have finished nothing for some seconds, as of the last beat.
+    pub fn standstills(&self) -> Vec<Standstill> {
+        self.agent().jobs.standstills()
     }
 
     /// Says that the layers above are open, so that the next newcomer need wait no longer.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use conclave_cluster::{Awaited, Job, JobKind};
 use conclave_pages::Mode;
 use conclave_runs::{Levels, NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
@@ -12,7 +13,7 @@ use conclave_transaction::{
     unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf, Side, Step, Want};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -37,7 +38,8 @@ const FLUSHES_MAX: usize = 2;
 /// Bytes a second. Until its flush ends, an oversized tree costs more than that.
 const OVERSIZED_PACE: u64 = 48 << 20;
 
-type Writing = Task<Result<(Slice, NewRun)>>;
+/// With its wait for the slices before it to be published.
+type Writing = Task<Result<(Slice, NewRun, Box<dyn Send>)>>;
 
 /// Which entries a flush moves. One that it leaves is like one that has changed since it was copied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +69,9 @@ struct Slice {
     entries: Rows,
     take: Take,
     pace: Pace,
+    job: Job,
+    /// The watchdog follows the job for as long as the slice lives.
+    _watch: Box<dyn Send + Sync>,
 }
 
 impl Compactor {
@@ -244,7 +249,8 @@ impl Compactor {
         let publish_all = async {
             let mut own = Vec::new();
             while let Some(writing) = to_publish.recv().await {
-                let (mut slice, run) = writing.await.map_err(|_| Error::Unavailable)??;
+                let (mut slice, run, queued) = writing.await.map_err(|_| Error::Unavailable)??;
+                drop(queued);
                 // Its earlier slices have other keys, whether or not the manifest can tell.
                 while own.binary_search(&slice.coverage.after.next()).is_ok() {
                     slice.coverage.after = slice.coverage.after.next();
@@ -285,7 +291,11 @@ impl Compactor {
                     self.copy(tree, (after, mark), (&rest, &rest), take, pace.clone()).await?;
                 rest.low = slice.coverage.keys.high.clone();
                 if !slice.entries.is_empty() {
-                    place.send(self.runtime().spawn_owned(self.clone().write(slice)));
+                    let writing = self.clone().write(slice).map_ok(|(slice, run)| {
+                        let queued = Box::new(slice.job.wait(Awaited::Turn)) as _;
+                        (slice, run, queued)
+                    });
+                    place.send(self.runtime().spawn_owned(writing));
                     mark = mark.next();
                 }
             }
@@ -347,7 +357,9 @@ impl Compactor {
         take: Take,
         pace: Pace,
     ) -> Result<Slice> {
-        let forest = self.database().forest();
+        let (forest, job) = (self.database().forest(), Job::default());
+        let _watch = Box::new(self.database().membership().watch_job(JobKind::Flush, &job));
+        let fetching = job.wait(Awaited::Pages);
         // A draft's flush cannot be put off, so where extents are scarce each slice fills one.
         let is_thrifty = matches!(take, Take::ForDraft(_)) && self.may_be_crowded();
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
@@ -370,6 +382,7 @@ impl Compactor {
             };
             walk.step = forest.mark_copied((tree, &key), mark, copy).await?;
             self.runtime().probe("flush: a leaf was marked");
+            job.advance(1);
             if entries.memory_bytes() >= slice_bytes {
                 break;
             }
@@ -377,13 +390,16 @@ impl Compactor {
         self.runtime().probe("flush: copied");
         // Leaves that have stayed empty are merged now, while the others are still full.
         forest.tidy().await;
+        drop(fetching);
+        let _waiting = job.wait(Awaited::Logs);
         self.database().unless_blocked(forest.pages().durable(walk.step.logged_at)).await?;
         walk.step.next.inspect(|high| keys.advance_to(high, Direction::Backward));
-        Ok(Slice { tree, coverage: Coverage { after, keys }, entries, take, pace })
+        Ok(Slice { tree, coverage: Coverage { after, keys }, entries, take, pace, job, _watch })
     }
 
     async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
-        let prefixer = (self.prefixers)(slice.tree).await;
+        let prefixer = slice.job.during(Awaited::Pages, (self.prefixers)(slice.tree)).await;
+        let _waiting = slice.job.wait(Awaited::Disks);
         let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
         let writer = self.database().runs().writer(prefixer, expected_bytes);
         let mut writer = writer.paced(slice.pace.clone()).for_purpose(slice.take.purpose());
@@ -394,6 +410,7 @@ impl Compactor {
             writer.push(key, unless_tombstone(stored));
             if index % ROWS_PER_TURN == 0 {
                 writer.drain().await?;
+                slice.job.advance(1);
                 self.runtime().yield_now().await;
             }
         }
@@ -406,6 +423,7 @@ impl Compactor {
         if self.runtime().planted(Bug::TrimBeforePublishing) {
             self.trim(slice, slice.coverage.after.next()).await?;
         }
+        let _waiting = slice.job.wait(Awaited::Named("the commit of its run"));
         let published = self.database().publish_flush(slice.tree, &slice.coverage, runs).await?;
         let Some(generation) = published else {
             self.runtime().probe("flush: a rival came first");
@@ -427,6 +445,7 @@ impl Compactor {
         let (forest, mut walk) =
             (self.database().forest(), Walk::over(slice.tree, keys, &slice.pace));
         let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
+        let _waiting = slice.job.wait(Awaited::Pages);
         while let Some(key) = walk.next(self).await? {
             if self.runtime().buggify("flush: a trim is slow") {
                 self.runtime().sleep(self.settings.retry_pause / 8).await;
@@ -436,6 +455,7 @@ impl Compactor {
             (walk.step, is_trimmed) =
                 forest.trim((slice.tree, &key), (generation, keys), judge).await?;
             is_whole &= is_trimmed;
+            slice.job.advance(1);
             self.runtime().probe("flush: a leaf was trimmed");
             if slice.take == Take::AllAndLeaves {
                 forest.offer_if_small(slice.tree, &key);

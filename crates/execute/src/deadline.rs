@@ -6,7 +6,7 @@
 //! still beside a failure is added up, and has the same limit however many waits or failures share it.
 //!
 //! A timer for each request would cost more than looking at all of them a few times a second. The
-//! same look counts those that are blocked, for the operator. Most requests end before their first look, and until then
+//! same look counts those that are blocked, and shows the watchdog those that stand still. Most requests end before their first look, and until then
 //! they write nothing that other sessions share.
 
 use std::future::poll_fn;
@@ -15,6 +15,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use conclave_cluster::{Awaited, Job, JobKind, Membership};
+use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Database;
 use futures::task::AtomicWaker;
@@ -161,6 +163,9 @@ impl Deadline {
 /// The time since a request last got on.
 #[derive(Default)]
 struct Standstill {
+    /// Its place with the watchdog, and the name of its wait there.
+    watch: Option<(Job, Box<dyn Send>)>,
+    waiting: Option<Box<dyn Send>>,
     length: Duration,
     /// The end of it, which a failure that is yet to be seen may have caused.
     unexplained: Duration,
@@ -183,6 +188,22 @@ impl Standstill {
         deadline.blocked.store(blocked.as_nanos() as u64, Ordering::Relaxed);
         blocked
     }
+
+    fn show(&mut self, membership: &Membership, (deadline, stopwatch): (&Deadline, &Stopwatch)) {
+        if self.length < STANDSTILL {
+            return;
+        }
+        let (job, _) = self.watch.get_or_insert_with(|| {
+            let job = Job::default();
+            (job.clone(), Box::new(membership.watch_job(JobKind::Request, &job)))
+        });
+        let reasons = [&deadline.is_behind_another, &deadline.is_held_back, &deadline.is_renewed];
+        let awaited = match reasons.iter().any(|it| it.load(Ordering::Relaxed)) {
+            true => Awaited::Turn,
+            false => Awaited::Named(stopwatch.waiting_for().unwrap_or(Wait::Other).name()),
+        };
+        self.waiting = Some(Box::new(job.wait(awaited)));
+    }
 }
 
 /// What the requests of one incarnation watch.
@@ -198,6 +219,8 @@ struct Sessions {
 
 #[derive(Default)]
 struct Beat {
+    /// Only while the incarnation lasts.
+    membership: Option<Membership>,
     /// Requests from before this are overdue.
     overdue_before: Instant,
     /// No answer can be confirmed, and none could be for about as long as a request may be blocked.
@@ -225,6 +248,7 @@ pub enum Verdict {
 impl Pulse {
     pub fn start(runtime: &Runtime, database: &Database, limit: Duration) -> Self {
         let pulse = Self::default();
+        pulse.0.update(|beat| beat.membership = Some(database.membership().clone()));
         runtime.spawn(Beating(pulse.clone()).run(runtime.clone(), database.clone(), limit));
         pulse
     }
@@ -238,9 +262,9 @@ impl Pulse {
         self.1.deadlines.lock().push(Arc::downgrade(deadline));
     }
 
-    pub async fn verdict(&self, deadline: Option<&Deadline>) -> Verdict {
+    pub async fn verdict(&self, request: Option<(&Deadline, &Stopwatch)>) -> Verdict {
         let mut pulses = 0;
-        if let Some(deadline) = deadline {
+        if let Some((deadline, _)) = request {
             let before = deadline.pulses.load(Ordering::Acquire);
             scopeguard::defer!(drop(deadline.newcomer.take()));
             let first_pulse = poll_fn(|context| {
@@ -251,7 +275,7 @@ impl Pulse {
             });
             pulses = first_pulse.await;
         }
-        Box::pin(self.follow(deadline, pulses)).await
+        Box::pin(self.follow(request, pulses)).await
     }
 
     fn update(&self, change: impl FnOnce(&mut Beat)) {
@@ -267,13 +291,17 @@ impl Pulse {
     }
 
     /// For a request that has waited through so many `pulses`.
-    async fn follow(&self, deadline: Option<&Deadline>, pulses: u64) -> Verdict {
+    async fn follow(&self, request: Option<(&Deadline, &Stopwatch)>, pulses: u64) -> Verdict {
+        let deadline = request.map(|(deadline, _)| deadline);
         let (mut waiting_since, mut first_beat, mut standstill) =
             (None, None, Standstill::default());
         let judge = |beat: &Beat| {
             let is_new =
                 *first_beat.get_or_insert(beat.number.saturating_sub(pulses)) < beat.number;
             let blocked = deadline.filter(|_| is_new).map(|it| standstill.follow(beat, it));
+            if let Some((membership, request)) = beat.membership.as_ref().zip(request) {
+                standstill.show(membership, request);
+            }
             waiting_since = waiting_since.or(Some(beat.number));
             waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
             if waiting_since.is_some_and(|since| beat.number - since > PULSES_OF_BLOCKED_REQUEST) {
@@ -317,6 +345,7 @@ impl Beating {
 
 impl Drop for Beating {
     fn drop(&mut self) {
-        self.0.update(|beat| beat.is_evicted = true);
+        let mut membership = None;
+        self.0.update(|beat| (beat.is_evicted, membership) = (true, beat.membership.take()));
     }
 }

@@ -8,6 +8,7 @@ use conclave_plan::catalog::{Catalog, Oid, read_version};
 use conclave_plan::memory::{Budget, MemoryAlarm, Payer};
 use conclave_plan::plan::Samples;
 use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
+use conclave_profile::Stopwatch;
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
 use conclave_sequences::Sequences;
@@ -361,11 +362,11 @@ impl Engine {
     /// give a reason.
     pub async fn unless_given_up<T>(
         &self,
-        deadline: Option<&Deadline>,
+        request: Option<(&Deadline, &Stopwatch)>,
         work: impl Future<Output = Flow<T>>,
     ) -> Option<Flow<T>> {
         let end = async {
-            if self.0.pulse.verdict(deadline).await == Verdict::Overdue {
+            if self.0.pulse.verdict(request).await == Verdict::Overdue {
                 return self.runtime().probe("sql: gave up an overdue request");
             }
             self.runtime().sleep(Duration::from_millis(250)).await;
@@ -385,7 +386,7 @@ impl Engine {
         duty: impl Future<Output = T>,
     ) -> Option<T> {
         let end = async {
-            self.0.pulse.verdict(Some(deadline)).await;
+            self.0.pulse.verdict(Some((deadline, &Stopwatch::default()))).await;
             self.runtime().sleep(LAST_DUTY).await;
             self.runtime().probe("sql: answered a request before its last duties were done");
         };

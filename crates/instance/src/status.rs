@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use conclave_cluster::{
     DiskWait, EpochSummary, Event, MissingDisks, Need, NodeState, Observation, Role, Slowness,
+    Standstill,
 };
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
@@ -108,6 +109,9 @@ pub struct InstanceStatus {
     pub slow: Option<Slowness>,
     /// Why it cannot read the SQL catalog, and so fails every statement.
     pub catalog_error: Option<String>,
+    /// Its long jobs that have finished nothing for some seconds.
+    #[serde(default)]
+    pub standstills: Vec<Standstill>,
     pub progress: Option<Progress>,
     pub activity: Option<Activity>,
 }
@@ -497,6 +501,7 @@ fn instance_status(
             .filter(|_| state != InstanceState::Evicted)
             .map(milliseconds),
         slow: node.slowness.filter(|_| state != InstanceState::Down),
+        standstills: report.into_iter().flatten().flat_map(|it| it.standstills.clone()).collect(),
         progress: report.and_then(|report| report.as_ref().ok()?.progress),
         activity: report.and_then(|report| report.as_ref().ok()?.activity.clone()),
         catalog_error: report.and_then(|report| report.as_ref().ok()?.catalog_error.clone()),

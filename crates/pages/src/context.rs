@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Membership, Need};
+use conclave_cluster::{Job, Membership, Need};
 use conclave_runtime::Runtime;
 use conclave_types::Member;
 
@@ -15,7 +15,7 @@ use crate::statistics::Counters;
 /// The pause before a log that could not be read is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Nothing in it changes but the counters, so no part can steer another through it.
+/// Nothing in it changes but what is reported, so no part can steer another through it.
 #[derive(Clone)]
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -23,12 +23,16 @@ pub(crate) struct Context {
     pub me: Member,
     pub membership: Membership,
     pub counters: Arc<Counters>,
+    /// How this member fares with its part in each.
+    pub recovery: Job,
+    pub checkpoint: Job,
 }
 
 impl Context {
     pub fn new(runtime: &Runtime, membership: &Membership, settings: Settings) -> Self {
         let (runtime, membership) = (runtime.clone(), membership.clone());
-        Self { runtime, settings, me: membership.me(), membership, counters: Arc::default() }
+        let (counters, recovery, checkpoint) = Default::default();
+        Self { runtime, settings, me: membership.me(), membership, counters, recovery, checkpoint }
     }
 
     /// Starts a task that ends quietly on eviction. The layers below ride out every other failure, but for

@@ -52,6 +52,11 @@ impl Stopwatch {
         self.0.as_ref().map_or(0, |sample| sample.dial.weight)
     }
 
+    /// What the request is waiting for now, if it is timed.
+    pub fn waiting_for(&self) -> Option<Wait> {
+        self.0.as_ref().map(|sample| sample.dial.waiting_for())
+    }
+
     /// Runs the request.
     pub fn time<F: Future + Unpin>(
         &self,

@@ -536,7 +536,8 @@ impl Session {
         let result = {
             // Pinned here, so that it is not moved again with all that it holds.
             let advance = pin!(script.advance(engine, origin, &mut self.access_set));
-            engine.unless_given_up(Some(&self.identity.deadline), stopwatch.time(advance)).await
+            let request = Some((&*self.identity.deadline, &stopwatch));
+            engine.unless_given_up(request, stopwatch.time(advance)).await
         };
         script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));

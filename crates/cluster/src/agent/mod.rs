@@ -24,6 +24,7 @@ use conclave_runtime::{Instant, Listener, Runtime, Scope, Watched};
 use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use parking_lot::Mutex;
 
+use crate::jobs::Jobs;
 use crate::knowledge::Knowledge;
 use crate::record::{FORMATTER, Record, Token};
 use crate::waits::Waits;
@@ -61,6 +62,7 @@ pub(crate) struct Agent {
     progress_at: Mutex<Instant>,
     pub rounds: Rounds,
     pub waits: Waits,
+    pub jobs: Jobs,
     pub in_contact: AtomicBool,
     pub has_answers: AtomicBool,
     /// Set before the first view is published.
@@ -124,6 +126,7 @@ impl Agent {
             progress_at: Mutex::new(now),
             rounds: Rounds::default(),
             waits: Waits::default(),
+            jobs: Jobs::default(),
             in_contact: AtomicBool::new(true),
             has_answers: AtomicBool::new(true),
             admission: OnceLock::new(),

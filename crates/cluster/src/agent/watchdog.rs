@@ -45,8 +45,10 @@ impl EndOnDrop {
                 agent.runtime.probe("cluster: a hung node resigns");
                 return agent.end("its tasks have stopped making progress");
             }
-            // The others would have evicted it by now, if there were any that are well.
-            if agent.know(|it| it.impasse) >= settings.hang_timeout + settings.node_timeout {
+            let (impasse, is_idle) = agent.know(|it| (it.impasse, it.is_idle()));
+            let stuck_for = agent.jobs.review(settings.beat_period, is_idle);
+            // For an impasse the others would have evicted it by now, if there were any that are well.
+            if impasse.max(stuck_for) >= settings.hang_timeout + settings.node_timeout {
                 agent.runtime.probe("cluster: a node at an impasse resigns");
                 return agent.end("its tasks wait for each other");
             }

@@ -191,10 +191,14 @@ impl Knowledge {
 
     /// A task may be waiting for a member that is silent, and one that is long at work waits for nobody.
     fn is_at_an_impasse(&self) -> bool {
-        let Settings { node_timeout, hang_timeout, beat_period, .. } = self.settings;
+        let Settings { node_timeout, hang_timeout, .. } = self.settings;
         self.impasse >= node_timeout
-            && (self.impasse >= hang_timeout || self.threads.are_idle(self.now, beat_period))
+            && (self.impasse >= hang_timeout || self.is_idle())
             && self.every_other_member(|_| true)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.threads.are_idle(self.now, self.settings.beat_period)
     }
 
     /// Whether each is heard, and `says` so.

@@ -91,6 +91,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(about_stall(status));
     lines.extend(status.instances.iter().filter_map(|it| about_instance(status, it)));
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
+    lines.extend(status.instances.iter().flat_map(about_standstills));
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
     lines.extend(status.stream.iter().flat_map(|it| crate::archive::advice(it, now)));
@@ -224,6 +225,10 @@ fn about_stall(status: &Status) -> Option<String> {
              refused and {commits} committed. `conclave top` shows what they wait for, and pg_stat_activity for whom."
         )
     })
+}
+
+fn about_standstills(instance: &InstanceStatus) -> impl Iterator<Item = String> {
+    instance.standstills.iter().map(|it| format!("On instance {} {it}.", instance.id))
 }
 
 fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> {

@@ -20,6 +20,9 @@ use crate::scrub::{Order, Scrub};
 /// For reaching an instance at all.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(5);
 
+/// For a message that is sent together with the one before it.
+const SEQUEL_PATIENCE: Duration = Duration::from_millis(100);
+
 /// For an answer about files. It outlasts any takeover or eviction.
 const FILE_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -31,7 +34,10 @@ pub(crate) async fn ask_for_report(
     deployment: &Deployment,
     instance: &InstanceConfig,
 ) -> Result<Report, conclave_transport::Error> {
-    Ok(open(runtime, deployment, instance, Opening::Report).await?.1)
+    let (mut connection, report) = open(runtime, deployment, instance, Opening::Report).await?;
+    // An instance that has none hangs up.
+    let standstills = runtime.timeout(SEQUEL_PATIENCE, connection.reader.receive()).await;
+    Ok(Report { standstills: standstills.ok().and_then(Result::ok).unwrap_or_default(), ..report })
 }
 
 /// Has `instance` drain and end, as SIGTERM does, unless no other would serve. Returns whether it could be reached.

@@ -96,6 +96,9 @@ pub(crate) struct Report {
     /// Likewise.
     pub stream: Option<conclave_stream::Status>,
     pub disk_waits: Vec<conclave_cluster::DiskWait>,
+    /// From level 5 on these follow the report, as a message of their own.
+    #[serde(skip)]
+    pub standstills: Vec<conclave_cluster::Standstill>,
 }
 
 /// Each is described at its method of [`Session`].
@@ -135,7 +138,7 @@ mod tests {
     fn fuzz_messages() {
         conclave_simulator::fuzz_codec!(
             (Opening, Request),
-            (Answer, Report),
+            (Answer, Report, conclave_cluster::Standstill),
             crate::monitor::Reading
         );
     }

@@ -84,7 +84,15 @@ impl Service {
         let mut connection = self.lobby.seat(peer, handshake).await?;
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         match (connection.reader.receive().await?, self.vitals.phase.get()) {
-            (Opening::Report, phase) => connection.writer.send(&self.report(phase).await).await,
+            (Opening::Report, phase) => {
+                let standstills = standstills_in(&phase);
+                connection.writer.send(&self.report(phase).await).await?;
+                if standstills.is_empty() {
+                    Ok(())
+                } else {
+                    connection.writer.send(&standstills).await
+                }
+            }
             (Opening::Reading { window }, _) => {
                 connection.writer.send(&self.vitals.read(window)).await
             }
@@ -153,10 +161,21 @@ impl Service {
                     scrub,
                     stream: stream.status(),
                     disk_waits,
+                    ..Report::default()
                 }
             }
         }
     }
+}
+
+fn standstills_in(phase: &Phase) -> Vec<conclave_cluster::Standstill> {
+    let membership = match phase {
+        Phase::Joining => return Vec::new(),
+        Phase::Opening(membership) => membership,
+        Phase::Serving(stack) | Phase::Draining(stack) => &stack.membership,
+    };
+    let may_tell = membership.view().level >= conclave_types::Level::V0_5;
+    if may_tell { membership.standstills() } else { Vec::new() }
 }
 
 /// A connection that belongs to one incarnation.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_cluster::Awaited;
 use conclave_redo::LogSpan;
 use conclave_runtime::Instant;
 
@@ -192,7 +193,8 @@ impl Checkpointer {
         round: Round,
         dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
-        self.await_stage(roster, round, Stage::Written).await;
+        self.await_inbox(|inbox| inbox.short_of(roster, round, Stage::Written).is_empty()).await;
+        let watch = self.watch_ending(Awaited::Disks);
         // Once the redo is gone, a disk that comes back without these writes must be recognised.
         self.writer.file().raise_stamp().await?;
         // Before the cut, since a log that shares its ring with older ones frees nothing until then.
@@ -201,6 +203,7 @@ impl Checkpointer {
             self.context.observe(|| Event::Cut { log: log.member, end: log.end });
             self.context.persist(|| self.redo.retire(log.member)).await?;
         }
+        drop(watch);
         self.tell_all(roster, ToCheckpointer::Cut(round));
         self.await_inbox(|inbox| inbox.usage.values().all(|usage| usage.finished == round)).await;
         Ok(())

@@ -7,6 +7,7 @@ use conclave_types::{Epoch, NodeId};
 use crate::cache::Round;
 use crate::peers::message::ToCheckpointer;
 use crate::peers::report::{Progress, Stage, Usage};
+use crate::peers::roster::{NodeSet, Roster};
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -20,6 +21,11 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
+    /// The members that have yet to reach `stage`.
+    pub fn short_of(&self, roster: &Roster, round: Round, stage: Stage) -> NodeSet {
+        roster.nodes().iter().filter(|it| self.stages.get(it) < Some(&(round, stage))).collect()
+    }
+
     pub fn note(&mut self, from: NodeId, message: ToCheckpointer) {
         match message {
             ToCheckpointer::Usage(usage) => drop(self.usage.insert(from, usage)),

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use conclave_cluster::{Awaited, JobKind};
 use conclave_redo::{LogSpan, Lsn, Redo};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_storage::Priority;
@@ -38,9 +39,10 @@ use crate::error::Error;
 use crate::event::Event;
 use crate::locks::Locks;
 use crate::page::PageId;
+use crate::peers::meeting::await_members;
 use crate::peers::message::{Message, Post, ToCheckpointer};
 use crate::peers::report::{Progress, Stage, Usage};
-use crate::peers::roster::Roster;
+use crate::peers::roster::{NodeSet, Roster};
 use crate::standby::Standby;
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
@@ -220,6 +222,8 @@ impl Checkpointer {
         loop {
             round = round.next();
             self.await_inbox(|inbox| inbox.pace.0 == round).await;
+            let Context { membership, checkpoint, .. } = &self.context;
+            let _watch = membership.watch_job(JobKind::Checkpoint, checkpoint);
             if self.context.runtime.planted(Bug::CheckpointSleeps) {
                 return std::future::pending().await;
             }
@@ -229,7 +233,7 @@ impl Checkpointer {
                 self.write_round(roster, round, horizon).await;
             }
             self.tell_all(roster, ToCheckpointer::Reached(round, Stage::Written));
-            self.await_inbox(|inbox| inbox.cut == round).await;
+            self.await_cut(roster, round).await;
             *self.open_round.lock() = None;
             self.cut_log(round, covered).await;
         }
@@ -326,18 +330,30 @@ impl Checkpointer {
     }
 
     async fn await_progress(&self, due: Progress) {
+        let _waiting = self.context.checkpoint.wait(Awaited::Turn);
         self.await_inbox(|inbox| inbox.pace.1 >= due).await;
     }
 
     /// Says that this member has reached `stage`, and waits until all have.
     async fn meet(&self, roster: &Roster, round: Round, stage: Stage) {
         self.tell_all(roster, ToCheckpointer::Reached(round, stage));
-        self.await_stage(roster, round, stage).await;
+        let missing = |inbox: &Inbox| inbox.short_of(roster, round, stage);
+        await_members(&self.context.checkpoint, &self.inbox, missing).await;
     }
 
-    async fn await_stage(&self, roster: &Roster, round: Round, stage: Stage) {
-        let has_reached = |inbox: &Inbox, node| inbox.stages.get(&node) >= Some(&(round, stage));
-        self.await_inbox(|inbox| roster.nodes().iter().all(|node| has_reached(inbox, node))).await;
+    async fn await_cut(&self, roster: &Roster, round: Round) {
+        let missing = |inbox: &Inbox| match inbox.short_of(roster, round, Stage::Written) {
+            _ if inbox.cut == round => NodeSet::default(),
+            writers if writers.is_empty() => NodeSet::of(roster.coordinator()),
+            writers => writers,
+        };
+        await_members(&self.context.checkpoint, &self.inbox, missing).await;
+    }
+
+    /// For the steps at a round's end, which only the disks can hold up.
+    fn watch_ending(&self, awaited: Awaited) -> impl Send + use<> {
+        let job = Default::default();
+        (self.context.membership.watch_job(JobKind::Checkpoint, &job), job.wait(awaited))
     }
 
     /// The cut is a task of its own, so that a new generation waits for it instead of cancelling it.
@@ -345,6 +361,7 @@ impl Checkpointer {
         let unfinished = self.unfinished.clone().read_owned().await;
         let checkpointer = self.clone();
         self.context.spawn(async move {
+            let _watch = checkpointer.watch_ending(Awaited::Logs);
             checkpointer.redo.durable(covered).await?;
             checkpointer.cutting.update(|cutting| *cutting = covered.max(*cutting));
             checkpointer

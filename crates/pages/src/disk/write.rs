@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_cluster::Awaited;
 use conclave_redo::{Lsn, Redo};
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
@@ -22,6 +23,8 @@ struct Batch {
     pages: Vec<(PageId, Version)>,
     blocks: Vec<u8>,
     logged_at: Lsn,
+    /// How many of them a checkpoint is waiting for.
+    behind: usize,
 }
 
 impl Batch {
@@ -73,7 +76,9 @@ impl PageWriter {
     ) -> Result<(), Error> {
         pages.sort_unstable();
         let batch = self.copy_dirty(pages.into_iter());
-        let pages = batch.ids();
+        let (pages, behind) = (batch.ids(), batch.behind);
+        // Even with none behind, since a round may begin meanwhile.
+        let _waiting = self.context.checkpoint.wait(Awaited::Disks);
         let blocks = self.seal(batch).await?;
         if priority == Priority::Background {
             self.context.runtime.probe("pages: a checkpoint is writing a batch");
@@ -90,6 +95,7 @@ impl PageWriter {
         observe(true);
         self.file.store(&pages, blocks, priority).await?;
         observe(false);
+        self.context.checkpoint.advance(behind);
         self.end_writes(&pages);
         Ok(())
     }
@@ -104,6 +110,7 @@ impl PageWriter {
             if frame.allows(page, Mode::Shared) && frame.begin_write(&mut contents) {
                 page::append_block(&mut batch.blocks, page, contents.version, contents.body());
                 batch.pages.push((page, contents.version));
+                batch.behind += usize::from(frame.is_behind(self.cache.round()));
                 batch.logged_at = batch.logged_at.max(contents.logged_at);
             }
         }

@@ -15,6 +15,7 @@
 
 use std::sync::Arc;
 
+use conclave_cluster::JobKind;
 use futures::FutureExt;
 
 use crate::error::Error;
@@ -70,11 +71,13 @@ impl Instance {
     }
 
     async fn run_generation(&self, roster: &Arc<Roster>) -> Result<(), Error> {
+        let watch = self.context.membership.watch_job(JobKind::Recovery, &self.context.recovery);
         let reconfiguration = self.recovery.reconfigure(roster, self.checkpointer.settled_log());
         let (reconfiguration, dead_logs) =
             tokio::try_join!(biased; reconfiguration.map(Ok), self.recovery.dead_logs(roster))?;
         self.checkpointer.note_dead_logs(&dead_logs);
         self.recovery.recover(roster, reconfiguration, &dead_logs).await?;
+        drop(watch);
         self.checkpointer.run(roster, dead_logs).await
     }
 }

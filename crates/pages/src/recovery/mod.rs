@@ -19,6 +19,7 @@ mod share;
 
 use std::sync::Arc;
 
+use conclave_cluster::Awaited;
 use conclave_redo::{LogSpan, Redo};
 use conclave_runtime::Watched;
 use conclave_types::{Epoch, HashMap, Member, NodeId};
@@ -29,9 +30,10 @@ use tokio::sync::Semaphore;
 use crate::context::Context;
 use crate::error::Error;
 use crate::locks::Locks;
+use crate::peers::meeting::await_members;
 use crate::peers::message::{Message, Post, Selection, ToRecovery};
 use crate::peers::report::Cover;
-use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
+use crate::peers::roster::{NodeSet, PARTITION_COUNT, Partition, Roster};
 use crate::recovery::ahead::ReadAhead;
 use crate::recovery::inbox::Inbox;
 use crate::recovery::reconfigure::Reconfiguration;
@@ -116,12 +118,15 @@ impl Recovery {
         self.post.broadcast(roster, Message::ToRecovery(message));
     }
 
-    async fn await_inbox(&self, mut condition: impl FnMut(&Inbox) -> bool) {
-        self.inbox.wait_for(|inbox| condition(inbox).then_some(())).await;
+    /// Waits until every member is among those who have `said` something.
+    async fn await_all(&self, roster: &Roster, said: impl Fn(&Inbox) -> NodeSet) {
+        let everyone = roster.nodes();
+        await_members(&self.context.recovery, &self.inbox, |it| everyone.without(said(it))).await;
     }
 
     /// The sealed logs of those who are not in `roster`.
     pub async fn dead_logs(&self, roster: &Roster) -> Result<Vec<LogSpan>, Error> {
+        let _waiting = self.context.recovery.wait(Awaited::Logs);
         let mut logs = self.context.persist(|| self.redo.sealed_logs()).await?;
         logs.retain(|log| !roster.contains(log.member));
         Ok(logs)
@@ -146,7 +151,8 @@ impl Recovery {
         let is_listed = |dead: Member| dead_logs.iter().any(|log| log.member == dead);
         self.heirs.lock().retain(|dead, heir| is_listed(*dead) && roster.contains(*heir));
         let has_an_heir = |dead| self.heirs.lock().contains_key(&dead);
-        let offer = self.standby.offer_cover(roster, &logs, has_an_heir).await;
+        let offer = self.standby.offer_cover(roster, &logs, has_an_heir);
+        let offer = self.context.recovery.during(Awaited::Logs, offer).await;
         let mut has_stood_in = false;
         for pass in 0.. {
             let count = suspects.len().min(partitions_per_pass.max(1) as usize);
@@ -203,8 +209,8 @@ impl Recovery {
             self.tell_all(roster, ToRecovery::Want(pass, partition, selection));
         }
         self.tell_all(roster, ToRecovery::Asked { pass, needs_another, cover });
-        let everyone = roster.nodes();
-        self.await_inbox(|it| it.passes.get(&pass).is_some_and(|it| it.asked == everyone)).await;
+        let asked = |it: &Inbox| it.passes.get(&pass).map(|it| it.asked).unwrap_or_default();
+        self.await_all(roster, asked).await;
         self.inbox.update(|inbox| {
             let pass = inbox.pass(pass);
             let covers = std::mem::take(&mut pass.covers).into_iter();
@@ -297,10 +303,12 @@ impl Recovery {
         let permits = Arc::new(Semaphore::new(limit));
         let mut pages = self.locks.backlog();
         pages.sort_unstable();
+        let _waiting = self.context.recovery.wait(Awaited::Disks);
         for run in pages.chunk_by(|&a, &b| Partition::of(a) == Partition::of(b)) {
             for run in run.chunks(limit) {
                 let all = permits.clone().acquire_many_owned(run.len() as u32).await;
                 self.locks.rebuild(run, all.expect("it is never closed"));
+                self.context.recovery.advance(run.len());
             }
         }
         drop(permits.acquire_many(limit as u32).await);

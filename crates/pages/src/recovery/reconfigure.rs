@@ -1,5 +1,6 @@
 //! Lock reconfiguration: each lock master learns who holds the pages that it is unsure of.
 
+use conclave_cluster::Awaited;
 use conclave_redo::LogSpan;
 use conclave_runtime::Instant;
 
@@ -28,15 +29,16 @@ impl Recovery {
         roster: &Roster,
         settled_log: impl Future<Output = LogSpan>,
     ) -> Reconfiguration {
-        let (started, everyone) = (self.context.runtime.now(), roster.nodes());
-        self.await_inbox(|inbox| inbox.begun == everyone).await;
+        let started = self.context.runtime.now();
+        self.await_all(roster, |inbox| inbox.begun).await;
         self.locks.renew_requests();
         for (master, partition, pages) in self.inbox.update(|it| std::mem::take(&mut it.queries)) {
             self.locks.answer_query(roster, master, partition, pages);
         }
-        self.tell_all(roster, ToRecovery::Answered(self.locks.needed_of(settled_log.await)));
+        let log = self.context.recovery.during(Awaited::Logs, settled_log).await;
+        self.tell_all(roster, ToRecovery::Answered(self.locks.needed_of(log)));
 
-        self.await_inbox(|inbox| inbox.answered == everyone).await;
+        self.await_all(roster, |inbox| inbox.answered).await;
         let suspects = self.locks.end_reconfiguration();
         let live_logs = self.inbox.read(|inbox| inbox.live_logs.clone());
         Reconfiguration { started, suspects, live_logs }

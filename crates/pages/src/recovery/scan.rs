@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_cluster::Awaited;
 use conclave_mesh::Channel;
 use conclave_redo::{Chunk, LogSpan, Records};
 use conclave_types::{Epoch, HashMap, NodeId, codec};
@@ -131,6 +132,7 @@ impl Scan {
                     self.sort(latest_first(&records), &mut findings).await;
                 }
             }
+            self.recovery.context.recovery.advance(1);
             self.recovery.context.runtime.yield_now().await;
         }
         self.deliver(&mut findings).await;
@@ -152,7 +154,8 @@ impl Scan {
                 result => result.map(Some),
             }
         };
-        self.recovery.context.persist(attempt).await
+        let context = &self.recovery.context;
+        context.recovery.during(Awaited::Logs, context.persist(attempt)).await
     }
 
     /// A delivery is the generation and the pass, and then pairs of a partition and a run of entries.
@@ -170,7 +173,9 @@ impl Scan {
                 }
             }
             let (mesh, to) = (&self.recovery.post.mesh, self.roster.member(node));
-            (message.len() > header_length).then(|| mesh.call(to, Channel::Recovery, &message))
+            let call = (message.len() > header_length)
+                .then(|| mesh.call(to, Channel::Recovery, &message))?;
+            Some(self.recovery.context.recovery.during(Awaited::Members(vec![node]), call))
         };
         let calls: Vec<_> = self.roster.nodes().iter().filter_map(deliver_to).collect();
         findings.bytes = 0;
@@ -217,8 +222,7 @@ impl Recovery {
         }
 
         self.tell_all(roster, ToRecovery::Scanned { pass });
-        let everyone = roster.nodes();
-        self.await_inbox(|inbox| inbox.passes[&pass].scanned == everyone).await;
+        self.await_all(roster, |inbox| inbox.passes[&pass].scanned).await;
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_cluster::JobKind;
 use conclave_pages::testing::{Life, Setup, Shape};
 use conclave_pages::{Mode, Pages};
 use conclave_runtime::Bug;
@@ -190,10 +191,9 @@ fn a_member_whose_log_is_held_again_and_again_stays() {
     });
 }
 
-/// Every member's checkpoint waits for it, and each might as well be waiting for any other.
+/// No thread is blocked, and the log does not stand still.
 #[test]
-#[should_panic(expected = "it is still a member")]
-fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
+fn a_member_is_evicted_whatever_its_tasks_wait_for() {
     simulate(0..1, |world| async move {
         let rig = quiet(&world, Setup::small(1000)).await;
         let Life { layers: pages, membership, runtime, .. } = rig.life(1);
@@ -202,5 +202,28 @@ fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
         runtime.spawn(async move { drop(pages.checkpoint().await) });
         world.sleep(20 * SECOND).await;
         assert!(membership.is_evicted(), "it is still a member");
+    });
+}
+
+#[test]
+fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_seat() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let lives = [1, 2, 3].map(|node| rig.life(node).membership);
+        change(&rig, 2, rig.workload.page(0)).await.unwrap();
+        let pages = rig.life(2).layers;
+        let outage = async {
+            (1..=4).for_each(|disk| rig.cluster.disk(disk).pause());
+            world.sleep(30 * SECOND).await;
+            let waits = lives.each_ref().map(|it| match &it.standstills()[..] {
+                [only] if only.job == JobKind::Checkpoint => only.waits_for.clone(),
+                others => panic!("{others:?}"),
+            });
+            assert_eq!(waits, ["instance 2", "the disks", "instance 2"]);
+            (1..=4).for_each(|disk| rig.cluster.disk(disk).resume());
+        };
+        tokio::join!(biased; outage, pages.checkpoint()).1.unwrap();
+        world.sleep(SECOND).await;
+        assert!(lives.iter().all(|it| !it.is_evicted() && it.standstills().is_empty()));
     });
 }

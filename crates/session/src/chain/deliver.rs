@@ -62,7 +62,7 @@ impl Session {
         let mut outcome = Outcome::failed(Error::Unavailable);
         engine
             .unless_given_up(
-                Some(deadline),
+                Some((deadline, &stopwatch)),
                 pin!(self.send(engine, chain, &stopwatch, &mut outcome)),
             )
             .await;

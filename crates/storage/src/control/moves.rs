@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::View;
+use conclave_cluster::{Awaited, Job, JobKind, View};
 use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::DiskId;
@@ -75,6 +75,8 @@ impl Copied {
     }
 }
 
+const NEW_MAP: Awaited = Awaited::Named("the instances to take a new map");
+
 impl Control {
     /// Begins `planned`, which `changing` has kept possible, and sees it to one of its ends. Returns whether
     /// the data has moved. The new copies must be on disks that are online in `view`. The copy of a disk that is
@@ -86,17 +88,22 @@ impl Control {
         (planned, absent): (Move, Option<DiskId>),
         changing: MutexGuard<'_, ()>,
     ) -> Result<bool, Error> {
-        self.commit(Record::BeginMove { file: file.id, planned: planned.clone() }).await?;
+        let job = &Job::default();
+        let _watch = self.node.membership.watch_job(JobKind::Move, job);
+        let begin = self.commit(Record::BeginMove { file: file.id, planned: planned.clone() });
+        job.during(Awaited::Logs, begin).await?;
         drop(changing);
         self.node.runtime.probe("storage: step move begun");
         let attempt = async {
-            self.tell_of_map(file.id).await?;
+            job.during(NEW_MAP, self.tell_of_map(file.id)).await?;
+            let _waiting = job.wait(Awaited::Disks);
             let (options, file) = (file.options, File::from_id(&self.node, file.id).await?);
-            let mover = Mover { control: self, view, file, options, planned: &planned, absent };
+            let mover =
+                Mover { control: self, view, file, options, planned: &planned, absent, job };
             Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
-        self.finish_move().await?;
+        job.during(NEW_MAP, self.finish_move()).await?;
         moved
     }
 
@@ -150,6 +157,7 @@ struct Mover<'a> {
     options: Options,
     planned: &'a Move,
     absent: Option<DiskId>,
+    job: &'a Job,
 }
 
 impl Mover<'_> {
@@ -165,6 +173,7 @@ impl Mover<'_> {
                 self.hold(row);
                 return Ok(false);
             }
+            self.job.advance(1);
             control.node.runtime.sleep(control.node.runtime.now() - began).await;
         }
         Ok(true)
@@ -235,9 +244,11 @@ impl Mover<'_> {
                     if chunks != 0 && !node.runtime.planted(Bug::MoveIgnoresRaces) {
                         node.runtime.probe("storage: a move raced with a write");
                         pieces.push_back(Piece { chunks, races: piece.races + 1, ..*piece });
+                    } else {
+                        self.job.advance(1);
                     }
                 }
-                self.keep_pace(began, self.bytes_in(&window)).await;
+                self.job.during(Awaited::Turn, self.keep_pace(began, self.bytes_in(&window))).await;
             }
         }
         Ok(true)
