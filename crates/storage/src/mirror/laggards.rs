@@ -11,34 +11,49 @@ use super::Disks;
 use super::routes::Routes;
 use crate::register::span_of;
 
-/// A disk is behind while a request has waited for so long, and so many times longer than any of its mirrors'.
+/// A disk is behind while a request has waited for so long, and so many times longer than any of its mirrors' has lately.
 const WAIT_MIN: Duration = Duration::from_millis(500);
 const FACTOR: u32 = 8;
 /// It lags if it was behind at so many of the last eight glances.
 const GLANCES_BEHIND: u32 = 6;
+/// Two that are equally slow may each take the members' batches in another order.
+const GLANCES_AT_MIRRORS: usize = 12;
 
-/// For each disk, a bit for each glance at which it was behind.
 #[derive(Default)]
-pub(super) struct Lags(Mutex<BTreeMap<DiskId, u8>>);
+pub(super) struct Lags(Mutex<BTreeMap<DiskId, Lag>>);
+
+#[derive(Clone, Default)]
+struct Lag {
+    /// A bit for each glance at which it was behind.
+    behind: u8,
+    /// The longest wait at each glance, the latest first.
+    waits: [Duration; GLANCES_AT_MIRRORS],
+}
 
 impl Lags {
     pub fn glance(&self, routes: &Routes) {
         let mut all = self.0.lock();
         all.retain(|disk, _| routes.client(*disk).is_some());
         for &disk in routes.links.keys() {
-            let past = all.entry(disk).or_default();
-            *past = *past << 1 | u8::from(is_behind(routes, disk));
+            let waits = &mut all.entry(disk).or_default().waits;
+            waits.rotate_right(1);
+            waits[0] = routes.client(disk).map(|client| client.longest_wait()).unwrap_or_default();
+        }
+        for &disk in routes.links.keys() {
+            let is_behind = u8::from(is_behind(routes, &all, disk));
+            all.entry(disk).and_modify(|lag| lag.behind = lag.behind << 1 | is_behind);
         }
     }
 }
 
-fn is_behind(routes: &Routes, disk: DiskId) -> bool {
-    let wait = routes.client(disk).map(|client| client.longest_wait()).unwrap_or_default();
+fn is_behind(routes: &Routes, lags: &BTreeMap<DiskId, Lag>, disk: DiskId) -> bool {
+    let wait = lags[&disk].waits[0];
+    let is_far_quicker = |mirror: &DiskId| {
+        routes.online(*mirror).is_some() && lags[mirror].waits.iter().all(|it| *it * FACTOR <= wait)
+    };
     let sets = routes.view.mirror_sets.iter().filter(|set| set.contains(&disk));
     let mut mirrors = sets.flatten().filter(|other| **other != disk).peekable();
-    wait >= WAIT_MIN
-        && mirrors.peek().is_some()
-        && mirrors.all(|it| routes.online(*it).is_some_and(|it| it.longest_wait() * FACTOR <= wait))
+    wait >= WAIT_MIN && mirrors.peek().is_some() && mirrors.all(is_far_quicker)
 }
 
 impl Disks {
@@ -46,7 +61,7 @@ impl Disks {
     pub fn give_up_laggards(&self) {
         let Ok(routes) = self.routes() else { return };
         let lags = self.lags.0.lock().clone();
-        let lagging = lags.iter().filter(|(_, past)| past.count_ones() >= GLANCES_BEHIND);
+        let lagging = lags.iter().filter(|(_, lag)| lag.behind.count_ones() >= GLANCES_BEHIND);
         let clients = Vec::from_iter(lagging.filter_map(|(disk, _)| routes.client(*disk)));
         if span_of(clients.iter().map(|it| routes.view.disks[&it.disk()].failure_group)) != 1 {
             return;
