@@ -239,15 +239,17 @@ impl Court<'_> {
         roll.evict_where(|node| {
             let others = || members.iter().filter(|it| it.seat.token != node.seat.token);
             let is_witness = |witness: &&NodeEvidence| {
+                // Its tasks answer probes, but its own leave from the thread of its heartbeats.
+                let is_no_mere_lag = !is_overloaded(node)
+                    || is_brisk(witness) && node.peer(witness).flow == Flow::Clogged;
                 keeps_up(witness, &members)
                     && mesh_between(node, witness) == Flow::Clogged
+                    && is_no_mere_lag
                     && others()
                         .all(|it| it.seat.token == witness.seat.token || mesh_carries(witness, it))
             };
-            (!is_overloaded(node)
-                && !others().any(|it| mesh_carries(node, it))
-                && others().any(is_witness))
-            .then_some((Reason::Partitioned, waited))
+            (!others().any(|it| mesh_carries(node, it)) && others().any(is_witness))
+                .then_some((Reason::Partitioned, waited))
         });
     }
 

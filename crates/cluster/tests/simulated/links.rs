@@ -183,11 +183,9 @@ fn an_overloaded_node_without_a_mesh_is_out_within_four_seconds() {
     });
 }
 
-/// Until the slower trial ends, a mesh that is cut looks like one that waits for a processor.
 #[test]
-#[should_panic(expected = "the others still wait for it")]
-fn known_issue_a_node_that_hardly_runs_and_has_no_mesh_is_out_within_four_seconds() {
-    simulate(0..1, |world| async move {
+fn a_node_that_hardly_runs_and_has_no_mesh_is_out_within_four_seconds() {
+    simulate(0..8, |world| async move {
         lose_the_mesh_of_an_overloaded_node(&world, millis(500)).await;
     });
 }
