@@ -72,7 +72,7 @@
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]). It also resigns
 //!   if its recovery or checkpoint stands still, and waits for nothing outside it (`jobs`).
 //! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
-//!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).
+//!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]), and slow members in.
 //! - *Nothing grows with age.* Every list in a heartbeat has a limit, and a record that has no room
 //!   left takes nothing more in (`Record::has_room`).
 //!

@@ -250,6 +250,12 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.expect_full_links(length));
     }
 
+    /// Says that a recovery may make members slow, and that their eviction would begin it again. This one
+    /// then evicts nobody for that, for as long as any member [holds newcomers](Self::hold_newcomers).
+    pub fn bear_slow_members(&self) {
+        self.agent().know(|knowledge| knowledge.bear_slow_members());
+    }
+
     /// Says whether the other members' work passes through this one. If so, they wait less for it.
     pub fn set_pivotal(&self, is_pivotal: bool) {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);

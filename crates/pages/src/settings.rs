@@ -127,6 +127,10 @@ impl Settings {
         dead_logs.iter().map(LogSpan::bytes).sum::<u64>() >= self.long_recovery_bytes
     }
 
+    pub(crate) fn can_fill_a_narrow_link(&self, dead_logs: &[LogSpan]) -> bool {
+        dead_logs.iter().map(LogSpan::bytes).sum::<u64>() >= self.long_recovery_bytes.div_ceil(8)
+    }
+
     /// For how long so many pages may have a link, and leave most of it to the traffic.
     pub(crate) fn time_to_move(&self, pages: usize) -> Duration {
         Duration::from_secs_f64(pages as f64 / self.handover_pages_per_second as f64)

@@ -364,6 +364,10 @@ impl Knowledge {
         self.probation.links_full_until = self.now + length;
     }
 
+    pub fn bear_slow_members(&mut self) {
+        self.probation.note_recovery(self.now);
+    }
+
     pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {
         // Peers would otherwise hand each other for ever what each of them has just forgotten.
         if self.record.as_ref().is_some_and(|record| record.lacks_timing(epoch, timing)) {

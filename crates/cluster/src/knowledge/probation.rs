@@ -25,12 +25,16 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// Loss comes by chance, and so a lossy link is quick now and then.
 const LULL: Duration = Duration::from_millis(300);
 
-/// How many times worse a link may be while a long recovery fills it. An eviction would begin that again.
+/// A link that a recovery has filled is seen to be quick this long after its end.
+const AFTER_RECOVERY: Duration = Duration::from_millis(1500);
+
+/// How many times worse a link may be until the checkpoint after a long recovery has ended.
 const LEEWAY_OF_FULL_LINKS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Probation {
     pub links_full_until: Instant,
+    recovering_until: Instant,
     spells: BTreeMap<Token, Spell>,
     /// That after the latest eviction for slowness.
     rest: Option<Rest>,
@@ -53,6 +57,10 @@ struct Rest {
 impl Probation {
     pub fn allow_full_links_until(&mut self, end: Instant) {
         self.links_full_until = self.links_full_until.max(end);
+    }
+
+    pub fn note_recovery(&mut self, now: Instant) {
+        self.recovering_until = now + AFTER_RECOVERY;
     }
 
     /// Takes a record that has just been decided. Its history is the only memory that all share.
@@ -87,6 +95,12 @@ impl Probation {
         let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
         let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
         let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
+        let holds_newcomers =
+            |node: &&NodeEvidence| node.report.as_ref().is_some_and(|it| it.opening);
+        let is_recovering = now < self.recovering_until;
+        if is_recovering && members.iter().any(holds_newcomers) {
+            self.note_recovery(now);
+        }
         let leeway = if now < self.links_full_until { LEEWAY_OF_FULL_LINKS } else { 1 };
         let links = Links::among(&members, leeway);
         let ends = settings.slow_limit.map(|limit| links.ends_to_drop(limit)).unwrap_or_default();
@@ -120,7 +134,7 @@ impl Probation {
                 nodes.iter().filter(|it| rest.nodes.contains_key(&it.seat.member.node));
             its_lives.any(|it| !it.contact.closed && !self.spells.contains_key(&it.seat.token))
         };
-        let may_be_the_load = rest.is_some_and(has_recovered);
+        let may_be_the_load = is_recovering || rest.is_some_and(has_recovered);
         for node in nodes {
             let spell = self.spells.get(&node.seat.token);
             let limp = spell.map(|it| Limp { slowness: it.slowness, lasted: it.last - it.first });

@@ -125,9 +125,12 @@ impl Checkpointer {
     }
 
     pub fn note_dead_logs(&self, dead_logs: &[LogSpan]) {
-        if self.context.settings.is_long_recovery(dead_logs) {
-            self.setbacks.lock().long_recovery_began(&self.context);
-        }
+        self.setbacks.lock().recovery_began(&self.context, dead_logs);
+    }
+
+    /// Has `setbacks` protect a recovery or a round for as long as its count moves.
+    pub fn look_at_progress(&self) {
+        self.setbacks.lock().look_at_progress(&self.context);
     }
 
     pub fn receive(&self, generation: Epoch, from: NodeId, message: ToCheckpointer) {

@@ -19,6 +19,7 @@ impl Instance {
         let mut waited_for_a_disk = false;
         while !self.context.membership.is_evicted() {
             self.context.runtime.sleep(STEP).await;
+            self.checkpointer.look_at_progress();
             let hold = self.cache.last_hold();
             let positions = (self.redo.end(), self.redo.durable_position(), hold);
             let stands_still = last.replace(positions) == Some(positions);

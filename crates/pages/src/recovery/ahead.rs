@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_redo::{Chunk, LogSpan, Lsn, Records};
 use conclave_runtime::Bug;
@@ -21,6 +22,9 @@ use crate::recovery::Recovery;
 const CHUNKS_WORTH_READING: u64 = 16;
 /// How often a log is announced and read on, in intervals of following.
 const INTERVALS_PER_LOOK: u32 = 4;
+
+/// A chunk takes a twentieth of this on a link that has room.
+const READ_ON_A_FULL_LINK: Duration = Duration::from_millis(150);
 
 type Key = (Member, Lsn, Lsn);
 
@@ -125,12 +129,19 @@ impl Recovery {
             if bytes >= self.context.settings.read_ahead_bytes || self.locks.is_recovering() {
                 return;
             }
+            let began = self.context.runtime.now();
             let Ok(records) = self.redo.read(chunk).await else { return };
+            let took = self.context.runtime.now() - began;
             self.context.counters.read_ahead_bytes.add(records.buffer().len());
             changes.clear();
             latest_first(&records).for_each(|change| changes.extend_from_slice(change.encoded));
             bytes += changes.len() as u64;
             chunks.lock().insert(self.key_of(chunk), changes[..].into());
+            if took >= READ_ON_A_FULL_LINK {
+                // The heartbeats have queued behind it, and must be seen to be quick again.
+                let patience = self.context.membership.settings().slow_patience;
+                self.context.runtime.sleep(patience * 3 / 2).await;
+            }
         }
     }
 }

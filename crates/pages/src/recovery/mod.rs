@@ -16,6 +16,7 @@ mod inbox;
 mod reconfigure;
 mod scan;
 mod share;
+mod window;
 
 use std::sync::Arc;
 
@@ -25,7 +26,6 @@ use conclave_runtime::Watched;
 use conclave_types::{Epoch, HashMap, Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::context::Context;
 use crate::error::Error;
@@ -37,6 +37,7 @@ use crate::peers::roster::{NodeSet, PARTITION_COUNT, Partition, Roster};
 use crate::recovery::ahead::ReadAhead;
 use crate::recovery::inbox::Inbox;
 use crate::recovery::reconfigure::Reconfiguration;
+use crate::recovery::window::Window;
 use crate::replay::{Lost, LostRedo};
 use crate::standby::{Replica, Standby};
 use crate::witness::MarkMemo;
@@ -44,6 +45,9 @@ use crate::witness::MarkMemo;
 /// How many lost pages a standby rebuilds at a time. Unchecked, it would use all its processors
 /// for that, and the backlog of transactions needs them more.
 const GENTLE_SWEEP_PAGES: usize = 32;
+
+/// So many may be on their way over any link.
+const SWEEP_PAGES_MIN: usize = 128;
 
 /// One pass over the logs, as the members have agreed on it.
 struct Plan<'a> {
@@ -300,18 +304,17 @@ impl Recovery {
         let started = self.context.runtime.now();
         let settings = &self.context.settings;
         let limit = settings.sweep_pages.min(most_at_once).min(settings.frame_count() as usize / 8);
-        let permits = Arc::new(Semaphore::new(limit));
+        let mut window = Window::new(&self.context.runtime, SWEEP_PAGES_MIN.min(limit)..=limit);
         let mut pages = self.locks.backlog();
         pages.sort_unstable();
         let _waiting = self.context.recovery.wait(Awaited::Disks);
         for run in pages.chunk_by(|&a, &b| Partition::of(a) == Partition::of(b)) {
-            for run in run.chunks(limit) {
-                let all = permits.clone().acquire_many_owned(run.len() as u32).await;
-                self.locks.rebuild(run, all.expect("it is never closed"));
+            for run in run.chunks(SWEEP_PAGES_MIN.min(limit)) {
+                self.locks.rebuild(run, window.admit(run.len()).await);
                 self.context.recovery.advance(run.len());
             }
         }
-        drop(permits.acquire_many(limit as u32).await);
+        window.drain().await;
         if !pages.is_empty() {
             let elapsed = self.context.runtime.now() - started;
             tracing::info!(pages = pages.len(), ?elapsed, "rebuilt the lost pages");

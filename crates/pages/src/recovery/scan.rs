@@ -5,9 +5,10 @@ use std::sync::Arc;
 use conclave_cluster::Awaited;
 use conclave_mesh::Channel;
 use conclave_redo::{Chunk, LogSpan, Records};
-use conclave_types::{Epoch, HashMap, NodeId, codec};
+use conclave_types::{BLOCK_SIZE, Epoch, HashMap, NodeId, codec};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::cache::entry::{self, Change};
 use crate::error::Error;
@@ -16,10 +17,13 @@ use crate::peers::message::{Selection, ToRecovery};
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
 use crate::recovery::Recovery;
 use crate::recovery::ahead::latest_first;
+use crate::recovery::window::Window;
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
 const WORKERS_MIN: usize = 4;
 const WORKERS_MAX: usize = 16;
+/// So much may be on its way over any link.
+const WINDOW_BYTES_MIN: usize = 1 << 20;
 
 /// The pages whose changes are wanted, and perhaps a few more.
 struct Filter {
@@ -83,12 +87,23 @@ struct Scan {
     standby: Option<NodeId>,
     filter: Filter,
     sources: Mutex<Vec<Source>>,
+    /// In blocks.
+    window: tokio::sync::Mutex<Window>,
 }
 
 /// Some changes that this member is to look through.
 enum Source {
     OnDisk(Chunk),
     InMemory(Arc<[u8]>),
+}
+
+impl Source {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::OnDisk(chunk) => (chunk.end().0 - chunk.start().0) as usize,
+            Self::InMemory(entries) => entries.len(),
+        }
+    }
 }
 
 /// Entries that have yet to be sent, by partition.
@@ -122,6 +137,7 @@ impl Scan {
         let mut findings = Findings { partitions, bytes: 0, images: HashMap::default() };
         loop {
             let Some(source) = self.sources.lock().pop() else { break };
+            let _in_flight = self.admit(source.bytes()).await;
             match source {
                 Source::InMemory(entries) => {
                     self.sort(entry::changes(&entries), &mut findings).await
@@ -135,8 +151,14 @@ impl Scan {
             self.recovery.context.recovery.advance(1);
             self.recovery.context.runtime.yield_now().await;
         }
+        let _in_flight = self.admit(findings.bytes).await;
         self.deliver(&mut findings).await;
         Ok(())
+    }
+
+    async fn admit(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let bytes = bytes.min(self.recovery.context.settings.scan_chunk_bytes);
+        self.window.lock().await.admit(bytes.div_ceil(BLOCK_SIZE)).await
     }
 
     async fn sort(&self, mut changes: impl Iterator<Item = Change<'_>>, findings: &mut Findings) {
@@ -213,8 +235,18 @@ impl Recovery {
         let images = self.locks.past_images(|page| filter.wants(Partition::of(page), page));
         sources.push(Source::InMemory(images.into()));
         let (recovery, sources) = (self.clone(), Mutex::new(sources));
-        let scan =
-            Arc::new(Scan { recovery, roster: roster.clone(), pass, standby, filter, sources });
+        let least =
+            self.context.settings.scan_chunk_bytes.max(WINDOW_BYTES_MIN).div_ceil(BLOCK_SIZE);
+        let window = Window::new(&self.context.runtime, least..=least * self.scan_workers()).into();
+        let scan = Arc::new(Scan {
+            recovery,
+            roster: roster.clone(),
+            pass,
+            standby,
+            filter,
+            sources,
+            window,
+        });
         let start = |_| self.context.runtime.spawn_owned(scan.clone().work());
         let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
         for worker in workers {

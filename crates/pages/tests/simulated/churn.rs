@@ -227,3 +227,40 @@ fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_seat() {
         assert!(lives.iter().all(|it| !it.is_evicted() && it.standstills().is_empty()));
     });
 }
+
+/// The disks are so slow that the recovery takes over 15 s. In even seeds the dead member is back at once, and in
+/// odd ones a survivor's link has a long queue for as long as it rebuilds pages.
+#[test]
+fn a_recovery_that_gets_on_is_not_begun_again_however_long_it_takes() {
+    const BEGAN: &str = "pages: a long recovery began";
+    const PAGES: u64 = 192;
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut setup = Setup::small(1000);
+        (setup.pages.long_recovery_bytes, setup.pages.sweep_pages) = (1, 1);
+        setup.pages.checkpoint_interval = 100 * SECOND;
+        let rig = Rig::start(&world, Shape::new(4, 4), setup, Workload::new(PAGES, 4, 16, 0)).await;
+        change_all(&rig, 4).await;
+        let slow = DeviceSpeed { latency: SECOND / 4..SECOND * 26 / 100, ..Default::default() };
+        (1..=4).for_each(|disk| rig.cluster.drive(disk).set_speed(slow.clone()));
+        rig.cluster.node(4).kill();
+        world.until(20 * SECOND, || world.probe_count(BEGAN) == 3).await;
+        let (began, lives) = (world.elapsed(), [1, 2, 3].map(|node| rig.life(node)));
+        if world.seed() % 2 == 0 {
+            rig.cluster.node(4).restart();
+        } else {
+            for other in [rig.cluster.nodes(), rig.cluster.disks()].concat() {
+                let quality = LinkQuality { delay: SECOND / 8..SECOND / 7, loss: 0.0 };
+                world.set_link_quality(&rig.cluster.node(3), &other, quality);
+            }
+        }
+        while lives.iter().map(|it| it.layers.statistics().rebuilt_pages).sum::<u64>() < PAGES {
+            assert_eq!(world.probe_count(BEGAN), 3, "it was begun again");
+            world.sleep(SECOND / 10).await;
+        }
+        assert!(world.elapsed() - began > 15 * SECOND, "{:?}", world.elapsed() - began);
+        drop(lives);
+        rig.run_clients();
+        rig.heal_and_verify().await;
+    });
+}
