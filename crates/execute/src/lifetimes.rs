@@ -66,6 +66,8 @@ pub struct Attempt {
     pub(crate) is_catalog_read: bool,
     /// Counts the times that `catalog` was replaced, which makes plans void.
     pub catalog_changes: u32,
+    /// Whose rights decide which schemas `catalog` searches.
+    pub(crate) searcher: crate::executor::Principal,
     pub(crate) unlogged: crate::change::Unlogged,
     /// In `READ COMMITTED`, the committed one that has replaced those of its savepoints.
     pub(crate) renewed_catalog: Option<Arc<Catalog>>,
@@ -141,6 +143,7 @@ impl Attempt {
             catalog,
             is_catalog_read: false,
             catalog_changes: 0,
+            searcher: crate::executor::Principal::Session,
             unlogged: Default::default(),
             renewed_catalog: None,
             isolation: configuration.default_isolation,

@@ -11,7 +11,7 @@ use conclave_value::Context;
 
 use crate::Engine;
 use crate::answers::Answers;
-use crate::executor::{Deferred, HeldCursor};
+use crate::executor::{Deferred, HeldCursor, Principal};
 use crate::large::draft::Draft;
 use crate::lifetimes::{Attempt, Request, Strategy};
 use crate::loader::SchemaPremise;
@@ -176,9 +176,20 @@ impl Work {
                 .map_or(self.initial.clone(), Arc::new);
             self.attempt.configuration = Arc::new(configuration);
         }
-        if self.attempt.catalog.path != self.attempt.configuration.path {
-            self.attempt.catalog =
-                Arc::new(self.attempt.catalog.with_path(self.attempt.configuration.path.clone()));
+        self.follow_rights();
+    }
+
+    #[inline]
+    pub(crate) fn follow_rights(&mut self) {
+        let Attempt { catalog, configuration, searcher, .. } = &self.attempt;
+        let path = match searcher {
+            Principal::Owner(owner) if configuration.path.is_some() => {
+                catalog.path_for(catalog.rights_of_owner(owner.as_deref()), &configuration.path)
+            }
+            _ => configuration.path_in(catalog),
+        };
+        if catalog.path != path {
+            self.attempt.catalog = Arc::new(catalog.with_path(path));
             self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
         }
     }

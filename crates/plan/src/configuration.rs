@@ -359,6 +359,13 @@ impl Configuration {
         Self { path: self.parse_path(self.search_path()), ..self }
     }
 
+    /// `path`, as its role searches it.
+    #[inline]
+    pub fn path_in(&self, catalog: &Catalog) -> SearchPath {
+        self.path.as_ref()?;
+        catalog.path_for(catalog.rights_of(self.role.as_ref()), &self.path)
+    }
+
     /// The schema that `$user` stands for.
     pub fn user_schema(&self) -> Option<&str> {
         match &self.user_schema {

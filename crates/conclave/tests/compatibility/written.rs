@@ -96,6 +96,11 @@ fn search_paths() {
 }
 
 #[test]
+fn closed_schemas() {
+    compare(include_str!("cases/closed_schemas.sql"));
+}
+
+#[test]
 fn trigger_moments() {
     compare(include_str!("cases/trigger_moments.sql"));
 }

@@ -538,14 +538,14 @@ impl Changer<'_, '_> {
         new: Option<Vec<Value>>,
     ) -> Flow<()> {
         let owner = Principal::Owner(referrer.child.grants.owner().map(Arc::from));
-        let outer = std::mem::replace(&mut self.executor.authority.principal, owner);
+        let outer = self.executor.act_for(owner);
         self.executor.trigger_depth += 1;
         let outcome = match self.authorize_action(&referrer.child, action, new.is_some()) {
             Ok(()) => self.follow_parent(referrer, action, old, new).await,
             refusal => refusal,
         };
         self.executor.trigger_depth -= 1;
-        self.executor.authority.principal = outer;
+        self.executor.act_for(outer);
         outcome
     }
 

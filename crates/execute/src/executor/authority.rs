@@ -22,7 +22,7 @@ pub struct Authority {
 }
 
 /// On whose behalf code runs.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub enum Principal {
     #[default]
     Nobody,
@@ -46,8 +46,19 @@ impl Work {
 impl Executor<'_> {
     /// Gives what follows the rights of the session's role. The catalog must have been read.
     pub fn act_for_session(&mut self) -> Flow<()> {
-        self.authority = Authority { principal: Principal::Session, present: None };
+        self.authority.present = None;
+        self.act_for(Principal::Session);
         Ok(self.rights().require_existence(self.work.attempt.configuration.role.as_ref())?)
+    }
+
+    /// Returns for whom it has acted so far.
+    #[inline]
+    pub(crate) fn act_for(&mut self, principal: Principal) -> Principal {
+        if self.work.attempt.searcher != principal {
+            self.work.attempt.searcher = principal.clone();
+            self.work.follow_rights();
+        }
+        std::mem::replace(&mut self.authority.principal, principal)
     }
 
     /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`.

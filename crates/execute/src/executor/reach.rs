@@ -149,7 +149,7 @@ impl Reach<'_, '_> {
     ) -> bool {
         let administrator = &self.executor.engine.settings().administrator;
         let mut reached = Vec::from_iter(routines.iter().map(|&id| (id, None::<Arc<Catalog>>)));
-        let mut next = 0;
+        let (mut next, mut definers, mut with_paths) = (0, Vec::new(), Vec::new());
         while let Some((id, view)) = reached.get(next).cloned() {
             next += 1;
             let catalog = view.as_deref().unwrap_or(start);
@@ -158,6 +158,11 @@ impl Reach<'_, '_> {
             let catalog = view.as_deref().unwrap_or(start);
             if program.depends_on_user(catalog, administrator) || is_sought(&program, catalog) {
                 return true;
+            }
+            match &*program.source.routine {
+                it if it.security_definer => definers.extend(program.source.owner.clone()),
+                it if it.search_path.is_some() => with_paths.push(program.to_arc()),
+                _ => {}
             }
             for &callee in &program.callees {
                 let is_same = |(id, view): &(_, Option<Arc<Catalog>>)| {
@@ -168,7 +173,11 @@ impl Reach<'_, '_> {
                 }
             }
         }
-        false
+        // A caller that passes over a schema of a routine's own path may find other names.
+        with_paths.iter().any(|program| {
+            let owners = definers.iter().map(|it| start.rights_of_owner(Some(it)));
+            owners.chain([self.executor.rights()]).any(|it| !program.is_for_rights(start, it))
+        })
     }
 
     /// Whether a loop, or a stable routine of its query, may yet read the table as of its start.

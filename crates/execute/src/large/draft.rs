@@ -545,6 +545,7 @@ impl Executor<'_> {
         self.work.context.is_called_with_name = new.is_called_with_name;
         // Its own sequences never go back, or they would give values twice.
         let own = std::mem::take(&mut self.work.attempt.drawn.own);
+        self.act_for(new.authority.principal.clone());
         (self.authority, self.work.attempt.drawn) = (new.authority, new.drawn);
         self.work.attempt.drawn.own = own;
         old

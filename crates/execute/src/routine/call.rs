@@ -142,7 +142,7 @@ impl Outside {
         let is_ascii = collation.is_ascii(&executor.work.context);
         let outside = Self {
             path: CallersPath::replace(executor, &program.source)?,
-            principal: own.map(|own| replace(&mut executor.authority.principal, own)),
+            principal: own.map(|own| executor.act_for(own)),
             open_statements: executor.open_statements,
             as_of: replace(&mut executor.as_of, as_of.filter(|_| !routine.volatile)),
             runs_alone: executor.runs_alone,
@@ -169,7 +169,7 @@ impl Outside {
         (executor.open_statements, executor.as_of, executor.runs_alone) =
             (self.open_statements, self.as_of, self.runs_alone);
         if let Some(principal) = self.principal {
-            executor.authority.principal = principal;
+            executor.act_for(principal);
         }
     }
 }
@@ -189,7 +189,9 @@ async fn enter(
     let outside = Outside::enter(executor, callee, program, (caller.as_of, caller.reads_tables))?;
     let mut result = Ok(());
     // One that has paused goes on in the same program, whatever has changed meanwhile.
-    if outside.path.is_some() && !activation.pauses && !program.is_for(executor.catalog()) {
+    let may_differ =
+        outside.path.is_some() || (routine.security_definer && executor.catalog().path.is_some());
+    if may_differ && !activation.pauses && !program.is_for(executor.catalog()) {
         result = compiled_for_path(executor, &program.source)
             .map(|it| activation.own_program = Some(it));
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 
 use super::versions::{Topic, Topics};
-use super::{Absence, Catalog, Contents, Named, SearchPath};
+use super::{Absence, Catalog, Contents, Named, SearchPath, schemas_of};
 
 /// The lookups that something was made from, with their answers.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Basis {
     /// Absent if it has a search path of its own, to which only `temporary_schema` is added.
     path: Option<SearchPath>,
     temporary_schema: Option<String>,
+    /// It searches the path with its owner's rights, whatever those of its user are.
+    has_own_rights: bool,
     /// One more than the newest committed version in which it is known to hold.
     holds_before: AtomicU64,
 }
@@ -39,7 +41,10 @@ impl Basis {
             catalog.note_topics(self.topics.iter());
         }
         let has_path = match &self.path {
-            Some(path) => *path == catalog.path,
+            Some(path) => {
+                *path == catalog.path
+                    || (self.has_own_rights && schemas_of(path).eq(schemas_of(&catalog.path)))
+            }
             None => self.temporary_schema.as_deref() == catalog.temporary_schema(),
         };
         has_path && (self.is_known_in(catalog) || self.compare(catalog))
@@ -80,6 +85,10 @@ impl Basis {
 
     pub(crate) fn for_any_path(self) -> Self {
         Self { path: None, ..self }
+    }
+
+    pub(crate) fn for_any_rights(self) -> Self {
+        Self { has_own_rights: true, ..self }
     }
 
     /// The names that were looked up.

@@ -40,6 +40,7 @@ pub use objects::*;
 use parking_lot::Mutex;
 pub use publication::{Publication, Publishing, require_feed_at};
 pub use retention::{Retention, age_of_value};
+pub(crate) use rights::schemas_of;
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{VERSION_KEY, decode_version, object_key, read_hold, read_version, write_change};

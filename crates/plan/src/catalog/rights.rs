@@ -6,7 +6,9 @@ use conclave_syntax::ast::Privilege;
 use conclave_value::{Result, SqlError};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Grants, Object, Oid, PUBLIC, Role, Table, schema_name};
+use super::{
+    Catalog, Grants, Object, Oid, PUBLIC, Role, SearchPath, Table, is_temporary, schema_name,
+};
 use crate::stop::{error, fail};
 
 /// Names a role, and no later one of the same name.
@@ -15,6 +17,20 @@ pub struct RoleId {
     pub name: Arc<str>,
     /// Absent only if the administrator, who may be any role, chose it while logging in.
     pub oid: Option<Oid>,
+}
+
+/// Precedes the name of a schema that a search passes over. No schema's name is long enough to begin with it.
+const CLOSED: &str = "a schema that those who search this path have no right to use is: ";
+const _: () = assert!(CLOSED.len() > conclave_syntax::NAME_LENGTH_MAX);
+
+fn reopened(schema: &str) -> &str {
+    schema.strip_prefix(CLOSED).unwrap_or(schema)
+}
+
+/// All that the path names, whoever may use them.
+pub(crate) fn schemas_of(path: &SearchPath) -> impl Iterator<Item = &str> {
+    let listed = path.iter().flat_map(|it| it.iter()).map(|it| reopened(it));
+    listed.chain(path.is_none().then_some(PUBLIC))
 }
 
 /// What a statement must have been granted.
@@ -45,6 +61,23 @@ impl Catalog {
     /// An owner cannot be dropped, so its name is enough. Without one, the administrator owns.
     pub fn rights_of_owner(&self, owner: Option<&str>) -> Rights<'_> {
         owner.map_or(Rights::All, |name| self.role(name).map_or(Rights::None, |it| Rights::of(it)))
+    }
+
+    /// The path as those with these rights search it. A schema that they may not use keeps its place under
+    /// a name that none has, so that a routine with its owner's rights finds it again.
+    pub fn path_for(&self, rights: Rights, path: &SearchPath) -> SearchPath {
+        let is_closed = |name: &str| {
+            rights.are_limited()
+                && name != PUBLIC
+                && !is_temporary(name)
+                && (self.schema_of_user(name))
+                    .is_some_and(|schema| !rights.allow(&schema.grants, Privilege::Usage))
+        };
+        if path.as_ref()?.iter().all(|it| it.starts_with(CLOSED) == is_closed(reopened(it))) {
+            return path.clone();
+        }
+        let entry = |name| [if is_closed(name) { CLOSED } else { "" }, name].concat();
+        Some(schemas_of(path).map(entry).collect())
     }
 
     /// What it takes to name the object with this key.

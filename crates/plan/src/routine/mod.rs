@@ -25,7 +25,8 @@ pub use self::cursors::{CursorAction, Destination};
 pub use self::readings::Readings;
 pub use self::variables::Variables;
 use crate::catalog::{
-    Basis, Catalog, Grants, Routine, RoutineId, SearchPath, Table, parse_search_path,
+    Basis, Catalog, Grants, Rights, Routine, RoutineId, SearchPath, Table, parse_search_path,
+    schemas_of,
 };
 use crate::plan::{Expression, Operation, Plan, Slot, Uses};
 use crate::protocol::Field;
@@ -279,7 +280,11 @@ impl Routine {
     /// The catalog, with the search path by which this finds names.
     fn own_view(&self, catalog: &Catalog) -> Catalog {
         let own = |text| parse_search_path(text, catalog.temporary_schema(), None);
-        catalog.with_path(self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own))
+        let path = self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own);
+        catalog.with_path(match self.security_definer && path.is_some() {
+            true => catalog.path_for(catalog.rights_of_owner(self.grants.owner()), &path),
+            false => path,
+        })
     }
 }
 
@@ -312,7 +317,9 @@ impl Program {
     /// The catalog by which its callees find names, if that is not its caller's.
     pub fn view_for_callees(&self, catalog: &Catalog) -> Option<Catalog> {
         let routine = &self.source.routine;
-        let has_own = routine.search_path.is_some() && !self.callees.is_empty();
+        let may_open_schemas = routine.security_definer && self.path != catalog.path;
+        let has_own =
+            (routine.search_path.is_some() || may_open_schemas) && !self.callees.is_empty();
         has_own.then(|| routine.own_view(catalog)).filter(|own| own.path != catalog.path)
     }
 
@@ -349,6 +356,11 @@ impl Program {
         self.path == catalog.path && self.basis.holds_in(catalog)
     }
 
+    /// Whether a call with these rights searches the schemas that it was compiled for.
+    pub fn is_for_rights(&self, catalog: &Catalog, rights: Rights) -> bool {
+        catalog.path_for(rights, &self.path) == self.path
+    }
+
     /// Whether `$user` may have a call find other names than were found when it was compiled.
     pub fn depends_on_user(&self, catalog: &Catalog, administrator: &str) -> bool {
         let Source { routine, owner, .. } = &*self.source;
@@ -368,6 +380,9 @@ impl Program {
         let program = Self::by_path_of(&source.routine.own_view(catalog), source);
         Arc::new(match source.routine.search_path {
             Some(_) => Self { basis: program.basis.for_any_path(), ..program },
+            None if source.routine.security_definer => {
+                Self { basis: program.basis.for_any_rights(), ..program }
+            }
             None => program,
         })
     }
@@ -381,6 +396,10 @@ impl Program {
         let (program, basis) = catalog.derive(|it| {
             // A trigger's program rests on its function too.
             it.overloads(&source.routine.name);
+            // Its path rests on what its owner may use.
+            if source.routine.security_definer && source.owner.is_some() && it.path.is_some() {
+                schemas_of(&it.path).for_each(|schema| _ = it.schema_of_user(schema));
+            }
             compile::compile(it, source.clone(), findings).0
         });
         Self { basis, ..program }

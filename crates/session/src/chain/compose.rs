@@ -130,6 +130,8 @@ pub(super) struct Ground {
     of: Arc<Configuration>,
     /// With what `$user` means in its path.
     followed: Arc<Configuration>,
+    /// As its role searches it.
+    path: conclave_plan::catalog::SearchPath,
     /// Its [`Borrowed`] part, encoded.
     settings: Vec<u8>,
 }
@@ -138,7 +140,8 @@ impl Ground {
     fn new(of: &Arc<Configuration>, catalog: &Catalog) -> Self {
         let followed = of.following(catalog).map_or_else(|| of.clone(), Arc::new);
         let settings = codec::encode(&Borrowed::of(&followed));
-        Self { version: catalog.version, of: of.clone(), followed, settings }
+        let path = followed.path_in(catalog);
+        Self { version: catalog.version, of: of.clone(), followed, path, settings }
     }
 }
 
@@ -240,10 +243,10 @@ impl Session {
         kept.take_if(|it| {
             it.version != catalog.version || !Arc::ptr_eq(&it.of, &self.configuration)
         });
-        let Ground { followed, .. } =
+        let Ground { followed, path, .. } =
             kept.get_or_insert_with(|| Ground::new(&self.configuration, &catalog));
-        if catalog.path != followed.path {
-            catalog = Arc::new(catalog.with_path(followed.path.clone()));
+        if catalog.path != *path {
+            catalog = Arc::new(catalog.with_path(path.clone()));
         }
         let context = followed.context_at(timestamp_of(engine.runtime().wall_clock()));
         let level = engine.database().membership().look_at_view(|view| view.level);

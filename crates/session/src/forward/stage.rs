@@ -264,7 +264,8 @@ impl Ground {
         let settings: Borrowed = codec::decode(settings).expect("members encode them");
         let engine = engine.clone().for_role(settings.payer());
         let configuration = Arc::new(settings.into_configuration());
-        let catalog = Arc::new(engine.latest_catalog().with_path(configuration.path.clone()));
+        let latest = engine.latest_catalog();
+        let catalog = Arc::new(latest.with_path(configuration.path_in(&latest)));
         Self {
             engine,
             context: configuration.context_at(0),

@@ -134,8 +134,7 @@ fn a_slow_reader_holds_up_nobody_on_a_table_that_it_may_not_write() {
 }
 
 #[test]
-#[should_panic(expected = "the path has a schema that the role may not use")]
-fn known_issue_a_search_path_passes_over_a_schema_without_usage() {
+fn a_search_path_passes_over_a_schema_without_usage() {
     simulate(0..1, async |world| {
         let (_cluster, mut client, _) = crate::pair(&world).await;
         client.run("CREATE ROLE bank; CREATE SCHEMA private").await;
