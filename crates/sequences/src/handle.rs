@@ -11,7 +11,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Database, TreeId};
 use conclave_types::{HashMap, Member};
 use parking_lot::RwLock;
-use tokio::sync::{OwnedMutexGuard, oneshot};
+use tokio::sync::oneshot;
 
 use crate::master::{Master, Stage};
 use crate::protocol::{Action, Answer, Message, Request, Setting};
@@ -37,10 +37,8 @@ pub(crate) struct Local {
 struct Entry {
     mastership: Mastership,
     unanswered: BTreeMap<u64, Unanswered>,
-    /// Values of this term, if the sequence has a cache. They follow all that this instance has given.
-    cache: Option<Block>,
-    /// Held to fetch the next. Blocks that were fetched side by side would be given out of order.
-    refill: Arc<tokio::sync::Mutex<()>>,
+    /// Only a planted bug keeps any values.
+    stock: Option<Block>,
     /// The master remembers only an instance's last setting, so it makes one at a time.
     setter: Arc<tokio::sync::Mutex<()>>,
 }
@@ -49,7 +47,7 @@ struct Unanswered {
     request: Request,
     /// It has been sent to a master that did not answer, and may have carried it out.
     is_in_doubt: bool,
-    answer: oneshot::Sender<Result<(Answer, Term)>>,
+    answer: oneshot::Sender<Result<Answer>>,
 }
 
 /// Lets a transaction draw from a sequence and then set it, with no draw of others in between. It begins
@@ -97,11 +95,8 @@ impl Sequences {
 
     /// Draws one value, if that needs no waiting.
     pub fn try_draw(&self, definition: &Definition) -> Option<Block> {
-        if definition.cache > 1 {
-            return self.0.take_cached(definition, 1);
-        }
         match self.0.try_answer(&Request::new(definition, None, Action::Draw { count: 1 }))? {
-            Ok((Answer::Drawn(block), _)) => Some(block),
+            Ok(Answer::Drawn(block)) => Some(block),
             _ => None,
         }
     }
@@ -113,70 +108,26 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
-        let keeps_stock = self.0.database.runtime().planted(Bug::DrawsAreAlwaysCached);
-        let definition =
-            if keeps_stock { &Definition { cache: 8, ..*definition } } else { definition };
-        let may_be_cached = definition.cache > 1 && pause.is_none();
-        let cached = || may_be_cached.then(|| self.0.take_cached(definition, count)).flatten();
-        if let Some(block) = cached() {
-            return Ok(block);
+        if pause.is_none() && self.0.database.runtime().planted(Bug::DrawsAreAlwaysCached) {
+            return self.draw_from_stock(definition, count).await;
         }
-        let _turn = self.turn_to_refill(definition, pause).await?;
-        match cached() {
-            Some(block) => Ok(block),
-            None => self.fetch(definition, count, pause).await,
-        }
-    }
-
-    /// The first of the values that this instance has cached.
-    pub fn next_cached(&self, tree: TreeId) -> Option<i64> {
-        let mut block = self.0.entries.read().get(&tree)?.cache?;
-        block.take_one()
-    }
-
-    /// Skips the values that this instance has cached.
-    pub fn empty_cache(&self, tree: TreeId) {
-        self.0.entries.write().entry(tree).and_modify(|entry| entry.cache = None);
-    }
-
-    /// The same, unless they are the last that anybody has drawn.
-    pub async fn empty_overtaken_cache(
-        &self,
-        definition: &Definition,
-        pause: Option<&Pause>,
-    ) -> Result<()> {
-        let first = self.0.entries.read().get(&definition.tree).and_then(|it| it.cache);
-        let Some(first) = first else { return Ok(()) };
-        let request = Request::new(definition, pause, Action::GiveBack(Block { left: 0, ..first }));
-        if let (Answer::Refused, _) = self.0.ask(request).await? {
-            self.empty_cache(definition.tree);
-        }
-        Ok(())
-    }
-
-    /// As [`Self::draw`], but beyond all that any instance has cached.
-    pub async fn draw_at_master(
-        &self,
-        definition: &Definition,
-        count: u64,
-        pause: Option<&Pause>,
-    ) -> Result<Block> {
-        let _turn = self.turn_to_refill(definition, pause).await?;
         self.fetch(definition, count, pause).await
     }
 
-    /// A draw with a pause caches nothing, and must not wait for those whom it pauses.
-    async fn turn_to_refill(
-        &self,
-        definition: &Definition,
-        pause: Option<&Pause>,
-    ) -> Result<Option<OwnedMutexGuard<()>>> {
-        if definition.cache <= 1 || pause.is_some() {
-            return Ok(None);
-        }
-        let refill = self.0.entries.write().entry(definition.tree).or_default().refill.clone();
-        let turn = async { Ok::<_, conclave_transaction::Error>(refill.lock_owned().await) };
-        Ok(Some(self.0.database.unless_blocked(turn).await?))
+    async fn draw_from_stock(&self, definition: &Definition, count: u64) -> Result<Block> {
+        let swap = |new| {
+            std::mem::replace(
+                &mut self.0.entries.write().entry(definition.tree).or_default().stock,
+                new,
+            )
+        };
+        let mut block = match swap(None).filter(|block| block.left > 0) {
+            Some(block) => block,
+            None => self.fetch(&Definition { cache: 8, ..*definition }, count.max(8), None).await?,
+        };
+        let taken = block.take(count);
+        swap(Some(block));
+        Ok(taken)
     }
 
     async fn fetch(
@@ -185,19 +136,15 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
-        let is_cached = definition.cache > 1 && pause.is_none();
-        let total = if is_cached { count.max(definition.cache.unsigned_abs()) } else { count };
-        let answer =
-            self.0.ask(Request::new(definition, pause, Action::Draw { count: total })).await?;
-        let (Answer::Drawn(mut block), term) = answer else { unreachable!("a draw gets a block") };
-        let taken = block.take(count);
-        if definition.cache > 1
-            && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
-            && entry.mastership.term == term
-        {
-            entry.cache = Some(block).filter(|block| block.left > 0);
+        match self.0.ask(Request::new(definition, pause, Action::Draw { count })).await? {
+            Answer::Drawn(block) => Ok(block),
+            _ => unreachable!("a draw gets a block"),
         }
-        Ok(taken)
+    }
+
+    /// An instance of an earlier release empties its cache when this changes.
+    pub fn term(&self, tree: TreeId) -> Term {
+        self.0.masters.of(tree).term
     }
 
     /// Where the sequence stands, and its version, which this look ends.
@@ -210,7 +157,7 @@ impl Sequences {
             return Ok((Place::in_copy(&self.0.database, definition).await?, Version::default()));
         }
         match self.0.ask(Request::new(definition, pause, Action::Look)).await? {
-            (Answer::Seen(place, version), _) => Ok((place, version)),
+            Answer::Seen(place, version) => Ok((place, version)),
             _ => unreachable!("a look gets a place"),
         }
     }
@@ -223,15 +170,8 @@ impl Sequences {
         block: Block,
         pause: Option<&Pause>,
     ) -> Result<Option<Version>> {
-        if definition.cache > 1
-            && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
-            && let Some(cached) = &mut entry.cache
-        {
-            let follows = (cached.last_taken(), cached.version) == (block.last, block.version);
-            return Ok(follows.then(|| cached.left += block.left).map(|()| block.version));
-        }
         match self.0.ask(Request::new(definition, pause, Action::GiveBack(block))).await? {
-            (Answer::Done(version), _) => Ok(Some(version)),
+            Answer::Done(version) => Ok(Some(version)),
             _ => Ok(None),
         }
     }
@@ -242,23 +182,13 @@ impl Sequences {
         &self,
         definition: &Definition,
         place: Place,
-        mut unless_given: Option<i128>,
+        unless_given: Option<i128>,
         pause: Option<&Pause>,
     ) -> Result<bool> {
-        let (cache, setter) = {
-            let mut entries = self.0.entries.write();
-            let entry = entries.entry(definition.tree).or_default();
-            (entry.cache.take(), entry.setter.clone())
-        };
-        // This instance's cached values will now never be given.
-        if let Some(block) = cache
-            && unless_given == Some(Place::after(block.last_taken()).next(definition))
-        {
-            unless_given = Some(Place::after(block.last).next(definition));
-        }
+        let setter = self.0.entries.write().entry(definition.tree).or_default().setter.clone();
         let _alone = setter.lock().await;
         let setting = Setting { place, unless_given, number: self.0.database.runtime().random() };
-        let (answer, _) = self.0.ask(Request::new(definition, pause, Action::Set(setting))).await?;
+        let answer = self.0.ask(Request::new(definition, pause, Action::Set(setting))).await?;
         Ok(matches!(answer, Answer::Done(_)))
     }
 
@@ -284,29 +214,19 @@ impl Local {
         self.last_number.fetch_add(1, Ordering::Relaxed)
     }
 
-    fn take_cached(&self, definition: &Definition, count: u64) -> Option<Block> {
-        let mut entries = self.entries.write();
-        let cache = &mut entries.get_mut(&definition.tree)?.cache;
-        // They may have been drawn within wider limits, which were never committed.
-        cache.take_if(|block| definition.admit(block.last.into()).is_none());
-        let taken = cache.as_mut()?.take(count);
-        cache.take_if(|block| block.left == 0);
-        Some(taken)
-    }
-
     fn change_served<T>(&self, change: impl FnOnce(&mut HashMap<TreeId, Arc<Master>>) -> T) {
         let mut served = HashMap::clone(&self.served.load());
         change(&mut served);
         self.served.store(Arc::new(served));
     }
 
-    fn try_answer(&self, request: &Request) -> Option<Result<(Answer, Term)>> {
+    fn try_answer(&self, request: &Request) -> Option<Result<Answer>> {
         let served = self.served.load();
         let master = served.get(&request.definition.tree)?;
-        Some(master.try_answer(self.database.me(), request)?.map(|answer| (answer, master.term)))
+        master.try_answer(self.database.me(), request)
     }
 
-    async fn ask(&self, request: Request) -> Result<(Answer, Term)> {
+    async fn ask(&self, request: Request) -> Result<Answer> {
         if let Some(answer) = self.try_answer(&request) {
             return answer;
         }
@@ -356,13 +276,12 @@ impl Service for Local {
             self.change_served(|served| served.remove(&tree));
         }
         entry.mastership = new;
-        entry.cache = None;
+        entry.stock = None;
         for (&number, unanswered) in &mut entry.unanswered {
             unanswered.is_in_doubt = matches!(unanswered.request.action, Action::Set(_));
             self.send(new, number, unanswered.request);
         }
-        let is_unused = entry.unanswered.is_empty()
-            && [&entry.setter, &entry.refill].into_iter().all(|it| Arc::strong_count(it) == 1);
+        let is_unused = entry.unanswered.is_empty() && Arc::strong_count(&entry.setter) == 1;
         if new.master.is_none() && is_unused {
             entries.remove(&tree);
         }
@@ -373,7 +292,7 @@ impl Service for Local {
         self.change_served(|served| served.insert(tree, Master::start(self, tree, term)));
     }
 
-    fn receive(&self, from: Member, tree: TreeId, term: Term, message: Message) {
+    fn receive(&self, from: Member, tree: TreeId, _: Term, message: Message) {
         match message {
             Message::Request(number, request) => {
                 let _entries = self.entries.read();
@@ -393,7 +312,7 @@ impl Service for Local {
                     if is_in_doubt && error != Error::Dropped { Error::Unknown } else { error }
                 };
                 // The asker may have given up.
-                _ = asker.send(answer.map(|it| (it, term)).map_err(blame));
+                _ = asker.send(answer.map_err(blame));
             }
         }
     }

@@ -16,12 +16,12 @@
 //!
 //! 1. **No value is given twice,** unless the sequence cycles or is set back. The master gives none beyond
 //!    the *ceiling*, which is durable, and a new master begins there. Every commit checks the term.
-//! 2. **A draw that begins after another has been shown gets a later value,** unless the sequence has a
-//!    cache. Each draw is answered by the master after it began. Since that master may have been evicted,
+//! 2. **A draw that begins after another has been shown gets a later value.** No instance keeps
+//!    values: each draw is answered by the master after it began. Since that master may have been evicted,
 //!    the caller must commit, or prove its own membership afresh, before it shows the value.
 //! 3. **A value goes back only if nobody could tell:** nobody has drawn since, nor looked, nor set it.
 //! 4. **A setting takes effect once, and no cached value outlives its answer.** Its commit names it, so a
-//!    new master knows whether it was made. If any instance has a cache, the answer comes in the next term.
+//!    new master knows whether it was made. If an earlier release has cached values, the answer comes in the next term.
 
 #![recursion_limit = "256"] // A commit's future nests those of all the layers below.
 

@@ -16,7 +16,7 @@ pub struct Definition {
     pub minimum: i64,
     pub maximum: i64,
     pub cycle: bool,
-    /// An instance takes at least so many values at once.
+    /// Above 1 only from an instance of an earlier release, which keeps values for later draws.
     pub cache: i64,
 }
 

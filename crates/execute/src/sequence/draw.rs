@@ -119,11 +119,7 @@ impl Drawing<'_, '_> {
             || self.executor.work.tape.draws.has_more(Source::Setting(sequence.id))
     }
 
-    pub(super) async fn draw_shared(
-        &mut self,
-        sequence: &Arc<Sequence>,
-        must_be_latest: bool,
-    ) -> Flow<i64> {
+    pub(super) async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.note_use_of(sequence);
         self.executor.locking().before_draw().await?;
         self.executor.work.attempt.effects.order.has_drawn = true;
@@ -150,31 +146,14 @@ impl Drawing<'_, '_> {
                 Box::pin(self.require_current(sequence)).await?;
             }
         }
-        let value = self.take_value(sequence, must_be_latest).await?;
+        let value = self.take_value(sequence).await?;
         // The sequence must not have been replaced, nor this instance evicted, by the time of the draw.
         self.executor.work.transaction.rely_on_reads();
         Ok(value)
     }
 
-    /// It has no cache unless what this instance has cached follows the session's last value, which a hub cannot tell.
-    fn definition_for_draw(&self, sequence: &Sequence) -> conclave_sequences::Definition {
-        let mut definition = definition_of(sequence);
-        let follows = |drawn: &super::Drawn| {
-            let next = self.executor.engine.sequences().next_cached(sequence.tree);
-            let values = next.zip(drawn.value_of(sequence.id));
-            values.is_none_or(|(next, last)| next.cmp(&last) == definition.increment.cmp(&0))
-        };
-        if definition.cache > 1
-            && !(self.executor.identity().is_ok_and(|it| follows(&it.drawn))
-                && follows(&self.executor.work.attempt.drawn))
-        {
-            definition.cache = 1;
-        }
-        definition
-    }
-
-    async fn take_value(&mut self, sequence: &Arc<Sequence>, must_be_latest: bool) -> Flow<i64> {
-        let definition = self.definition_for_draw(sequence);
+    async fn take_value(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+        let definition = definition_of(sequence);
         let (source, tape) = (Source::Sequence(sequence.tree), &mut self.executor.work.tape);
         let rows_ahead = tape.supplies.rows_ahead;
         let supply = tape.supplies.of(sequence);
@@ -185,13 +164,9 @@ impl Drawing<'_, '_> {
         if supply.block.left == 0 {
             let sequences = self.executor.engine.sequences();
             let pause = supply.pause.as_deref();
-            let is_simple = count == 1 && pause.is_none() && !must_be_latest;
+            let is_simple = count == 1 && pause.is_none();
             let block = match is_simple.then(|| sequences.try_draw(&definition)).flatten() {
                 Some(block) => Ok(block),
-                None if must_be_latest => {
-                    sequences.empty_cache(sequence.tree);
-                    Box::pin(sequences.draw_at_master(&definition, count, pause)).await
-                }
                 None => Box::pin(sequences.draw(&definition, count, pause)).await,
             };
             let block = block.map_err(|error| stop_for(sequence, error))?;

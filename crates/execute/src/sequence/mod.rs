@@ -95,9 +95,10 @@ impl Drawn {
     }
 }
 
+/// `CACHE` is not heeded, since values that an instance kept would be given out of order.
 fn definition_of(sequence: &Sequence) -> Definition {
-    let Sequence { tree, first, increment, minimum, maximum, cycle, cache, .. } = *sequence;
-    Definition { tree, first, increment, minimum, maximum, cycle, cache }
+    let Sequence { tree, first, increment, minimum, maximum, cycle, .. } = *sequence;
+    Definition { tree, first, increment, minimum, maximum, cycle, cache: 1 }
 }
 
 fn stop_for(sequence: &Sequence, error: SequenceError) -> Stop {
@@ -164,7 +165,7 @@ impl Drawing<'_, '_> {
             None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
             None => {
                 self.executor.work.attempt.effects.sightings.forget(sequence.id);
-                self.draw_shared(&sequence, false).await?
+                self.draw_shared(&sequence).await?
             }
         };
         self.executor.work.attempt.drawn.note(sequence.id, value);

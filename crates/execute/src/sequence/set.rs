@@ -108,29 +108,10 @@ impl Drawing<'_, '_> {
         });
     }
 
-    /// In PostgreSQL each session has its own cache, so its first value is beyond all others. A migration
-    /// may count on that.
-    fn may_take_draw_for_place(&self, sequence: &Sequence) -> bool {
-        let work = &*self.executor.work;
-        let is_new_session =
-            || self.executor.identity().is_ok_and(|it| it.drawn.value_of(sequence.id).is_none());
-        work.attempt.drawn.value_of(sequence.id).is_none()
-            && (self.executor.catalog().is_private || work.tape.has_holds() || is_new_session())
-    }
-
     pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.lock_what_was_altered(sequence).await?;
         let track = self.track_of(Source::Sequence(sequence.tree));
-        let must_be_latest = sequence.cache > 1 && self.may_take_draw_for_place(sequence);
-        if must_be_latest && !self.must_repeat(sequence) {
-            // An earlier run's values are as good as new only if the cache that follows them is.
-            let (sequences, definition) =
-                (self.executor.engine.sequences(), definition_of(sequence));
-            let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
-            let emptied = sequences.empty_overtaken_cache(&definition, pause).await;
-            emptied.map_err(|error| stop_for(sequence, error))?;
-        }
-        let value = self.draw_shared(sequence, must_be_latest).await?;
+        let value = self.draw_shared(sequence).await?;
         self.note_sighting(sequence.id, Place::after(value), track);
         Ok(value)
     }

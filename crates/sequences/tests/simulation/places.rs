@@ -60,15 +60,20 @@ fn a_sequence_ends_or_cycles_at_its_limit() {
     });
 }
 
+/// As in earlier releases, each instance keeps a block until it learns of a new term.
 async fn set_beside_caches(world: World) {
     let (cluster, definition) = start(&world).await;
     let (definition, all) = (Definition { cache: 50, ..definition }, all_of(&cluster).await);
+    let mut caches = Vec::new();
     for sequences in &all {
-        next(sequences, &definition).await;
+        let block = sequences.draw(&definition, 50, None).await.unwrap();
+        caches.push((block, sequences.term(definition.tree)));
     }
     assert_eq!(all[1].set(&definition, Place::after(1000), None, None).await, Ok(true));
-    for sequences in all.iter().rev() {
-        assert!(next(sequences, &definition).await > 1000, "a cache has outlived it");
+    for (sequences, (block, term)) in all.iter().zip(caches).rev() {
+        let is_kept = term == sequences.term(definition.tree);
+        let value = if is_kept { block.last } else { next(sequences, &definition).await };
+        assert!(value > 1000, "a cache has outlived it");
     }
 }
 

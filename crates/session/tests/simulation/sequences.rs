@@ -535,7 +535,6 @@ fn a_sessions_cached_values_rise_wherever_it_runs() {
 }
 
 #[test]
-#[should_panic(expected = "they go back")]
-fn known_issue_an_instances_cached_values_rise_wherever_its_sessions_run() {
+fn an_instances_cached_values_rise_wherever_its_sessions_run() {
     simulate(0..2, |world| draw_on_the_hub_and_at_home(world, false));
 }
