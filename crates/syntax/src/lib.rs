@@ -45,6 +45,14 @@ pub fn parameter_count(text: &str) -> usize {
     parameters.filter_map(|token| token.text.parse::<u16>().ok()).max().unwrap_or(0).into()
 }
 
+/// The words and symbols of a text with a space between each two, without its comments and strings.
+pub fn words_of(text: &str) -> String {
+    let tokens = lexer::tokenize(text, Pace::Free).unwrap_or_default();
+    let words =
+        tokens.iter().map(|it| if it.kind == lexer::Kind::String { "''" } else { &it.text });
+    Vec::from_iter(words).join(" ")
+}
+
 pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     Parser::whole(text, Parser::expression)
 }
@@ -106,6 +114,11 @@ pub fn rewrite_at(
 /// The text of an expression, with its parts at these positions cast to these types.
 pub fn add_casts(text: &str, types: &std::collections::BTreeMap<u32, String>) -> Result<String> {
     Parser::whole(text, |parser| parser.add_casts(types))
+}
+
+/// The text of an expression without one cast. The positions are those of the cast and of its operand.
+pub fn drop_cast(text: &str, positions: [u32; 2]) -> Result<String> {
+    Parser::whole(text, |parser| parser.drop_cast(positions))
 }
 
 /// The text of an expression with comparisons in place of one `BETWEEN`, if it has any.

@@ -6,6 +6,7 @@
 //!   `date '…'`, `interval '…'` and `LIMIT 10` alone.
 //! - It is not in `ORDER BY`, `GROUP BY`, `DISTINCT ON` or a window, where `1` names a column and
 //!   expressions are matched with those of the select list; nor in that list, if they follow.
+//! - It is not cast to `regclass` or a relative, which is looked up when it is bound.
 //! - Its type is part of the shape, and is the one that the parser would give it. The two numbers
 //!   whose type changes when a minus sign is folded in are left alone.
 //!
@@ -189,6 +190,7 @@ impl Lifter {
             };
             if is_literal
                 && surroundings.see_literal()
+                && !rest[length..].get(..5).is_some_and(|it| it.eq_ignore_ascii_case(b"::reg"))
                 && let Some((value, base)) = literal(&text[offset..offset + length])
             {
                 self.shapes.extend_from_slice(&bytes[copied..offset]);

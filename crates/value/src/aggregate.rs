@@ -70,6 +70,11 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
         {
             &[&anything]
         }
+        Kind::Minimum | Kind::Maximum
+            if name.starts_with('m') && matches!(anything, [Inet | Lsn]) =>
+        {
+            return Err(SqlError::unsupported(format_args!("{name} of {}", given(0))));
+        }
         Kind::Sum if anything == [Float4] => &[&anything],
         Kind::Sum | Kind::Average => {
             &[&[Int2], &[Int4], &[Int8], &[Numeric], &[Float8], &[Interval]]

@@ -360,6 +360,36 @@ fn a_dump_keeps_the_collation_of_a_column_that_was_made_from_a_name() {
     assert_eq!(psql(&cluster, 2, "select upper(x), upper(y), upper(z) from t"), "é|é|É");
 }
 
+/// A plain dump names no locale, so the manual's first step has the old database say which it has.
+#[test]
+fn a_database_of_another_locale_is_not_moved_unnoticed() {
+    let (cluster, oracle) = (start_cluster(false), Oracle::start());
+    let manual = include_str!("../../../../docs/migrating.md");
+    let check = manual.split("```").find_map(|it| it.strip_prefix("sh")).unwrap();
+    for (name, locale, is_ours) in [
+        ("same", "LOCALE 'C.UTF-8'", true),
+        ("ascii", "LOCALE 'C'", false),
+        ("english", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US' LOCALE 'C.UTF-8'", false),
+    ] {
+        let create = format!("CREATE DATABASE {name} TEMPLATE template0 {locale}");
+        assert!(!oracle.connect().query(&create).is_error());
+        let shell = |script: &str| {
+            let mut bash = cluster.client("bash", 1);
+            bash.env("OLD", format!("{} dbname={name}", oracle.address()));
+            let output = bash.args(["-eo", "pipefail", "-c", script]).output().unwrap();
+            (output.status.success(), String::from_utf8(output.stderr).unwrap())
+        };
+        let (has_passed, errors) = shell(check);
+        assert_eq!(
+            (has_passed, errors.contains("sorts by bytes")),
+            (is_ours, !is_ours),
+            "{errors}"
+        );
+        let (has_passed, errors) = shell(r#"pg_dump --create "$OLD" | psql --set=ON_ERROR_STOP=1"#);
+        assert!(!has_passed && errors.contains("sorts by bytes"), "{errors}");
+    }
+}
+
 /// Who owns what, and what each role may do with it, is the same after a restore, here and in PostgreSQL.
 #[test]
 fn a_dump_keeps_owners_and_their_privileges() {

@@ -123,10 +123,6 @@ const FORMS: &[&str] = &[
     "to_date({written}, 'YYYYMMDD')",
 ];
 
-/// Here PostgreSQL's choice of overload is swayed by types that we lack: `jsonb` and `macaddr`.
-const EXCUSED: &[&str] =
-    &["{unknown} - {text}", "{unknown} - {varchar}", "{unknown} - {char(4)}", "trunc({unknown})"];
-
 /// All the ways to fill the `{any}` slots.
 fn specializations(form: &str) -> Vec<String> {
     if !form.contains("{any}") {
@@ -175,10 +171,7 @@ fn compare(forms: impl Iterator<Item = String>) {
     let pools: Vec<_> = typed
         .map(|(name, choices)| (*name, valid_texts(&mut comparison, &mut random, name, choices)))
         .collect();
-    for form in forms
-        .flat_map(|form| specializations(&form))
-        .filter(|form| !EXCUSED.contains(&form.as_str()))
-    {
+    for form in forms.flat_map(|form| specializations(&form)) {
         let sql = fill(&form, |_, _| "null".into());
         if comparison.unless_refused(&sql, |peer| peer.query(&sql)).is_error() {
             continue;

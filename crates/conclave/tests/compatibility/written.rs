@@ -308,44 +308,54 @@ fn regression() {
     compare(include_str!("cases/regression.sql"));
 }
 
-/// One of each kind of what `scripts/regress.py` still counts.
+#[test]
+fn compared_rows() {
+    compare(include_str!("cases/compared_rows.sql"));
+}
+
+#[test]
+fn refusals() {
+    compare(include_str!("cases/refusals.sql"));
+}
+
+/// What `scripts/regress.py` still counts, and PostgreSQL's manual does promise. The values are the same.
 #[test]
 #[should_panic(expected = "all of them differ")]
-fn known_issue_some_of_postgresqls_regression_sql_differs() {
+fn known_issue_some_results_are_described_by_other_types() {
     let mut comparison = Comparison::start();
-    comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
+    comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s");
     let statements = [
         "SELECT t FROM t",
-        "SELECT pg_get_viewdef('v')",
-        "CREATE TABLE u (n int) WITH (fillfactor = 2)",
-        "SELECT '2202020-10-05'::date > localtimestamp",
-        "CALL random()",
+        "SELECT is_nullable FROM information_schema.columns WHERE table_name = 't'",
+        "SELECT '1'::xid8 AS id",
     ];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
+/// PostgreSQL reads it whenever it plans again, which an automatic `ANALYZE` can cause at any moment.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
-    let mut comparison = Comparison::start();
-    comparison.statement(
+fn a_literal_time_has_a_value_that_it_may_have_in_postgresql() {
+    let mut both = Comparison::start();
+    both.statement(
         "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
-        PREPARE analyzed AS SELECT '2020-01-01'::timestamptz FROM one;
         CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql STABLE
             AS 'SELECT ''2020-01-01''::timestamptz';
         CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
-            AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END';
-        PREPARE inlining AS SELECT inlined()",
+            AS 'BEGIN RETURN (SELECT ''2020-01-01''::timestamptz FROM one); END';
+        PREPARE written AS SELECT '2020-01-01'::timestamptz FROM one;
+        PREPARE inlining AS SELECT inlined() FROM one",
     );
-    comparison.statement(
-        "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
-    );
-    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
+    let statements = ["EXECUTE written", "EXECUTE inlining", "SELECT start()"];
+    both.statement(&(statements.join("; ") + "; SET timezone = 'Asia/Tokyo'"));
+    let kept = statements.map(|sql| both.theirs.query(sql).lines);
+    both.statement("ANALYZE one");
+    for (sql, kept) in statements.into_iter().zip(kept) {
+        let (ours, anew) = (both.ours.query(sql), both.theirs.query(sql).lines);
+        assert_ne!(kept, anew, "{sql} has only one answer");
+        assert!([kept, anew].contains(&ours.lines) || ours.is_refusal(), "{sql}: {ours}");
+    }
 }
 
 #[test]
@@ -367,38 +377,24 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
+/// That is all that PostgreSQL promises. It also makes some calls for rows that do not come.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_some_select_lists_are_worked_out_once_less_than_in_postgresql() {
-    let mut comparison = Comparison::start();
-    comparison.statement(
-        "CREATE SEQUENCE alone; CREATE SEQUENCE sorted;
-        CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''sorted''); END'",
-    );
-    assert!(comparison.differences.is_empty());
-    let statements = [
-        "SELECT generate_series(1, 2), nextval('alone'); SELECT currval('alone')",
-        "SELECT generate_series(1, g), draw() FROM generate_series(1, 2) g ORDER BY g",
-    ];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
-}
-
-#[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_a_cast_that_did_nothing_outlasts_a_change_of_type() {
+fn each_row_beside_a_set_has_a_volatile_call_of_its_own() {
     compare(
-        "create table t (n numeric check (n::numeric / 2::numeric > 0), m int check (m::int < 2))
-        alter table t alter n type int, alter m type numeric
-        insert into t values (1, 1.5)",
+        "CREATE SEQUENCE s; CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''s''); END'
+        SELECT g, n, rank() OVER (ORDER BY v) FROM (SELECT g, generate_series(1, g) n, nextval('s') v FROM generate_series(0, 3) g) q
+        SELECT g, n, rank() OVER (ORDER BY v) FROM (SELECT g, generate_series(1, g) n, draw() v FROM generate_series(0, 3) g ORDER BY g DESC) q",
     );
 }
 
 #[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_a_call_is_accepted_that_postgresql_finds_ambiguous() {
-    compare("select trunc('1')");
+fn a_cast_that_did_nothing_ends_with_a_change_of_type() {
+    compare(include_str!("cases/idle_casts.sql"));
+}
+
+#[test]
+fn a_call_is_rejected_that_postgresql_finds_ambiguous() {
+    compare("select trunc('1')\nselect age('2020-01-01')\nselect '[1, 5]' @> '[2, 3]'");
 }
 
 /// One of each kind that `journal/checks/attack-on-migrations.md` lists.
@@ -408,8 +404,7 @@ fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "CREATE TABLE p (id int PRIMARY KEY, n int); INSERT INTO p VALUES (1, 1);
-        CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED); CREATE SCHEMA other;
-        CREATE TABLE other.t (n int NOT NULL);
+        CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED);
         CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
             AS 'BEGIN UPDATE p SET n = 2; RETURN NULL; END';
         CREATE TRIGGER keep BEFORE DELETE ON p FOR EACH ROW EXECUTE FUNCTION keep()",
@@ -419,8 +414,6 @@ fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
         "DELETE FROM p USING generate_series(1, 2)",
         "BEGIN; DECLARE k CURSOR WITH HOLD FOR TABLE c; TRUNCATE c",
         "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
-        "DO $$ BEGIN INSERT INTO other.t VALUES (NULL);
-            EXCEPTION WHEN OTHERS THEN RAISE '%', SQLERRM; END $$",
         "BEGIN; DO $$ BEGIN
             BEGIN BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN END; RAISE 'no';
             EXCEPTION WHEN OTHERS THEN END; INSERT INTO c VALUES (2); END $$",

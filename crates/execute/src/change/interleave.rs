@@ -73,7 +73,7 @@ impl Part {
         let mut changer = Changer::new(executor);
         let events = changer.begin_events(modify);
         if !std::mem::replace(&mut self.has_begun, true) {
-            changer.executor.refuse_if_read_only(modify.name())?;
+            changer.executor.refuse_change_if_read_only(modify.name(), &modify.table.name)?;
             changer.begin_writing(&modify.table).await?;
             for event in events {
                 self.fire(&mut changer, modify, event, true).await?;

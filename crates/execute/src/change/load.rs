@@ -525,7 +525,7 @@ impl Changer<'_, '_> {
         if self.executor.depth > 0 {
             conclave_plan::stop::unsupported!("COPY FROM in a routine");
         }
-        self.executor.refuse_if_read_only("COPY FROM")?;
+        self.executor.refuse_change_if_read_only("COPY FROM", &table.name)?;
         self.executor.await_access(table).await?;
         let (format, columns) = (copy_format(&copy.options), copy.columns.len() as u16);
         self.executor.work.answers.put(&Response::CopyIn { format, columns })?;

@@ -89,7 +89,7 @@ impl Changer<'_, '_> {
     #[inline]
     fn refuse_if_read_only(&self, modify: &Modify) -> Flow<()> {
         match self.executor.work.attempt.configuration.is_read_only {
-            true => self.executor.refuse_if_read_only(modify.name()),
+            true => self.executor.refuse_change_if_read_only(modify.name(), &modify.table.name),
             false => Ok(()),
         }
     }

@@ -11,7 +11,7 @@ use conclave_plan::catalog::{
 use conclave_plan::lowered::Reference;
 use conclave_plan::plan::{Access, Choices, Expression, Scan};
 use conclave_plan::stop::{Flow, Stop, error};
-use conclave_syntax::ast::{Privilege, ReferentialAction};
+use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
 use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, RowAge, prefix_end};
 use conclave_value::{Cast, Coercion, Type, Value, key};
 
@@ -401,7 +401,7 @@ impl Changer<'_, '_> {
     }
 
     pub(super) fn lacks_parent(&self, child: &Table, key: &ForeignKey, values: &[Value]) -> Stop {
-        let (table, name) = (&child.name, &key.name);
+        let (table, name) = (unqualified(&child.name), &key.name);
         let values = &values[..key.columns.len()];
         let described = child.describe_key(&key.columns, values, &self.executor.work.context);
         let error = error!(
@@ -682,12 +682,12 @@ impl Changer<'_, '_> {
         values: &[Value],
     ) -> Flow<conclave_value::SqlError> {
         let ForeignKey { name, parent, parent_columns, .. } = referrer.key();
-        let child = &referrer.child.name;
         let described = self.executor.catalog().table(parent)?.describe_key(
             parent_columns,
             values,
             &self.executor.work.context,
         );
+        let (parent, child) = (unqualified(parent), unqualified(&referrer.child.name));
         let error = error!(
             FOREIGN_KEY_VIOLATION,
             "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on table \"{child}\""

@@ -25,7 +25,7 @@ fn quoted(value: &Value, context: &Context) -> String {
 /// Checks the types, `NOT NULL`, the horizon and `CHECK`.
 pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Result<TypedRow<'r>> {
     let typed = table.check_types(row)?;
-    let name = &table.name;
+    let name = || conclave_syntax::ast::unqualified(&table.name);
     let describe = |error: SqlError| {
         let values: Vec<_> =
             table.live_columns().map(|(at, _)| quoted(&row[at], context)).collect();
@@ -34,7 +34,7 @@ pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Resu
     if let Some((column, _)) =
         table.columns.iter().zip(row).find(|(column, value)| value.is_null() && column.not_null)
     {
-        let column = &column.name;
+        let (name, column) = (name(), &column.name);
         let mut error = error!(
             NOT_NULL_VIOLATION,
             "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
@@ -48,7 +48,7 @@ pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Resu
         if condition.truth(row) != Some(true)
             && condition.evaluate(row, context)?.as_bool() == Some(false)
         {
-            let check = &check.name;
+            let (name, check) = (name(), &check.name);
             let error = error!(
                 CHECK_VIOLATION,
                 "new row for relation \"{name}\" violates check constraint \"{check}\""

@@ -219,6 +219,10 @@ impl Definer<'_, '_> {
                 }
             }
             Object::Role(role) => {
+                let current = self.executor.work.attempt.configuration.role.as_ref();
+                if current.is_some_and(|it| *it.name == role.name) {
+                    fail!(OBJECT_IN_USE, "current user cannot be dropped");
+                }
                 self.catalog().note_all_absent();
                 if let Some(granted) = self
                     .catalog()

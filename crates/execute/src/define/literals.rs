@@ -27,6 +27,13 @@ pub(super) fn keep_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Res
         if formula.columns.iter().any(is_padded) && before.iter().any(|it| it.text.ends_with(' ')) {
             unsupported!("a change to char of a column that is compared with trailing spaces");
         }
+        let is_retyped = |&(_, at): &(_, usize)| columns[at].declared != old.columns[at].declared;
+        // PostgreSQL has not stored those that did nothing.
+        while formula.columns.iter().any(is_retyped)
+            && let Some(cast) = trace_formula(&old.columns, formula)?.idle_casts.pop()
+        {
+            formula.text = conclave_syntax::drop_cast(&formula.text, cast)?;
+        }
         // Each cast that is written may change the types around it.
         loop {
             let literals = |columns| trace_formula(columns, formula).map(|it| it.literals);

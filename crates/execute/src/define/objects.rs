@@ -257,7 +257,21 @@ impl Definer<'_, '_> {
             None => Source::parse(routine.clone()).validate(self.catalog()),
         };
         self.executor.interrupts().run(validate)??;
-        self.executor.work.put_object(Object::Routine(routine)).await
+        self.executor.work.put_object(Object::Routine(routine.clone())).await?;
+        self.check_body(&routine)
+    }
+
+    /// It is in the catalog already, since it may call itself. What `$user` stands for is known only at a call.
+    fn check_body(&self, routine: &Arc<Routine>) -> Flow<()> {
+        if routine.is_sql
+            && !(routine.is_polymorphic() || routine.aggregate.is_some())
+            && routine.search_path.as_ref().is_none_or(|it| !it.contains("$user"))
+            && self.executor.work.attempt.configuration.show("check_function_bodies")?.1 == "on"
+        {
+            let validate = || Source::parse(routine.clone()).validate_names(self.catalog());
+            self.executor.interrupts().run(validate)??;
+        }
+        Ok(())
     }
 
     /// `context` is that in which its text was written.

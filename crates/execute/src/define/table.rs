@@ -213,12 +213,7 @@ impl Definer<'_, '_> {
                 true => expressions.drain(..).filter_map(|part| part.bound.as_slot()).collect(),
                 false => Vec::new(),
             };
-        let words: Vec<_> = create
-            .columns
-            .iter()
-            .map(|it| it.value.tree.column_name().replace("?column?", "expr"))
-            .chain(create.included.iter().cloned())
-            .collect();
+        let words = words_for_name(create);
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         let method = create.is_inverted.then(|| Index::INVERTED.to_owned());
         new.indexes.push(Index {
@@ -526,6 +521,22 @@ fn constraint_name(
         })
     };
     given.map_or_else(invent, str::to_owned)
+}
+
+/// One for each part of an index. A repeated one is numbered.
+fn words_for_name(create: &ast::CreateIndex) -> Vec<String> {
+    let parts = create.columns.iter().map(|it| it.value.tree.column_name());
+    let mut counts = std::collections::BTreeMap::new();
+    let numbered =
+        |name: String| match counts.entry(name.clone()).and_modify(|it| *it += 1).or_insert(0) {
+            0 => name,
+            count => format!("{name}{count}"),
+        };
+    parts
+        .map(|it| it.replace("?column?", "expr"))
+        .chain(create.included.clone())
+        .map(numbered)
+        .collect()
 }
 
 pub(super) fn index_name(

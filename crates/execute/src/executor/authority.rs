@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Need, Object, Rights, permission_denied};
+use conclave_plan::catalog::{
+    Catalog, Need, Object, Rights, is_temporary, permission_denied, schema_name,
+};
 use conclave_plan::plan::Uses;
-use conclave_plan::stop::Flow;
+use conclave_plan::stop::{Flow, unsupported};
 use conclave_syntax::ast::Privilege;
 use conclave_value::SqlError;
 
@@ -105,6 +107,15 @@ impl Executor<'_> {
             self.engine.runtime().probe("sql: a hub refused a role");
         }
         Err(permission_denied(object).into())
+    }
+
+    /// PostgreSQL lets a read-only transaction change what is temporary.
+    #[inline]
+    pub(crate) fn refuse_change_if_read_only(&self, what: &str, key: &str) -> Flow<()> {
+        if self.work.attempt.configuration.is_read_only && is_temporary(schema_name(key)) {
+            unsupported!("{what} of a temporary relation in a read-only transaction");
+        }
+        self.refuse_if_read_only(what)
     }
 
     /// For an object that is named only while the statement runs.

@@ -12,7 +12,8 @@ use crate::executor::Frame;
 pub(super) struct OpenCursor {
     slot: Slot,
     pub rows: Loop,
-    pub opened_at: usize,
+    /// How many of the blocks with handlers that are now entered have been since before it was opened.
+    pub guard_count: usize,
     pub is_of_loop: bool,
     /// A fetch has ended in an error, so the rest of its rows are lost.
     has_failed: bool,
@@ -54,10 +55,11 @@ impl Interpreter<'_, '_> {
                 if rows.is_of_change && !is_of_loop {
                     unsupported!("opening a cursor for a statement that changes rows");
                 }
+                let guard_count = activation.guards.len();
                 activation.rare().cursors.push(OpenCursor {
                     slot,
                     rows,
-                    opened_at: position,
+                    guard_count,
                     is_of_loop,
                     has_failed: false,
                     targets: None,

@@ -35,7 +35,7 @@ pub(crate) struct Activation {
     /// Those over rows that are around `position`, the innermost last.
     pub(super) loops: Vec<Loop>,
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
-    guards: Vec<(Arc<Protection>, Mark)>,
+    pub(super) guards: Vec<(Arc<Protection>, Mark)>,
     /// The client itself has called it.
     pub is_outermost: bool,
     /// Its caller can ask for one row at a time.
@@ -440,6 +440,10 @@ impl Interpreter<'_, '_> {
         let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
         self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
         self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
+        let outer_count = self.activation.guards.len();
+        for cursor in self.activation.rare.iter_mut().flat_map(|it| &mut it.cursors) {
+            cursor.guard_count = cursor.guard_count.min(outer_count);
+        }
         self.activation.guards.push((protection.clone(), self.executor.work.mark()));
         self.activation.weigh(self.executor.engine)
     }
@@ -573,7 +577,8 @@ impl Interpreter<'_, '_> {
                 self.activation.position = *start;
                 frame.slots[guard.state] = Value::text(error.state.as_str());
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
-                self.activation.rare().cursors.retain(|it| !guard.body.contains(&it.opened_at));
+                let outer_count = self.activation.guards.len();
+                self.activation.rare().cursors.retain(|it| it.guard_count <= outer_count);
                 self.activation.rare().caught.retain(|(own, _)| *own != guard.state);
                 self.activation.rare().caught.push((guard.state, error));
                 return self.activation.weigh(self.executor.engine).map(|()| *start);

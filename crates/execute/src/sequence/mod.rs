@@ -156,7 +156,7 @@ impl Drawing<'_, '_> {
             Name::Text(text) => self.sequence(text, privileges)?,
             Name::Key(key) => self.sequence_by_key(key, privileges)?,
         };
-        self.executor.refuse_if_read_only("nextval()")?;
+        self.executor.refuse_change_if_read_only("nextval()", &sequence.name)?;
         self.executor.work.note_sequence_in_draft(sequence.tree);
         let value = match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree) {
             Some((_, place)) => {

@@ -189,7 +189,7 @@ impl Drawing<'_, '_> {
 
     pub(crate) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
         let sequence = self.sequence(name, &[Privilege::Update])?;
-        self.executor.refuse_if_read_only("setval()")?;
+        self.executor.refuse_change_if_read_only("setval()", &sequence.name)?;
         let Sequence { name, minimum, maximum, id, tree, .. } = &*sequence;
         let admits = |it: &Arc<Sequence>| (it.minimum..=it.maximum).contains(&value);
         if !admits(&sequence) {

@@ -238,13 +238,31 @@ fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrad
 }
 
 #[test]
-#[should_panic(expected = "it was stored")]
-fn known_issue_a_body_that_the_old_release_cannot_run_is_refused_before_the_upgrade_is_final() {
+fn a_body_that_the_old_release_cannot_run_is_refused_before_the_upgrade_is_final() {
     simulate(0..1, |world| async move {
         let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = OLD).await;
         let sql = "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT hashint4(1)'";
         let reply = ask(&mut connect(&cluster, 1).await.unwrap(), sql).await;
         assert_eq!(code(&reply), Some("55000"), "it was stored");
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let mut create = async |body: &str| {
+            let sql = format!("CREATE OR REPLACE PROCEDURE p() LANGUAGE plpgsql AS $$ {body} $$");
+            code(&ask(&mut connection, &sql).await).map(str::to_owned)
+        };
+        let old = "DECLARE commit text; BEGIN commit := 'ctid'; /* hashtext(1); NOTIFY c */ END";
+        assert_eq!(create(old).await, None);
+        for expected in [Some("55000"), None] {
+            for body in [
+                "BEGIN COMMIT; END",
+                "BEGIN IF true THEN NOTIFY c; END IF; END",
+                "BEGIN PERFORM ctid FROM counts; END",
+                "DECLARE c CURSOR FOR SELECT 1; BEGIN END",
+                "DECLARE n int; BEGIN FOR n IN EXECUTE 'SELECT 1' LOOP END LOOP; END",
+            ] {
+                assert_eq!(create(body).await.as_deref(), expected, "{body}");
+            }
+            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+        }
     });
 }
 

@@ -173,6 +173,7 @@ impl Binder<'_> {
                 .map(Called::Value);
         }
         require_built_in(call, &types)?;
+        self.require_one_meaning(name, &types)?;
         self.trace(|trace| trace.note_built_in(name, &arguments));
         match (name, &types[..]) {
             ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
@@ -474,6 +475,10 @@ impl Binder<'_> {
         let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types)).collect();
+        // Stored text may have been accepted with such a one.
+        if !(self.is_in_view && candidates.len() == 1) {
+            candidates.retain(|it| it.has_one_element(types));
+        }
         // Of two that take the same types, the one in the earlier schema is meant.
         let homes = Vec::from_iter(candidates.iter().map(|it| (it.types(), it.routine.clone())));
         candidates.retain(|it| {
@@ -619,9 +624,11 @@ impl Binder<'_> {
         let types = types_of(&given);
         match self.choose_routine(call, &types)? {
             Some(candidate) if candidate.routine.is_procedure => Ok((candidate, given)),
-            Some(_) => Err(error!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name)
+            None if !is_built_in(&call.name, &types) => {
+                Err(no_routine("procedure", &call.name, &types, NoChoice::NoneFits))
+            }
+            _ => Err(error!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name)
                 .with_hint("To call a function, use SELECT.")),
-            None => Err(no_routine("procedure", &call.name, &types, NoChoice::NoneFits)),
         }
     }
 }
@@ -669,6 +676,15 @@ impl Candidate {
                 positions: positions.clone(),
                 spread,
                 element,
+            })
+    }
+
+    /// No argument is converted to what another has made of `anyelement`.
+    fn has_one_element(&self, given: &[Type]) -> bool {
+        !self.routine.is_polymorphic()
+            || self.positions.iter().zip(self.types()).zip(given).all(|((&at, own), given)| {
+                !self.routine.parameters[at].base.is_polymorphic()
+                    || [own, Type::Unknown].contains(given)
             })
     }
 

@@ -230,7 +230,7 @@ impl Binder<'_> {
         let key = catalog.resolve(&written);
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
-            _ if let Some(relation) = system::relation(schema, name) => {
+            _ if let Some(relation) = catalog.system_relation(schema, name, self.is_in_view) => {
                 return self.system_relation(relation);
             }
             (None, _) if catalog.may_mean_a_standard_view(name) => {
@@ -394,6 +394,7 @@ impl Binder<'_> {
     ) -> Result<(Node, Relation)> {
         let outputs = self.settle_all(query.outputs)?;
         let mut assignments: Vec<_> = self.allocate(outputs.len()).zip(outputs).collect();
+        assignments.iter().for_each(|(slot, value)| self.note_shape(*slot, [value]));
         let column = |(name, (slot, output)): (_, &(_, Expression))| Name {
             name,
             slot: *slot,
@@ -507,7 +508,9 @@ impl Binder<'_> {
             let outputs = self.settle_all(query.outputs)?.into_iter();
             query.outputs = outputs.map(|it| it.collated(Collation::Ascii)).collect();
         }
-        self.derived(query, names, relation.name).map(in_schema(relation.schema))
+        let (node, own) =
+            self.derived(query, names, relation.name).map(in_schema(relation.schema))?;
+        Ok((node, Relation { is_abridged: relation.is_abridged(), ..own }))
     }
 
     fn join(

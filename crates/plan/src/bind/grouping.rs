@@ -21,9 +21,6 @@ pub(super) fn is_window_function(name: &str) -> bool {
 
 impl Binder<'_> {
     pub(super) fn aggregate(&mut self, call: &FunctionCall) -> Result<Expression> {
-        if let Some(clause) = self.scope().forbids_aggregates {
-            fail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
-        }
         let (first_reference, volatile_count) = (self.references.len(), self.volatile_count);
         let (mut bound, result) = self.row_by_row("an aggregate's arguments", |binder| {
             let (function, arguments, result) = binder.aggregate_arguments(call)?;
@@ -48,14 +45,8 @@ impl Binder<'_> {
                 .order
                 .extend(bound.arguments.iter().map(|it| SortKey::natural(it.clone(), false)));
         }
-        let (own, outer) = self.scopes.split_last().expect("it was just used");
-        let reads = |scope: &Scope| {
-            let mut read = self.references[first_reference..].iter();
-            read.any(|&slot| scope.names.owner_of(slot).is_some())
-        };
-        if !reads(own) && outer.iter().any(reads) {
-            unsupported!("an aggregate of an outer query's columns");
-        }
+        self.require_own_group("aggregate functions", first_reference)?;
+        let own = self.scopes.last().expect("it was just used");
         let collation = Expression::collation_of(&bound.arguments);
         let is_twin =
             |other: &&AggregateCall| AggregateCall { slot: other.slot, ..bound.clone() } == **other;
@@ -65,9 +56,29 @@ impl Binder<'_> {
         }
         limit_list(own.aggregates.len() + 1)?;
         bound.slot = self.allocate(1).start;
+        self.note_shape(bound.slot, &bound.arguments);
         let value = Expression::slot(bound.slot, result).collated(collation);
         self.scope().aggregates.push(bound);
         Ok(value)
+    }
+
+    /// For an aggregate or a `GROUPING`, whose arguments have made the references from `first` on.
+    pub(super) fn require_own_group(&self, what: &str, first: usize) -> Result<()> {
+        let (own, outer) = self.scopes.split_last().expect("expressions are bound within a scope");
+        let reads = |scope: &Scope| {
+            self.references[first..].iter().any(|&slot| scope.names.owner_of(slot).is_some())
+        };
+        if !reads(own)
+            && let Some(owner) = outer.iter().rfind(|it| reads(it))
+        {
+            match owner.forbids_aggregates {
+                Some(clause) => fail!(GROUPING_ERROR, "{what} are not allowed in {clause}"),
+                None => unsupported!("an aggregate of an outer query's columns"),
+            }
+        } else if let Some(clause) = own.forbids_aggregates {
+            fail!(GROUPING_ERROR, "{what} are not allowed in {clause}");
+        }
+        Ok(())
     }
 
     fn aggregate_arguments(
@@ -147,6 +158,7 @@ impl Binder<'_> {
         self.count_relation()?;
         let collation = Expression::collation_of(&bound.call.arguments);
         let value = Expression::slot(bound.call.slot, result).collated(collation);
+        self.note_shape(bound.call.slot, &bound.call.arguments);
         self.scope().windows.push(bound);
         Ok(value)
     }
@@ -270,6 +282,10 @@ fn restate(expression: &mut Expression, names: &Names, grouping: &mut Grouping) 
         let Some((relation, column)) = names.owner_of(slot) else { return Ok(()) };
         let is_determined = !relation.key.is_empty() && relation.key.iter().copied().all(is_key);
         if !is_key(slot) && !is_determined {
+            let asks = |it: &Expression| it.as_subquery().is_some();
+            if grouping.keys.iter().any(|(_, key)| key.any(&asks) && key.reads(|it| it == slot)) {
+                unsupported!("repeating a key of GROUP BY that has a subquery, but as a column,");
+            }
             fail!(
                 GROUPING_ERROR,
                 "column \"{}.{column}\" must appear in the GROUP BY clause or be used in an aggregate function",

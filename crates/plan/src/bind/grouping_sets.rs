@@ -21,12 +21,12 @@ pub(super) struct GroupingSets<'q> {
 impl Binder<'_> {
     /// `GROUPING (keys)`.
     pub(super) fn grouping_of(&mut self, keys: &[ast::Expr]) -> Result<Expression> {
-        if let Some(clause) = self.scope().forbids_aggregates {
-            fail!(GROUPING_ERROR, "grouping operations are not allowed in {clause}");
-        } else if keys.len() > 31 {
+        if keys.len() > 31 {
             fail!(STATEMENT_TOO_COMPLEX, "GROUPING must have fewer than 32 arguments");
         }
+        let first_reference = self.references.len();
         let keys = self.row_by_row("GROUPING", |binder| binder.expressions(keys))?;
+        self.require_own_group("grouping operations", first_reference)?;
         let slot = self.allocate(1).start;
         self.scope().groupings.push((slot, keys));
         Ok(Expression::slot(slot, Type::Int4))

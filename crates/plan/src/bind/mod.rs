@@ -4,6 +4,7 @@
 //! matches nothing is an error, and never dropped: what is left would mean other rows.
 
 mod call;
+mod comparison;
 mod feed;
 mod from;
 mod grouping;
@@ -34,6 +35,7 @@ pub use self::call::is_built_in;
 use self::locks::Locks;
 pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
+pub(crate) use self::scope::is_system_column;
 use self::scope::{CommonTable, Names, Scope};
 pub use self::trace::*;
 use crate::catalog::{Catalog, Column, Object, Table, View};
@@ -67,6 +69,8 @@ pub struct Binder<'a> {
     common_tables: Vec<CommonTable>,
     /// The column slots that expressions read, in the order in which they were bound.
     references: Vec<Slot>,
+    /// Of the slots that hold rows.
+    shapes: std::collections::BTreeMap<Slot, comparison::Shape>,
     /// How many expressions bound so far are volatile.
     volatile_count: usize,
     preludes: Vec<Arc<Modify>>,
@@ -222,6 +226,7 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             common_tables: Vec::new(),
             references: Vec::new(),
+            shapes: Default::default(),
             volatile_count: 0,
             preludes: Vec::new(),
             uses: Uses::default(),

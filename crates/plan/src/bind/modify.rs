@@ -523,10 +523,18 @@ fn arbiters(table: &Table, alias: &str, target: &ConflictTarget) -> Result<Vec<P
                     .map(|&it| Expression::slot(it, Type::Void))
                     .chain(expressions)
                     .collect();
-                own.iter().all(|it| parts.contains(it))
-                    && parts.iter().all(|it| own.contains(it))
-                    && index.and_then(|it| it.predicate.as_ref()).is_none_or(is_implied)
+                own.iter().all(|it| parts.contains(it)) && parts.iter().all(|it| own.contains(it))
             });
+            let predicate = |&path: &Path| table.index(path)?.predicate.as_ref();
+            // PostgreSQL can prove more than that a condition is repeated.
+            let may_follow = paths.iter().filter_map(predicate).any(|it| {
+                let mut parts = it.bound.clone().into_conjuncts().into_iter();
+                parts.all(|part| part.reads(|slot| known.iter().any(|it| it.reads_any(&[slot]))))
+            });
+            paths.retain(|path| predicate(path).is_none_or(is_implied));
+            if paths.is_empty() && may_follow {
+                unsupported!("a condition of ON CONFLICT that does not repeat that of the index");
+            }
             if paths.is_empty() {
                 fail!(
                     INVALID_COLUMN_REFERENCE,

@@ -3,8 +3,8 @@
 use conclave_syntax::ast;
 use conclave_syntax::ast::Expr;
 use conclave_value::{
-    Cast, Coercion, Collation, Comparison, DeclaredType, Function, Resolved, Result, Text, Type,
-    Value, resolve_aggregate, resolve_function, resolve_operator,
+    Cast, Coercion, Collation, Comparison, DeclaredType, Function, Resolved, Result, SqlState,
+    Text, Type, Value, resolve_aggregate, resolve_function, resolve_operator,
 };
 
 use super::Binder;
@@ -64,6 +64,11 @@ pub fn field(row: Expression, name: &str) -> Result<Expression> {
         fail!(WRONG_OBJECT_TYPE, "column notation .{name} applied to type {base}");
     };
     let position = fields.iter().position(|(own, _)| own == name).ok_or_else(|| {
+        if super::scope::is_system_column(name) {
+            return conclave_value::SqlError::unsupported(format_args!(
+                "the system column {name} of a row"
+            ));
+        }
         error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {base}")
     })?;
     Ok(Expression::new(Operation::Field(position), vec![row], fields[position].1))
@@ -133,6 +138,7 @@ impl Binder<'_> {
         }
         let (declared, slot) = (array_type(outputs[0].declared)?, self.allocate(1).start);
         let gathered = Expression::slot(slot, declared).collated(outputs[0].collation);
+        self.note_shape(slot, &outputs);
         let call = AggregateCall {
             slot,
             name: "array_agg".to_owned(),
@@ -196,7 +202,7 @@ impl Binder<'_> {
         else {
             fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         };
-        let resolved = resolve_operator(symbol, Some(left.base()), element)?;
+        let resolved = self.operator_between(symbol, [&left, &array], element)?;
         if resolved.result != Type::Bool {
             fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
@@ -211,13 +217,17 @@ impl Binder<'_> {
             Some(Comparison::NotEqual) => all,
             _ => false,
         };
+        let array =
+            if array.base() == Type::Unknown { array } else { self.compared_with(&left, array)? };
         if let (true, Some(items)) = (is_membership, listed(&array)) {
             let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));
             let operands = std::iter::once(Ok(left)).chain(items).collect::<Result<_>>()?;
             let is_member = Expression::condition(Operation::In, operands);
             return Ok(if all { is_member.negated() } else { is_member });
         }
+        let was_unknown = array.base() == Type::Unknown;
         let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
+        let array = if was_unknown { self.compared_with(&left, array)? } else { array };
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
             let operation = Operation::Quantified(function, all);
@@ -252,24 +262,6 @@ impl Binder<'_> {
             resolve_function("text of key", &[])
                 .map(|it| Expression::new(Operation::Function(it.function), key, Type::Text)),
         )
-    }
-
-    /// A tool that copies a table by ranges of `ctid` must get an error, rather than no rows.
-    pub(super) fn beside_row_identity(
-        &mut self,
-        operands: Vec<Expression>,
-    ) -> Result<Vec<Expression>> {
-        let is_identity = |it: &Expression| matches!(it.operation, Operation::Function(it) if it.name() == "text of key");
-        if !operands.iter().any(is_identity) {
-            return Ok(operands);
-        }
-        let checked = |it: Expression| match it.base() {
-            Type::Unknown => {
-                self.apply(resolve_function("given text of key", &[Type::Text])?, vec![it])
-            }
-            _ => Ok(it),
-        };
-        operands.into_iter().map(checked).collect()
     }
 
     /// Those of a function that gives records, with the columns that `alias` defines.
@@ -406,10 +398,30 @@ impl Binder<'_> {
         if Cast::find(value.base(), target, coercion).is_none() {
             return Ok(None);
         }
-        let is_name = value.base().is_string() || value.base() == Type::Unknown;
+        let is_literal = value.base() == Type::Unknown;
+        let is_name = value.base().is_string() || is_literal;
         let value =
             self.convert(value, if is_name { Type::Text } else { Type::Oid }, Coercion::Explicit)?;
+        if let Some(name) = value.as_constant().and_then(Value::as_str).filter(|_| is_literal) {
+            self.require_object(target, name)?;
+        }
         Ok(Some(self.task(Task::System(system::cast_to(target)), vec![value], target)))
+    }
+
+    /// A literal that names nothing is an error even if no row comes to need it. Our own catalog has less
+    /// than PostgreSQL's, so its names are left to their use.
+    fn require_object(&self, kind: Type, name: &str) -> Result<()> {
+        let is_of_catalog = ["pg_", "information_schema"].iter().any(|it| name.contains(it));
+        if self.is_in_view || self.trace.is_some() || is_of_catalog {
+            return Ok(());
+        }
+        match kind {
+            Type::RegClass | Type::RegType => match system::identify(self.catalog, kind, name) {
+                Err(error) if error.state != SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
     }
 
     /// The rows of a built-in function that gives a set as an array.
@@ -444,6 +456,9 @@ impl Binder<'_> {
             }
             ListSource::System(_) | ListSource::Sequence(_) => Collation::Default,
         };
+        if let (ListSource::Array(array), 1) = (&source, columns.len()) {
+            self.note_shape(slots.start, [array]);
+        }
         let list = List { source, slots: slots.clone(), is_spread: columns.len() > 1 };
         let column = |((name, declared), slot): ((_, DeclaredType), _)| {
             (name, Expression::slot(slot, declared).collated(collation))

@@ -114,7 +114,7 @@ impl Binder<'_> {
         let mut having = select.having.as_ref().map(bind_having).transpose()?;
         self.scope().may_repeat_outputs = true;
         self.order_by(&query.order_by, &mut selection)?;
-        let keys = self.group_keys(&select.group_by, &mut selection)?;
+        let keys = self.group_keys(select, &mut selection)?;
         self.distinct(&select.distinct, &mut selection)?;
 
         let mut scope = self.scopes.pop().expect("it was pushed above");
@@ -332,9 +332,10 @@ impl Binder<'_> {
 
     fn group_keys(
         &mut self,
-        exprs: &[ast::Expr],
+        select: &ast::Select,
         selection: &mut Selection,
     ) -> Result<Vec<Expression>> {
+        let exprs = &select.group_by;
         limit_list(exprs.len())?;
         let mut keys = Vec::new();
         for expr in exprs {
@@ -343,6 +344,16 @@ impl Binder<'_> {
                 if self.scope().names.columns.iter().any(|column| column.name == *name));
             let output =
                 if is_input { None } else { Self::named_output(expr, selection, "GROUP BY")? };
+            // Two subqueries are never equal once they are bound.
+            let output = output.or_else(|| {
+                let mut items = select.items.iter().map_while(|item| match item {
+                    SelectItem::Expr { expr, .. } => Some(expr),
+                    SelectItem::Wildcard { .. } => None,
+                });
+                let has_subquery =
+                    |&at: &usize| selection.outputs[at].any(&|it| it.as_subquery().is_some());
+                items.position(|it| self.uses.has_subqueries && it == expr).filter(has_subquery)
+            });
             let key = match output {
                 Some(output) => {
                     selection.outputs[output] =
@@ -358,6 +369,7 @@ impl Binder<'_> {
             if key.reads(|slot| scope.windows.iter().any(|window| window.call.slot == slot)) {
                 fail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
             }
+            self.require_comparable([&key])?;
             keys.push(self.settle(key)?);
         }
         Ok(keys)
@@ -433,6 +445,7 @@ impl Binder<'_> {
         let mut assignments = Vec::new();
         for output in order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied()) {
             let value = self.settle(take(&mut outputs[output]))?;
+            self.require_comparable([&value])?;
             // PostgreSQL would reuse the key's value there, or not, as its plan has it.
             if value.is_volatile() && outputs.iter().any(|other| other.any(&|part| *part == value))
             {
@@ -526,6 +539,7 @@ impl Binder<'_> {
             let values = rows.iter_mut().map(|row| take(&mut row[position])).collect();
             let (values, declared) = self.unify(values, construct)?;
             let collation = Expression::collation_of(&values);
+            self.note_shape(slot, &values);
             rows.iter_mut().zip(values).for_each(|(row, value)| row[position] = value);
             columns.push(Name { name, slot, declared, collation });
         }
@@ -547,6 +561,9 @@ impl Binder<'_> {
         let slots = self.allocate(names.len());
         let mut rows = [left.outputs, right.outputs];
         let columns = self.unify_columns(&mut rows, names, slots.clone(), &construct)?;
+        if !(all && operator == SetOperator::Union) {
+            columns.iter().try_for_each(|it| self.require_comparable([&it.expression()]))?;
+        }
         let [left_row, right_row] = rows.map(|row| slots.clone().zip(row).collect());
         let sides = [left.node.projected(left_row, true), right.node.projected(right_row, true)];
         let node = match operator {

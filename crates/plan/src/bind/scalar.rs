@@ -20,7 +20,7 @@ use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &Expr) -> Result<Expression> {
-        let bound = self.trace_position(expr, |binder| binder.expression_kind(&expr.kind));
+        let bound = self.trace_position(expr, |binder| binder.expression_kind(expr));
         bound.map_err(|error| error.at(expr.position))
     }
 
@@ -28,9 +28,9 @@ impl Binder<'_> {
         exprs.iter().map(|expr| self.expression(expr)).collect()
     }
 
-    fn expression_kind(&mut self, kind: &ExprKind) -> Result<Expression> {
+    fn expression_kind(&mut self, expr: &Expr) -> Result<Expression> {
         let test = |operation, operand| Expression::condition(operation, vec![operand]);
-        match kind {
+        match &expr.kind {
             ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
             ExprKind::Parameter(position) => self.parameter(*position),
             ExprKind::Column { table, name } => self.named(|it| it.column(table.as_deref(), name)),
@@ -75,12 +75,16 @@ impl Binder<'_> {
             ExprKind::Case { operand, branches, otherwise } => self.without_sets("CASE", |it| {
                 it.case(operand.as_deref(), branches, otherwise.as_deref())
             }),
-            ExprKind::Cast(operand, target) => {
+            ExprKind::Cast(inner, target) => {
                 let target = &self.catalog.declared(target)?;
-                let operand = match (&operand.kind, target.element()) {
+                let operand = match (&inner.kind, target.element()) {
                     (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
-                    _ => self.expression(operand)?,
+                    _ => self.expression(inner)?,
                 };
+                let is_spelt = matches!(inner.kind, ExprKind::Array(_) | ExprKind::Literal(..));
+                if operand.declared == *target && !is_spelt {
+                    self.trace(|it| it.idle_casts.push([expr.position, inner.position]));
+                }
                 self.convert(operand, *target, Coercion::Explicit)
             }
             ExprKind::Collate(operand, collation) => self.collate(operand, *collation),
@@ -263,7 +267,12 @@ impl Binder<'_> {
         {
             return self.convert_row(value.operands, target.base, coercion).map(Some);
         }
-        let Some(cast) = Cast::find(value.base(), target, coercion) else { return Ok(None) };
+        let Some(cast) = Cast::find(value.base(), target, coercion) else {
+            if value.base() == Type::Record && target.base.fields().is_some() {
+                unsupported!("converting this row, whose type is not declared, to {target}");
+            }
+            return Ok(None);
+        };
         if cast.is_noop() {
             let collation = value.collation;
             return Ok(Some(Expression { declared: target, ..value }.collated(collation)));
@@ -380,9 +389,25 @@ impl Binder<'_> {
             }
             _ => right,
         };
-        let resolved = resolve_operator(symbol, left.as_ref().map(Expression::base), right.base())?;
-        let operands = self.beside_row_identity(left.into_iter().chain([right]).collect())?;
-        self.apply(resolved, operands)
+        let Some(left) = left else {
+            return self.apply(resolve_operator(symbol, None, right.base())?, vec![right]);
+        };
+        self.require_one_meaning(symbol, &[left.base(), right.base()])?;
+        let resolved = self.operator_between(symbol, [&left, &right], right.base())?;
+        let left = self.compared_with(&right, left)?;
+        let right = self.compared_with(&left, right)?;
+        self.apply(resolved, vec![left, right])
+    }
+
+    /// In PostgreSQL these calls also fit types that we lack. Stored text has been accepted before.
+    pub(super) fn require_one_meaning(&self, name: &str, types: &[Type]) -> Result<()> {
+        let noun = match (name, types) {
+            _ if self.is_in_view => return Ok(()),
+            ("age" | "trunc", [Type::Unknown]) => "function",
+            ("@>" | "<@" | "?|", [Type::Unknown, Type::Unknown]) => "operator",
+            _ => return Ok(()),
+        };
+        Err(conclave_value::NoChoice::Ambiguous.explain(noun, name, types))
     }
 
     pub(super) fn apply(
@@ -418,7 +443,8 @@ impl Binder<'_> {
 
     /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
     fn equality(&mut self, left: Expression, right: Expression) -> Result<Expression> {
-        let resolved = resolve_operator("=", Some(left.base()), right.base())?;
+        let resolved = self.operator_between("=", [&left, &right], right.base())?;
+        let right = self.compared_with(&left, right)?;
         let sides = self.convert_all(vec![left, right], &resolved.arguments)?;
         Ok(Expression::condition(Operation::Function(resolved.function), sides))
     }
@@ -468,6 +494,7 @@ impl Binder<'_> {
             (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
         for item in list {
             let (before, item) = (self.references.len(), self.expression(item)?);
+            let item = self.compared_with(&sought, item)?;
             let own = self.scopes.last().map(|scope| &scope.names);
             let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
             if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
@@ -480,7 +507,7 @@ impl Binder<'_> {
         // Items that are compared as the same type share a list, which may give a scan its keys.
         let mut tests: Vec<Expression> = Vec::new();
         for item in fixed.into_iter().chain(others) {
-            let compared = resolve_operator("=", Some(sought.base()), item.base())?;
+            let compared = self.operator_between("=", [&sought, &item], item.base())?;
             let (is_plain, base) =
                 (compared.function.comparison().is_some(), compared.arguments[1]);
             let fits = |it: &&mut Expression| {
@@ -571,6 +598,9 @@ impl Binder<'_> {
     ) -> Result<Expression> {
         let operands = self.expressions(exprs)?;
         let (operands, declared) = self.unify(operands, name)?;
+        if !matches!(operation, Operation::Coalesce) {
+            self.require_comparable(&operands)?;
+        }
         Ok(Expression::new(operation, operands, declared))
     }
 
@@ -661,7 +691,7 @@ impl Binder<'_> {
         }
         let (mut tests, mut operands) = (Vec::new(), Vec::new());
         for (operand, output) in left.into_iter().zip(&mut query.outputs) {
-            let resolved = resolve_operator(symbol, Some(operand.base()), output.base())?;
+            let resolved = self.operator_between(symbol, [&operand, output], output.base())?;
             if resolved.result != Type::Bool {
                 fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
             }

@@ -39,6 +39,8 @@ pub(super) struct Relation {
     pub fields: Vec<String>,
     /// It is on that side of an outer join.
     pub is_optional: bool,
+    /// It is of the catalog, and has fewer columns than PostgreSQL's.
+    pub is_abridged: bool,
 }
 
 /// The names that a `FROM` clause, or a part of one, provides.
@@ -119,6 +121,10 @@ pub(super) fn hidden(name: &str) -> String {
     format!("\0{name}")
 }
 
+pub(crate) fn is_system_column(name: &str) -> bool {
+    matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid")
+}
+
 impl Name {
     pub fn is_shown(&self) -> bool {
         !self.name.starts_with('\0')
@@ -159,6 +165,7 @@ impl Names {
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
             fields: Vec::new(),
             is_optional: false,
+            is_abridged: false,
         })
     }
 
@@ -303,8 +310,12 @@ impl Binder<'_> {
                 {
                     identity
                 }
-                _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
-                    unsupported!("the system column {name}")
+                _ if is_system_column(name) => unsupported!("the system column {name}"),
+                _ if self.may_be_left_out(qualifier) => {
+                    unsupported!("the column {name} of the catalog")
+                }
+                Some(table) if self.find_relation(table).is_some() && self.takes_a_row(name) => {
+                    unsupported!("calling the function {name} as if it were a column")
                 }
                 None => fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
                 Some(table) if self.find_relation(table).is_some() => {
@@ -315,6 +326,17 @@ impl Binder<'_> {
                 }
             },
         }
+    }
+
+    /// Whether a column that is missing may be one that PostgreSQL has.
+    fn may_be_left_out(&self, qualifier: Option<&str>) -> bool {
+        let mut relations = self.scopes.iter().flat_map(|scope| &scope.names.relations);
+        relations.any(|it| it.is_abridged && qualifier.is_none_or(|own| own == it.alias))
+    }
+
+    fn takes_a_row(&self, function: &str) -> bool {
+        let routines = self.catalog.visible_routines(function);
+        routines.iter().any(|it| it.input_types().first().is_some_and(|it| it.is_row()))
     }
 
     /// The first name reaches past whatever has the second at an inner level, but another schema or label.

@@ -24,6 +24,8 @@ pub struct Trace {
     pub grouped_by_key: Vec<String>,
     /// The names by which the user's functions are called with arguments of other types than their own.
     pub inexact_calls: Vec<String>,
+    /// The positions of each cast to the type that its operand has anyway, and of that operand.
+    pub idle_casts: Vec<[u32; 2]>,
     /// How many calls and groupings it has that release 0.3 lacks.
     pub novelty_count: usize,
     /// Present only if they are asked for.

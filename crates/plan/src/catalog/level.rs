@@ -1,9 +1,10 @@
 //! Keeps out of the database what the previous release could not load, for as long as that may still run.
 
+use conclave_syntax::ast::unqualified;
 use conclave_types::Level;
 use conclave_value::{Context, Result, Type, Value};
 
-use super::{Catalog, ColumnDefault, Formula, Object, Table};
+use super::{Catalog, ColumnDefault, Formula, Object, Routine, Table};
 use crate::bind::{Trace, trace_condition, trace_default, trace_formula, trace_view};
 use crate::plan::{Expression, Operation};
 use crate::stop::error;
@@ -15,6 +16,10 @@ const NEW_CALLS: &str = "cube digest grouping hashint4 hashint8 hashtext hashtex
     rollup sets sha224 sha384 to_number txid_current uuid_hash";
 /// and what anywhere.
 const NEW_NAMES: &str = "ctid pg_lsn xid8";
+/// What a statement of a routine can begin with only since then,
+const NEW_STATEMENTS: [&str; 6] = ["commit", "listen", "notify", "open", "rollback", "unlisten"];
+/// and what else it can say.
+const NEW_PHRASES: [&str; 4] = [" cursor for ", " cursor ( ", " refcursor ", " in execute "];
 
 pub fn require_finalized(level: Level, what: &str) -> Result<()> {
     match level >= Level::V0_4 {
@@ -88,6 +93,29 @@ fn is_new_setting((name, value): &(String, String)) -> bool {
     !former.contains(&&*value.to_ascii_lowercase().replace([' ', '-', '_', '\''], ""))
 }
 
+/// A body may name what does not exist yet, so it is judged by its words. What `EXECUTE` is given cannot be.
+fn novelties_of_body(routine: &Routine, catalog: &Catalog) -> Vec<&'static str> {
+    let words = format!("; {} ;", conclave_syntax::words_of(&routine.body));
+    let is_the_users = |name: &str| {
+        let names = catalog.objects_of_database().map(|it| it.name().to_owned());
+        names.chain([routine.name.clone()]).any(|it| unqualified(&it) == name)
+    };
+    let mut all = found_in(&words, NEW_CALLS, "(");
+    all.retain(|name| !is_the_users(name));
+    all.extend(found_in(&words, NEW_NAMES, ""));
+    for statement in NEW_STATEMENTS {
+        let starts = [";", "begin", "then", "else", "loop"].map(|it| format!("{it} {statement} "));
+        for (at, start) in starts.iter().flat_map(|it| words.match_indices(it)) {
+            let is_variable = words[at + start.len()..].starts_with([':', '=', '[', '.']);
+            all.extend((!is_variable).then_some(statement));
+        }
+    }
+    for phrase in NEW_PHRASES {
+        all.extend(words.matches(phrase).map(|_| phrase));
+    }
+    all
+}
+
 impl Object {
     /// Whether it has more of anything new than the definition that it replaces.
     pub(super) fn needs_release_0_4(&self, catalog: &Catalog) -> bool {
@@ -121,6 +149,7 @@ impl Object {
             Self::Routine(it) if it.aggregate.is_some() || it.is_polymorphic() => {
                 all.push("routine")
             }
+            Self::Routine(it) => all = novelties_of_body(it, catalog),
             Self::Defaults(it) => {
                 all.extend(it.settings.iter().filter(|it| is_new_setting(it)).map(|_| "setting"))
             }

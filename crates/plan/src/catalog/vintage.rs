@@ -10,6 +10,7 @@ use conclave_types::Level;
 use conclave_value::Type;
 
 use super::{Catalog, Edit, Object, Routine};
+use crate::system::{self, SystemRelation};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Vintage {
@@ -67,7 +68,22 @@ impl Object {
     }
 }
 
+/// The relations of the catalog that release 0.4 added. Nobody could give their names to another since.
+const ADDED_RELATIONS: [&str; 2] = ["pg_publication_tables", "pg_replication_slots"];
+
 impl Catalog {
+    /// The one that a name means, unless the user's was there first. Stored text has the schema of that.
+    pub(crate) fn system_relation(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        is_stored: bool,
+    ) -> Option<&'static SystemRelation> {
+        let is_open = schema.is_none() && !is_stored && ADDED_RELATIONS.contains(&name);
+        system::relation(schema, name)
+            .filter(|_| !(is_open && self.is_name_taken(&self.resolve(name))))
+    }
+
     /// What stores the vintages on which the meaning of a call depends, once the level allows that.
     pub fn storing_of_vintages(&self) -> Vec<Edit> {
         let is_due = |it: &&Arc<Routine>| {
@@ -123,6 +139,31 @@ mod tests {
     }
 
     #[test]
+    fn no_relation_is_added_that_would_hide_the_users() {
+        let entries = include_str!("../system/relations.txt").split("\n\n");
+        assert_eq!(entries.filter(|it| !it.starts_with('#')).count(), 86 + ADDED_RELATIONS.len());
+        for name in ADDED_RELATIONS {
+            let (text, grants) = ("SELECT".to_owned(), Default::default());
+            let view = crate::catalog::View {
+                oid: 1 << 20,
+                name: name.into(),
+                text,
+                columns: Vec::new(),
+                uses: Vec::new(),
+                grants,
+            };
+            let view = Object::View(Arc::new(view));
+            let catalog = Catalog::default().changed(view.key(), Some(view));
+            let width = |schema| {
+                let trace = crate::bind::trace_query(&catalog, &format!("TABLE {schema}{name}"));
+                trace.ok().map(|it| it.meaning.items[0].columns.len())
+            };
+            assert_eq!((width(""), width("pg_catalog.") > Some(0)), (Some(0), true));
+            assert_eq!(system::identify(&catalog, Type::RegClass, name), Ok(1 << 20));
+        }
+    }
+
+    #[test]
     fn no_built_in_function_is_added_without_its_level() {
         let counts = [
             conclave_value::function_count(),
@@ -131,7 +172,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [401, 101, 25],
+            [402, 101, 25],
             "`added_at` must have each new function and each new form"
         );
     }

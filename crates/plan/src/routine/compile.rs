@@ -323,14 +323,16 @@ impl Compiler<'_> {
     }
 
     /// The row variable that `target` is a field of, if it is one, and the field's position.
-    fn row_with(&self, target: &Variable) -> Option<Result<(Scalar, usize)>> {
-        let Kind::Scalar(row) = self.variables.find(None, target.qualifier.as_deref()?)? else {
-            return None;
-        };
+    fn row_with(&mut self, target: &Variable) -> Option<Result<(Scalar, usize)>> {
+        let name = target.qualifier.as_deref()?;
+        let &Kind::Scalar(row) = self.variables.find(None, name)? else { return None };
+        if row.is_constant {
+            return Some(Err(self.blame_constant(name)));
+        }
         let position =
             row.declared.base.fields()?.iter().position(|(name, _)| *name == *target.name);
         let missing = || error!(UNDEFINED_COLUMN, "the record has no field \"{}\"", target.name);
-        Some(position.map(|position| (*row, position)).ok_or_else(missing))
+        Some(position.map(|position| (row, position)).ok_or_else(missing))
     }
 
     /// `target := value`, where the target may be a field of a row.
@@ -355,16 +357,15 @@ impl Compiler<'_> {
             unsupported!("assigning to one field of a record here");
         }
         match self.variables.find(qualifier.as_deref(), name).cloned() {
-            Some(Kind::Scalar(Scalar { is_constant: true, .. })) => {
-                let state = conclave_value::SqlState::parse("22005").expect("it is a code");
-                Err(self.blame(SqlError::new(
-                    state,
-                    format!("variable \"{name}\" is declared CONSTANT"),
-                )))
-            }
+            Some(Kind::Scalar(Scalar { is_constant: true, .. })) => Err(self.blame_constant(name)),
             Some(kind) => Ok(kind),
             None => Err(self.blame(error!(SYNTAX_ERROR, "\"{name}\" is not a known variable"))),
         }
+    }
+
+    fn blame_constant(&mut self, name: &str) -> SqlError {
+        let state = conclave_value::SqlState::parse("22005").expect("it is a code");
+        self.blame(SqlError::new(state, format!("variable \"{name}\" is declared CONSTANT")))
     }
 
     pub(crate) fn scalar_target(&mut self, target: &Variable) -> Result<Scalar> {
@@ -577,6 +578,9 @@ impl Compiler<'_> {
                     "a result whose columns are not declared",
                 ))
             }
+            Some(last) if self.is_mistyped(last) && self.gives_outputs_as_row(last) => {
+                self.reject(SqlError::unsupported("one row in place of the columns of a result"))
+            }
             Some(last) if self.is_mistyped(last) => self.reject(error!(
                 INVALID_FUNCTION_DEFINITION,
                 "return type mismatch in {} {}",
@@ -599,6 +603,11 @@ impl Compiler<'_> {
                 self.push(Instruction::Emit(row.into_iter().map(Scalar::value).collect()));
             }
         }
+    }
+
+    fn gives_outputs_as_row(&self, last: &Statement) -> bool {
+        let is_row = |plan: Arc<Plan>| matches!(plan.fields.as_deref(), Some([only]) if only.declared.base.is_row());
+        self.routine.results().len() > 1 && self.plan(last).is_ok_and(is_row)
     }
 
     /// SQL, unlike PL/pgSQL, converts a result only as an assignment to a column would.

@@ -234,6 +234,16 @@ impl Source {
         Self::new(Arc::new(routine), Ok(Body::Procedural(block.clone())))
     }
 
+    /// PostgreSQL binds a body in SQL as it is created, so no mistake replaces a routine that works.
+    pub fn validate_names(self, catalog: &Catalog) -> Result<()> {
+        let catalog = self.routine.own_view(catalog);
+        let (program, _) = compile::compile(&catalog, Arc::new(self), &Findings::new());
+        program.instructions.into_iter().try_for_each(|instruction| match instruction {
+            Instruction::Fail(error) if error.state.as_str().starts_with("42") => Err(error),
+            _ => Ok(()),
+        })
+    }
+
     /// Fails if the body has a mistake that does not depend on the catalog.
     pub fn validate(self, catalog: &Catalog) -> Result<()> {
         match self.routine.returns {

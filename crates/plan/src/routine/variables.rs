@@ -278,7 +278,7 @@ impl Variables {
         let value = match self.find(label, row)? {
             Kind::Record(record) => self.as_read(record).field(row, name),
             Kind::Cursor(_) => return None,
-            Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name))?,
+            Kind::Scalar(it) => it.declared.base.is_row().then(|| bind::field(it.value(), name))?,
         };
         Some(value.map(|it| self.noted(it)))
     }

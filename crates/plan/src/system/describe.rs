@@ -176,9 +176,8 @@ impl Describer<'_> {
         for (name, oid) in LANGUAGES {
             put!(self, pg_language, oid: oid, lanname: name, lanispl: name != "sql", lanpltrusted: true);
         }
-        for (name, oid) in [("default", DEFAULT_COLLATION), ("C", C_COLLATION)] {
-            put!(self, pg_collation, oid: oid, collname: name, collprovider: "c");
-        }
+        put!(self, pg_collation, oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
+        put!(self, pg_collation, oid: C_COLLATION, collname: "C", collprovider: "c", collcollate: "C", collctype: "C");
         put!(self, pg_am, oid: HEAP, amname: "heap", amtype: "t");
         put!(self, pg_am, oid: GIN, amname: "gin", amtype: "i");
         put!(self, pg_am, oid: BTREE, amname: "btree", amtype: "i");

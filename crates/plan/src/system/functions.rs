@@ -104,8 +104,8 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_table_privilege" | "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
         "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
-        "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, &[&given[..2], &given[3..]].concat())?;
-        "has_column_privilege"(Text, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, &[&given[..1], &given[2..]].concat())?;
+        "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
         "has_function_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_function_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_schema_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
@@ -277,6 +277,18 @@ fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Res
     let mut wanted =
         ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
     Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
+}
+
+/// Nothing is granted on a column alone.
+fn is_allowed_on_column(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<bool>> {
+    let (before, rest) = arguments.split_at(arguments.len() - 2);
+    let oid = identify(session, Type::RegClass, &before[before.len() - 1..])?;
+    if let Some(Object::Table(table)) = lookup(session).object(oid)
+        && !crate::bind::is_system_column(text(rest))
+    {
+        table.column(text(rest))?;
+    }
+    is_allowed(session, Type::RegClass, &[before, &rest[1..]].concat())
 }
 
 /// Roles have no members, so a role has only itself, and an administrator has every role.

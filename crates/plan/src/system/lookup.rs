@@ -128,7 +128,11 @@ impl<'a> Lookup<'a> {
             Type::RegNamespace => schema_oid(catalog, name)
                 .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))?,
             Type::RegProc | Type::RegProcedure => self.find_routine(text)?,
-            _ if let Some(it) = super::relation(schema_of(name), unqualified(name)) => it.oid,
+            _ if let Some(it) =
+                catalog.system_relation(schema_of(name), unqualified(name), false) =>
+            {
+                it.oid
+            }
             _ => {
                 let key = catalog.resolve(name);
                 if unqualified(name).starts_with("pg_") && !catalog.is_name_taken(&key) {

@@ -73,6 +73,13 @@ pub struct SystemRelation {
 }
 
 impl SystemRelation {
+    /// Whether PostgreSQL's has more columns.
+    pub(crate) fn is_abridged(&self) -> bool {
+        const NAMES: &str = "domains routines schemata sequences table_constraints triggers views \
+            pg_stat_all_tables pg_stat_user_tables pg_statio_all_tables pg_statio_user_tables";
+        NAMES.split(' ').any(|name| name == self.name)
+    }
+
     /// In PostgreSQL the texts of the catalog's tables, whose oids are low, and those of the standard's
     /// views have the collation "C".
     pub(crate) fn has_ascii_texts(&self) -> bool {

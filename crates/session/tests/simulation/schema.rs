@@ -39,6 +39,7 @@ fn an_instance_catches_up_with_renames_and_with_more_changes_than_are_logged() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE TABLE z (x serial PRIMARY KEY); CREATE TABLE c (x int REFERENCES z)").await;
+        a.run("SET check_function_bodies = off").await;
         a.run("CREATE FUNCTION f() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM a'").await;
         assert_eq!(b.refusal("SELECT f()").await, "42P01");
         a.run("ALTER TABLE z RENAME TO a; INSERT INTO a DEFAULT VALUES; INSERT INTO c VALUES (1)")

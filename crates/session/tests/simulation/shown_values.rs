@@ -780,7 +780,7 @@ fn a_sequence_stands_still_from_its_handover_on_if_postgresql_would_keep_its_dra
 }
 
 #[test]
-fn a_migration_and_a_new_session_draw_beyond_all_cached_values() {
+fn a_migration_and_a_new_session_draw_beyond_all_others_despite_a_cache() {
     for before in ["LOCK t", "CREATE SEQUENCE heir", ""] {
         simulate(0..1, move |world| async move {
             let (cluster, mut a, mut b) = pair(&world).await;
@@ -790,7 +790,7 @@ fn a_migration_and_a_new_session_draw_beyond_all_cached_values() {
             if before.is_empty() {
                 a = connect(&cluster, 1).await;
             }
-            assert_eq!(a.run(&format!("{before}; {DRAW}")).await, "201 202 203 204 205");
+            assert_eq!(a.run(&format!("{before}; {DRAW}")).await, "11 12 13 14 15");
         });
     }
 }

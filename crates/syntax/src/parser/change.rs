@@ -97,6 +97,9 @@ impl Parser<'_> {
         if !self.at("(") {
             let column = self.name()?;
             let field = self.after(".", Self::label)?;
+            if self.at(".") {
+                return Err(self.unsupported("setting a field of a field"));
+            }
             self.expect("=")?;
             return Ok(vec![Assignment { column, field, value: self.expression()? }]);
         }

@@ -3,7 +3,7 @@
 use conclave_value::{Result, SqlError, SqlState, Type};
 
 use super::Parser;
-use super::expression::Precedence;
+use super::expression::{OUR_LOCALE, Precedence};
 use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::Kind;
@@ -45,6 +45,7 @@ impl Parser<'_> {
             "extension" => self.create_extension(),
             "unique" | "index" => self.create_index(),
             "role" | "user" => self.create_role(),
+            "database" => Err(self.unsupported("CREATE DATABASE").with_detail(OUR_LOCALE)),
             _ => Err(self.unknown_object("CREATE")),
         }
     }

@@ -61,6 +61,9 @@ struct Left {
     position: u32,
 }
 
+pub(super) const OUR_LOCALE: &str =
+    "The only database has the locale C.UTF-8, in which text sorts by bytes.";
+
 impl Parser<'_> {
     pub fn expression(&mut self) -> Result<Expr> {
         self.expression_above(Precedence::Lowest)
@@ -174,7 +177,9 @@ impl Parser<'_> {
         match self.label()?.as_str() {
             "default" | "C.utf8" => Ok(false),
             "C" | "POSIX" | "ucs_basic" => Ok(true),
-            name => Err(self.unsupported(format_args!("the collation {name}"))),
+            name => {
+                Err(self.unsupported(format_args!("the collation {name}")).with_detail(OUR_LOCALE))
+            }
         }
     }
 

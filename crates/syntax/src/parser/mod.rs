@@ -123,6 +123,19 @@ impl<'a> Parser<'a> {
         Ok(text)
     }
 
+    /// See [`crate::drop_cast`].
+    pub fn drop_cast(&mut self, positions: [u32; 2]) -> Result<String> {
+        self.spans = Some(BTreeMap::new());
+        self.expression()?;
+        let (spans, text) = (self.spans.take().unwrap_or_default(), self.source);
+        match positions.map(|it| spans.get(&it).cloned()) {
+            [Some(cast), Some(operand)] if operand.len() < cast.len() => {
+                Ok(format!("{}({}){}", &text[..cast.start], &text[operand], &text[cast.end..]))
+            }
+            _ => Err(self.unsupported("dropping this cast")),
+        }
+    }
+
     /// Notes that the tokens from `first` up to here are the expression at `position`.
     fn note_span(&mut self, first: usize, position: u32) {
         if let Some(spans) = &mut self.spans {

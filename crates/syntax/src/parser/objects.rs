@@ -205,7 +205,12 @@ impl Parser<'_> {
         }
         let (mut events, mut columns) = (Vec::new(), Vec::new());
         while events.is_empty() || self.eat("or") {
-            events.push(self.expect_one_of(EVENTS)?);
+            match self.expect_one_of(EVENTS)? {
+                event if events.contains(&event) => {
+                    return Err(self.invalid("duplicate trigger events specified"));
+                }
+                event => events.push(event),
+            }
             if events.ends_with(&["UPDATE"]) {
                 columns = self.list_after("of", Self::name)?;
             }

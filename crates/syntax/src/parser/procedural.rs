@@ -184,6 +184,9 @@ impl Parser<'_> {
         let assigns_at = |distance| matches!(self.symbol_at(distance), ":=" | "=" | "[");
         let is_assignment =
             (assigns_at(1) && !self.at("return")) || (self.symbol_at(1) == "." && assigns_at(3));
+        if self.symbol_at(1) == "." && self.symbol_at(3) == "." {
+            return Err(self.unsupported("assigning to a name of three parts"));
+        }
         let rest: fn(&mut Self) -> Result<Step> = match self.symbol() {
             _ if is_assignment && label.is_none() => Self::assign,
             "declare" | "begin" => return Ok(Step::Block(Box::new(self.block(label)?))),
@@ -224,6 +227,9 @@ impl Parser<'_> {
     fn assign(&mut self) -> Result<Step> {
         let target = self.variable()?;
         let subscript = self.after("[", Self::subscripts)?.map(<[Expr; 1]>::try_from);
+        if self.at(".") {
+            return Err(self.unsupported("assigning to a field of an element"));
+        }
         self.expect_one_of(&[(":=", ()), ("=", ())])?;
         let value = self.step_expression()?;
         match subscript {

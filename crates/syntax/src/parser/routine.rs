@@ -13,9 +13,13 @@ fn invalid_definition(message: &str) -> SqlError {
 impl Parser<'_> {
     pub(super) fn create_routine(&mut self, or_replace: bool) -> Result<Statement> {
         let is_aggregate = self.at("aggregate");
+        let (is_procedure, name) = (self.advance().text == "procedure", self.object_name()?);
+        if is_aggregate {
+            self.refuse_rare_aggregate()?;
+        }
         let mut routine = CreateRoutine {
-            is_procedure: self.advance().text == "procedure",
-            name: self.object_name()?,
+            is_procedure,
+            name,
             or_replace,
             parameters: self.optional_items(Self::routine_parameter)?,
             returns: None,
@@ -59,6 +63,15 @@ impl Parser<'_> {
         Ok(Statement::CreateRoutine(Box::new(routine)))
     }
 
+    /// One without arguments, of an ordered set, or with its options in place of its parameters.
+    fn refuse_rare_aggregate(&self) -> Result<()> {
+        let mut listed = (1..64).map(|at| self.symbol_at(at)).take_while(|it| *it != ")");
+        match listed.any(|it| matches!(it, "*" | "order" | "=")) {
+            true => Err(self.unsupported("this form of CREATE AGGREGATE")),
+            false => Ok(()),
+        }
+    }
+
     fn aggregate_options(&mut self) -> Result<AggregateOptions> {
         let (mut step, mut finish, mut state, mut initial) = (None, None, None, None);
         let mut option = |parser: &mut Self| {
@@ -77,7 +90,10 @@ impl Parser<'_> {
                     );
                 }
             }
-            Ok(())
+            match parser.at("(") {
+                true => Err(parser.unsupported("giving the types of an aggregate's function")),
+                false => Ok(()),
+            }
         };
         self.parenthesized(|parser| parser.list(&mut option))?;
         let (step, state) = step
@@ -108,6 +124,9 @@ impl Parser<'_> {
             );
         let name = if begins_type { None } else { Some(self.name()?) };
         let mode = early_mode.or_else(|| self.eat_one_of(MODES)).unwrap_or(ParameterMode::In);
+        if mode == ParameterMode::Variadic && self.at("anyarray") {
+            return Err(self.unsupported("VARIADIC anyarray"));
+        }
         let declared = self.signature_type()?;
         let default =
             if self.eat_any("default =") { Some(self.sourced(Self::expression)?) } else { None };

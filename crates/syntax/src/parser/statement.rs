@@ -45,6 +45,13 @@ impl Parser<'_> {
                 let table = Box::new(CreateTable { name, ..CreateTable::default() });
                 Ok(Statement::CreateTableAs { table, columns: Vec::new(), query, has_data: true })
             }
+            (
+                Statement::Prepare { .. }
+                | Statement::Explain { .. }
+                | Statement::Copy(_)
+                | Statement::CreateView { .. },
+                _,
+            ) => Err(self.unsupported("SELECT ... INTO here")),
             _ => Err(self.invalid("SELECT ... INTO is not allowed here")),
         }
     }

@@ -299,6 +299,9 @@ fn without(json: &str, names: &[Value]) -> Result<String> {
 fn set(arguments: &[Value]) -> Result<Value> {
     let (json, creates) = (text(&arguments[0]), arguments.get(3).is_none_or(Value::is_true));
     match Node::of(json)? {
+        _ if matches!(json, "[]" | "{}") && !(creates && arguments.len() > 2) => {
+            Ok(arguments[0].clone())
+        }
         Node::Array(_) | Node::Object(_) => json::parse(
             Jsonb,
             &edit(json, path(&arguments[1]), arguments.get(2).map(text), creates)?,

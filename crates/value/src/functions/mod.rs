@@ -340,6 +340,8 @@ pub fn resolve_operator(
         {
             vec![Type::Text; 2]
         }
+        // Neither row is converted to the type of the other.
+        [Type::Record, other] | [other, Type::Record] if other.is_row() => vec![Type::Record; 2],
         // A name's trailing spaces count.
         [Type::Char, Type::Name] | [Type::Name, Type::Char] if has([Type::Char; 2]) => {
             vec![Type::Text; 2]
@@ -371,6 +373,8 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
     let candidates = candidates(name, arguments);
     if is_absent(name) {
         return Err(SqlError::unsupported(format_args!("the function {name}")));
+    } else if matches!((name, arguments), ("timezone", [_, Type::Time])) {
+        return Err(SqlError::unsupported("the type time with time zone"));
     }
     // It quotes the text of a value of any type.
     let assumed = if matches!(name, "quote_literal" | "quote_nullable") && arguments.len() == 1 {

@@ -93,10 +93,7 @@ static BYTES: &[Function] = overloads! {
     ">>="(outer: Inet, inner: Inet) -> Bool = outer.covers(inner);
     "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
-    "given text of key"(text: Text) -> Text = match text.trim_start().starts_with('(') {
-        true => return Err(SqlError::unsupported("comparing ctid with a place in a file")),
-        false => text,
-    };
+    "given text of key"(text: Text) -> Text = refuse_place(text).map(|()| text)?;
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
     "convert_to"(text: Text, encoding: Text) -> Bytea = in_encoding(text, encoding)?;
     "convert_from"(bytes: Bytea, encoding: Text) -> Text = crate::Encoding::named(encoding)?.decode(bytes)?.into_owned();
@@ -105,7 +102,29 @@ static BYTES: &[Function] = overloads! {
     "decode"(text: Text, format: Text) -> Bytea = decode(text, format)?;
 };
 
+fn refuse_place(text: &str) -> Result<()> {
+    match text.trim_start().starts_with('(') {
+        true => Err(SqlError::unsupported("comparing ctid with a place in a file")),
+        false => Ok(()),
+    }
+}
+
+const TEXTS: Type = Type::Array(&Type::Text);
+
 static OTHERS: &[Function] = &[
+    Function::new(
+        &["given text of key"],
+        &[TEXTS],
+        TEXTS,
+        Body::Strict(|given, _| {
+            let items = given[0].items().unwrap_or_default();
+            items.iter().filter_map(Value::as_str).try_for_each(refuse_place)?;
+            Ok(given[0].clone())
+        }),
+    ),
+    Function::missing(&["inet"], &[Type::Text]),
+    Function::missing(&["+", "-"], &[Type::Lsn, Type::Numeric]),
+    Function::missing(&["+"], &[Type::Numeric, Type::Lsn]),
     Function::variadic(&["concat"], &[], Type::Text, |values, context| join("", values, context)),
     Function::variadic(&["concat_ws"], &[Type::Text], Type::Text, |values, context| match values {
         [Value::Text(separator), values @ ..] => join(separator, values, context),

@@ -147,7 +147,11 @@ impl Sum {
             }
             let sign = if quantity.starts_with('-') { -1 } else { 1 };
             let unsigned = quantity.trim_start_matches(['+', '-']);
-            if unsigned.contains(':') {
+            if unsigned.is_empty()
+                && rest.trim_ascii_start().starts_with(|it: char| it.is_ascii_digit())
+            {
+                return Err(Fault::Unusual);
+            } else if unsigned.contains(':') {
                 self.mark(CLOCK_UNITS)?;
                 self.microseconds += sign * i128::from(read_clock(unsigned)?);
             } else if let Some((years, months)) = unsigned.split_once('-') {

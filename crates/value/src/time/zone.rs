@@ -70,6 +70,11 @@ impl TimeZone {
             Err(_) => Self::named(name).or_else(|| Self::posix(name)),
         };
         zone.ok_or_else(|| {
+            let mut rest = name.chars().skip_while(|it| !it.is_ascii_digit());
+            if !name.contains('/') && rest.any(|it| it.is_ascii_alphabetic()) || name.contains(",M")
+            {
+                return SqlError::unsupported("a time zone with rules in the notation of POSIX");
+            }
             SqlError::invalid_parameter(format!(
                 "invalid value for parameter \"TimeZone\": \"{name}\""
             ))

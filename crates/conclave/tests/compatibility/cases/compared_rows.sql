@@ -1,0 +1,32 @@
+-- Rows whose fields have different types were unequal, whatever their values. PostgreSQL fails when it comes to those.
+create table t (a int, b int, d date); insert into t values (1, 2, '2020-01-01'); create table u (a int, b numeric, d timestamp); insert into u table t
+refused: select t = row(1, 2.0, date '2020-01-01') from t
+refused: select t is distinct from row(1, 2, '2020-01-01') from t
+refused: select t.* < u.* from t, u
+refused: select t = row(1, 2) from t
+refused: delete from t where t not in (select u from u)
+refused: select t in (u, u) from t, u
+refused: select t from t except select u from u
+refused: select distinct r from (select t r from t union all select u from u) q
+refused: select count(*) from (values ((1, 2)), ((1.0, 2))) v (r) group by r
+refused: select x = (select u from u) from (select t x from t) q
+refused: select (a, b) = any (array[(1.0, 2.0)]) from t
+refused: select array_agg(t) = array_agg(u) from t, u
+refused: select x = t from t, unnest(array(select u from u)) x
+refused: select nullif((a, b), (1.0, 2)) from t
+refused: select greatest((a, b), (0.5, 2)) from t
+refused: do $$ declare x t := (1, 2, '2020-01-01'); r record; begin select * into r from u; assert x = r; end $$
+select (a, b, d) = (1, 2.0, '2020-01-01'), (a, d) in ((1, '2020-01-01'), (2, null)), (a, b) in (select a, b from u) from t
+select t = row(1, 2, date '2020-01-01'), t = o, t is distinct from o, t in (select t from t), t = any (array[o]) from t, t o
+select t is distinct from o from t left join t o on false
+select r::text from (select row(1, 2) r union all select row(1.5, 'a'::text, 3)) q order by 1
+with recursive r (n, seen, is_cycle) as (select 1, array[row(1, 0)], false union all select n % 2 + 1, seen || row(n % 2 + 1, 0), row(n % 2 + 1, 0) = any (seen) from r where not is_cycle) table r
+-- A row of a declared type can be compared with one of none.
+select t = '(1,2,2020-01-01)'::t, '(1,3,2020-01-01)'::t > t, t.* in (values (t.*::t)) from t
+do $$ declare x t := (1, 2, '2020-01-01'); r record; begin select * into r from t; assert x = r and x = row(1, 2, date '2020-01-01') and exists (select from t where t is not distinct from x); end $$
+-- A place in a file was simply equal to no ctid.
+refused: delete from t where ctid in ('(0,1)', '(0,2)')
+refused: delete from t where ctid = any ('{"(0,1)"}')
+refused: delete from t where ctid <> all (array['(0,1)'])
+refused: delete from t where ctid is distinct from '(0,1)'
+select a from t where ctid = any (array(select ctid from t)) and ctid in (select ctid from t)

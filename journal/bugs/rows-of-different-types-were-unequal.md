@@ -1,0 +1,17 @@
+# Rows whose fields had different types were unequal
+
+**Found by** varying a statement of PostgreSQL's regression SQL that only we accepted.
+
+**How it showed.** `t = ROW(1, '2020-01-01')` was false for the row with that date, and so was a row with the integer 2 beside one with the numeric 2. `IN`, `ANY`, `EXCEPT`, `DISTINCT` and `GROUP BY`
+of whole rows went by that. PostgreSQL gives 42804. `ctid IN ('(0,1)')` and `ctid = ANY (…)` likewise found no row, although `=` was refused. A row of a declared type beside one of none got 42725.
+
+**Cause.** All rows without a declared type have one type, so the binder saw nothing wrong, and values of different kinds are ordered by their kind.
+
+**Fix.** The binder follows the types of a row's fields through subqueries, arrays and aggregates (`bind/comparison.rs`). Every comparison asks there, and gets 0A000 if they are of different kinds.
+Integers of any width are one kind, and so are texts. Rows that are written out on both sides were always compared field by field.
+
+**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. Views and checks that are stored already are not refused, since their tables could not be loaded.
+
+**Cost.** A comparison that PostgreSQL decides by an earlier field is refused too.
+
+**Test.** `written::compared_rows`.
