@@ -267,6 +267,23 @@ fn a_body_that_the_old_release_cannot_run_is_refused_before_the_upgrade_is_final
 }
 
 #[test]
+fn a_ctid_from_before_the_upgrade_was_final_is_refused() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = Level::V0_4).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let note =
+            "DO 'BEGIN PERFORM set_config(''noted.row'', min(ctid)::text, false) FROM counts; END'";
+        let find = "SELECT count(*) FROM counts WHERE ctid = current_setting('noted.row')";
+        assert_eq!(ask(&mut connection, note).await.error, None);
+        assert_eq!(ask(&mut connection, find).await.results, [[[1]]]);
+        assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+        assert_eq!(code(&ask(&mut connection, find).await), Some("0A000"));
+        assert_eq!(ask(&mut connection, note).await.error, None);
+        assert_eq!(ask(&mut connection, find).await.results, [[[1]]]);
+    });
+}
+
+#[test]
 fn golden_bytes_of_a_group_in_a_report() {
     let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";
     for (end, ranges, restraint) in [

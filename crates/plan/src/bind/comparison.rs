@@ -118,11 +118,12 @@ impl Binder<'_> {
         other: &Expression,
         value: Expression,
     ) -> Result<Expression> {
-        let is_given = matches!(value.base(), Type::Unknown | Type::Array(Type::Text));
-        if !is_given || !is_row_identity(other) {
-            return Ok(value);
-        }
-        let base = if value.base() == Type::Unknown { Type::Text } else { value.base() };
+        let base = match value.base() {
+            _ if !is_row_identity(other) || is_row_identity(&value) => return Ok(value),
+            Type::Unknown | Type::Text | Type::Varchar => Type::Text,
+            Type::Array(Type::Text | Type::Varchar) => Type::Array(&Type::Text),
+            _ => return Ok(value),
+        };
         self.apply(resolve_function("given text of key", &[base])?, vec![value])
     }
 }

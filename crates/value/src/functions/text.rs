@@ -93,7 +93,7 @@ static BYTES: &[Function] = overloads! {
     ">>="(outer: Inet, inner: Inet) -> Bool = outer.covers(inner);
     "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
-    "given text of key"(text: Text) -> Text = refuse_place(text).map(|()| text)?;
+    "given text of key"(text: Text) [context] -> Text = require_own_ctid(text, context).map(|()| text)?;
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
     "convert_to"(text: Text, encoding: Text) -> Bytea = in_encoding(text, encoding)?;
     "convert_from"(bytes: Bytea, encoding: Text) -> Text = crate::Encoding::named(encoding)?.decode(bytes)?.into_owned();
@@ -102,10 +102,17 @@ static BYTES: &[Function] = overloads! {
     "decode"(text: Text, format: Text) -> Bytea = decode(text, format)?;
 };
 
-fn refuse_place(text: &str) -> Result<()> {
-    match text.trim_start().starts_with('(') {
-        true => Err(SqlError::unsupported("comparing ctid with a place in a file")),
-        false => Ok(()),
+/// In a `ctid`. It sorts before all digits.
+const END_OF_KEY: char = '.';
+
+/// One of any other form would find no row.
+fn require_own_ctid(text: &str, context: &Context) -> Result<()> {
+    if text.trim_start().starts_with('(') {
+        Err(SqlError::unsupported("comparing ctid with a place in a file"))
+    } else if !(context.is_ctid_just_the_key || text.is_empty() || text.contains(END_OF_KEY)) {
+        Err(SqlError::unsupported("a ctid from before the upgrade was finalized"))
+    } else {
+        Ok(())
     }
 }
 
@@ -116,12 +123,16 @@ static OTHERS: &[Function] = &[
         &["given text of key"],
         &[TEXTS],
         TEXTS,
-        Body::Strict(|given, _| {
+        Body::Strict(|given, context| {
             let items = given[0].items().unwrap_or_default();
-            items.iter().filter_map(Value::as_str).try_for_each(refuse_place)?;
+            items
+                .iter()
+                .filter_map(Value::as_str)
+                .try_for_each(|it| require_own_ctid(it, context))?;
             Ok(given[0].clone())
         }),
-    ),
+    )
+    .stable(),
     Function::missing(&["inet"], &[Type::Text]),
     Function::missing(&["+", "-"], &[Type::Lsn, Type::Numeric]),
     Function::missing(&["+"], &[Type::Numeric, Type::Lsn]),
@@ -169,6 +180,7 @@ static OTHERS: &[Function] = &[
         let mut text = hex(&bytes);
         if !context.is_ctid_just_the_key {
             row.iter().for_each(|value| crate::row::encode(value, &mut bytes));
+            text.push(END_OF_KEY);
             text += &hex(&md5::Md5::digest(&bytes)[..8]);
         }
         kind::Text::pack(text)
