@@ -96,7 +96,7 @@ pub(crate) async fn fill(
     let denies = |number: u64| {
         let block = copy.as_ref().map(|copy| block_at(copy, number - numbers.start));
         let label = Label::of_log(member, number);
-        block.is_some_and(|block| ring.format.testimony(&block, label) == Testimony::Denies)
+        block.is_some_and(|block| ring.testimony(&block, label) == Testimony::Denies)
     };
     let filler = ring.filler();
     let is_left_out =

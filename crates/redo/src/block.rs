@@ -113,11 +113,16 @@ impl Format {
         labels.any(|it| it.kind == label.kind && it.order <= label.order)
     }
 
-    pub(crate) fn testimony(self, copy: &[u8], wanted: Label) -> Testimony {
+    /// In a ring with so many `places`. A sector that belongs in another is damage.
+    pub(crate) fn testimony(self, copy: &[u8], wanted: Label, places: u64) -> Testimony {
+        let belongs = |label: &Label| match label.kind {
+            Kind::Log => label.order[1] % places == wanted.order[1] % places,
+            kind => kind == Kind::Filler,
+        };
         let mut testimony = Testimony::Has;
         for sector in copy.chunks(SECTOR_BYTES) {
             let label = self.label_of_sector(sector);
-            match label.filter(|label| matches!(label.kind, Kind::Log | Kind::Filler)) {
+            match label.filter(belongs) {
                 Some(label) if label == wanted => {}
                 Some(label) if label.order > wanted.order => return Testimony::Overwritten,
                 Some(_) => testimony = Testimony::Denies,
@@ -184,12 +189,12 @@ pub(crate) mod tests {
         let label = Label::of_log(MEMBER, 1 << 40);
         let block = FORMAT.encode(label, &[7; BODY_BYTES]);
         assert_eq!(FORMAT.label(&block), Some(label));
-        assert_eq!(FORMAT.testimony(&block, label), Testimony::Has);
+        assert_eq!(FORMAT.testimony(&block, label, 100), Testimony::Has);
         for bit in 0..8 * BLOCK_SIZE {
             let mut damaged = block.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(FORMAT.label(&damaged), None);
-            assert_eq!(FORMAT.testimony(&damaged, label), Testimony::CannotTell);
+            assert_eq!(FORMAT.testimony(&damaged, label, 100), Testimony::CannotTell);
         }
     }
 
@@ -198,7 +203,10 @@ pub(crate) mod tests {
         let others = [Format { salt: 5, ..FORMAT }, Format { node: NodeId(4), ..FORMAT }];
         let fillers = others.map(|other| other.encode(Label::FILLER, &[]));
         for block in fillers.iter().chain([&vec![0; BLOCK_SIZE]]) {
-            assert_eq!(FORMAT.testimony(block, Label::of_log(MEMBER, 1)), Testimony::CannotTell);
+            assert_eq!(
+                FORMAT.testimony(block, Label::of_log(MEMBER, 1), 100),
+                Testimony::CannotTell
+            );
         }
     }
 
@@ -215,7 +223,7 @@ pub(crate) mod tests {
                     &source[index * SECTOR_BYTES..][..SECTOR_BYTES]
                 };
                 let torn = Vec::from_iter((0..8).map(sector)).concat();
-                assert_eq!(FORMAT.testimony(&torn, label), Testimony::Denies);
+                assert_eq!(FORMAT.testimony(&torn, label, 100), Testimony::Denies);
                 assert!(FORMAT.is_intact(&torn));
             }
         }

@@ -179,8 +179,11 @@ impl Log {
 
     fn is_bad(&self, place: &Place, block: &[u8]) -> bool {
         match place.needed {
-            Some(label) => self.ring.format.testimony(block, label) != Testimony::Has,
-            None => !self.ring.format.is_intact(block),
+            Some(label) => self.ring.testimony(block, label) != Testimony::Has,
+            None => {
+                let word = self.ring.testimony(block, Label::of_log(self.me, place.next));
+                word == Testimony::CannotTell || !self.ring.format.is_intact(block)
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
 use futures::future::try_join_all;
 
 use crate::Error;
-use crate::block::{Format, Label};
+use crate::block::{Format, Label, Testimony};
 use crate::directory::Directory;
 use crate::quorum::{Quorum, SeatSet, Seating};
 use crate::register::CutMark;
@@ -63,6 +63,10 @@ impl Ring {
     /// The nodes that have a ring.
     pub(crate) async fn list(group: &DiskGroup) -> Result<Vec<NodeId>, Error> {
         Ok(group.names(NAME_PREFIX).await?.iter().filter_map(|name| node_of_file(name)).collect())
+    }
+
+    pub(crate) fn testimony(&self, copy: &[u8], wanted: Label) -> Testimony {
+        self.format.testimony(copy, wanted, self.blocks)
     }
 
     /// Opens the ring, or makes an empty one. Only one member at a time may do so.

@@ -186,7 +186,7 @@ impl Search<'_> {
         let (ring, place) = (self.ring, Places::Log(number..number + 1));
         let (block, reach) =
             (Label::of_log(self.member, number), Label::of_reach(self.member.incarnation, number));
-        let by_place = |copy: &Bytes| ring.format.testimony(copy, block) == Testimony::Denies;
+        let by_place = |copy: &Bytes| ring.testimony(copy, block) == Testimony::Denies;
         let by_reach = |copy: &Bytes| ring.format.has_sector_up_to(copy, reach);
         Ok(ring.denials_of_new_seats(seats, (REACH, place), by_place).await?
             | ring.denials_of_new_seats(seats, (REACH, REACH), by_reach).await?)
@@ -217,7 +217,7 @@ impl Search<'_> {
         let poll = |number| {
             let hear = |copy: &Bytes| {
                 let block = block_at(copy, number - first);
-                (ring.format.testimony(&block, Label::of_log(self.member, number)), block)
+                (ring.testimony(&block, Label::of_log(self.member, number)), block)
             };
             let words = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().map(hear)));
             let who =

@@ -113,7 +113,7 @@ impl Source {
     ) -> impl Iterator<Item = (u64, Testimony, Bytes)> {
         numbers.clone().map(move |number| {
             let block = block_at(copy, number - numbers.start);
-            (number, self.ring.format.testimony(&block, Label::of_log(self.member, number)), block)
+            (number, self.ring.testimony(&block, Label::of_log(self.member, number)), block)
         })
     }
 

@@ -404,3 +404,21 @@ fn a_disk_that_goes_back_in_a_cold_start_loses_nothing_although_two_others_then_
         scene.expect(Outcome::Whole).await;
     });
 }
+
+/// It is of a later place or of an earlier one, and lies in the log or just beyond its end.
+#[test]
+fn a_misplaced_block_is_damage_like_any_other() {
+    for (from, to) in [(1, 0), (2, 1), (0, 1), (1, 2), (2, 3)] {
+        simulate(0..6, |world| async move {
+            let mut scene = Scene::set(&world, [3, 5][world.seed() as usize % 2]).await;
+            let first = scene.commit(b"a payment").await;
+            for _ in 0..2 {
+                scene.commit(b"another").await;
+            }
+            let disk = 1 + world.seed() as u16 % 3;
+            scene.poke(disk, first + to, &scene.peek(disk, first + from));
+            scene.kill_writer().await;
+            scene.expect(Outcome::Whole).await;
+        });
+    }
+}
