@@ -81,6 +81,22 @@ fn one_whole_copy_of_a_record_is_enough_to_start_and_mends_the_others() {
     });
 }
 
+/// One disk has one block of the log, or the filler after it, in the place of another.
+#[test]
+fn a_misplaced_frame_is_damage_like_any_other() {
+    simulate(0..48, |world| async move {
+        let (cluster, copies) = files_named(&world, ["first", "third", "second"]).await;
+        cluster.stop_everything();
+        let (disk, last) = copies[[0, 0, 4][world.seed() as usize % 3]];
+        let (drive, start) = (cluster.drive(disk.0), last - (last - RESERVED_BYTES) % (256 << 10));
+        let places = Vec::from_iter((start..last + 3 * BLOCK).step_by(BLOCK_SIZE));
+        drive.poke(*world.choose(&places), &drive.peek(*world.choose(&places), BLOCK_SIZE));
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
+        assert!(cluster.group(2).await.check(true).await.unwrap().is_sound());
+    });
+}
+
 #[test]
 fn a_check_finds_damaged_metadata_and_repairs_it_from_memory() {
     simulate(0..3, |world| async move {

@@ -4,6 +4,7 @@
 //! filler in the frame's place. A disk that tells the truth, and has missed no write, does so only if nothing
 //! after that point has taken effect. So the log ends where two failure groups deny the next frame.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -134,34 +135,44 @@ impl Half<'_> {
         })
     }
 
-    /// The header of the frame at `offset`. A checkpoint's log only ever has one frame in each place.
-    fn frame_at(&self, checkpoint: CheckpointId, offset: usize) -> Option<Header> {
-        let mut headers = self.copies.iter().filter_map(|copy| self.header(copy, offset));
-        headers.find(|header| header.checkpoint == checkpoint && !header.is_filler())
+    /// What the copies take for the frame at `offset`, the likeliest first. A checkpoint's log only ever has one frame in
+    /// each place, but no frame names its place, so a disk may show another there.
+    fn frames_at(&self, checkpoint: CheckpointId, offset: usize) -> Vec<Header> {
+        let at = |offset| self.copies.iter().filter_map(move |copy| self.header(copy, offset));
+        let mut headers = Vec::from_iter(at(offset));
+        headers.retain(|header| header.checkpoint == checkpoint && !header.is_filler());
+        headers.dedup();
+        headers.sort_by_key(|header| {
+            let count_at = |offset| at(offset).filter(|it| it == header).count();
+            let places = (0..self.copies[0].bytes.len()).step_by(BLOCK_SIZE);
+            (Reverse(count_at(offset)), places.map(count_at).sum::<usize>())
+        });
+        headers
     }
 
     /// `None` if no copy has the checkpoint itself whole.
     async fn follow(&mut self, checkpoint: CheckpointId) -> Result<Option<Found>, Error> {
         let (mut frames, mut catalog) = (Vec::new(), None::<Catalog>);
-        let torn = loop {
-            let start = frames.len();
-            let Some(header) = self.frame_at(checkpoint, start) else { break None };
-            let end = start + header.frame_size();
-            self.read_up_to(end + BLOCK_SIZE).await?;
-            let copies = self.copies.iter().filter_map(|copy| copy.bytes.get(start..end));
-            let Some(payload) = header.piece_together(&Vec::from_iter(copies)) else {
-                break Some(header);
-            };
-            match &mut catalog {
-                None => {
-                    let contents = Contents::decode(&payload).map_err(damaged)?;
-                    catalog = Some(Catalog::new(self.halves.extent_size, contents)?);
+        let (torn, misfit) = 'log: loop {
+            let (start, mut torn, mut misfit) = (frames.len(), None, None);
+            for header in self.frames_at(checkpoint, start) {
+                let end = start + header.frame_size();
+                self.read_up_to(end + BLOCK_SIZE).await?;
+                let copies = self.copies.iter().filter_map(|copy| copy.bytes.get(start..end));
+                let Some(payload) = header.piece_together(&Vec::from_iter(copies)) else {
+                    torn = torn.or(Some(header));
+                    continue;
+                };
+                if let Err(error) = self.take_in(&mut catalog, &payload) {
+                    misfit = misfit.or(Some(error));
+                    continue;
                 }
-                Some(catalog) => replay(catalog, &payload)?,
+                frames.extend_from_slice(&header.encode(self.node.root.salt, &payload));
+                continue 'log;
             }
-            frames.extend_from_slice(&header.encode(self.node.root.salt, &payload));
+            break (torn, misfit);
         };
-        let Some(mut catalog) = catalog else { return Ok(None) };
+        let Some(mut catalog) = catalog else { return misfit.map_or(Ok(None), Err) };
         // Not before: older records may speak of files that lay where the metadata has since grown.
         catalog.place_metadata(&self.halves.extents)?;
 
@@ -173,6 +184,8 @@ impl Half<'_> {
         let is_flawed = trusted().any(|copy| !denies(&copy) || !copy.bytes.starts_with(&frames));
         let end = if span_of(trusted().filter(denies).map(|it| it.group)) >= self.groups_needed {
             End::Certain
+        } else if let Some(error) = misfit {
+            return Err(error);
         } else {
             self.read_up_to(places[1] + READ_STEP).await?;
             match self.has_frame_from(places[0] + BLOCK_SIZE, |it| it.checkpoint == checkpoint) {
@@ -181,6 +194,16 @@ impl Half<'_> {
             }
         };
         Ok(Some(Found { checkpoint, catalog, frames: frames.into(), is_flawed, end }))
+    }
+
+    /// It changes nothing if the frame does not belong here.
+    fn take_in(&self, catalog: &mut Option<Catalog>, payload: &[u8]) -> Result<(), Error> {
+        if let Some(catalog) = catalog {
+            return replay(catalog, payload);
+        }
+        let contents = Contents::decode(payload).map_err(damaged)?;
+        *catalog = Some(Catalog::new(self.halves.extent_size, contents)?);
+        Ok(())
     }
 
     fn denies(&self, copy: &Copy, checkpoint: CheckpointId, offset: usize) -> bool {
