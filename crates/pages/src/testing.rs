@@ -1,6 +1,6 @@
 //! Clusters with a page cache in the simulator or on real threads, for the tests of this layer and those above it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use conclave_runtime::Runtime;
 use conclave_simulator::World;
 use conclave_storage::DiskGroup;
 use conclave_types::{Epoch, HashMap, Member, NodeId};
+use parking_lot::Mutex;
 
 use crate::{Apply, Error, Event, Mode, Observation, PageId, Pages, Settings, Version};
 
@@ -156,8 +157,30 @@ where
 
 /// Watches this layer's invariants.
 pub fn install_checkers(world: &World) {
-    let mut checker = Checker::default();
-    world.observe(move |_, Observation { member, event }| checker.check(*member, event));
+    let histories = Arc::new(Mutex::new((Checker::default(), None)));
+    let shared = histories.clone();
+    world.observe(move |_, Fork(node)| {
+        let (trunk, branch) = &mut *shared.lock();
+        *branch = Some((*node, trunk.clone(), BTreeSet::from([*node])));
+    });
+    world.observe(move |_, Observation { member, event }| {
+        let (trunk, branch) = &mut *histories.lock();
+        let Some((first, branch, nodes)) = branch else { return trunk.check(*member, event) };
+        if let Event::Adopted { members, .. } = event
+            && members.iter().any(|it| it.node == *first)
+        {
+            nodes.insert(member.node);
+        }
+        if nodes.contains(&member.node) { branch } else { trunk }.check(*member, event);
+    });
+}
+
+struct Fork(NodeId);
+
+/// From now on `node`, with whoever joins it, has a history of its own. It must show all that has been published so far, and nothing more is asked
+/// of it for what the others do, or of them for what it does.
+pub fn fork_history(world: &World, node: NodeId) {
+    world.runtime().observe(|| Fork(node));
 }
 
 /// Returns a function that tells whether the memory of the incarnation behind `pages` has been freed.
@@ -166,7 +189,7 @@ pub fn watch_memory(pages: &Pages) -> impl Fn() -> bool + use<> {
 }
 
 /// The crate's first five invariants, watched from outside.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Checker {
     newest: (Epoch, Vec<Member>),
     generations: HashMap<Member, Epoch>,
@@ -175,7 +198,7 @@ struct Checker {
     logs: HashMap<Member, VecDeque<(Lsn, PageId, Version)>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct PageState {
     access: BTreeMap<Member, Mode>,
     /// Each member's changes that are not known to be durable, oldest first.

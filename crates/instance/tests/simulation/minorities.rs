@@ -5,7 +5,7 @@ use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Lane, Probe, Process, World, catch_bug, simulate};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, NodeId};
 
 use crate::archive_rules::{Reader, run};
 use crate::drains::{Clients, ask, connect, increment, start_as};
@@ -167,6 +167,7 @@ fn no_commit_passes_a_site_with_data_by() {
 
 async fn commit_without_site_2(cluster: &SimulatedCluster) {
     cluster.world.partition(&all_but_site_2(cluster), &site(cluster, 2));
+    conclave_pages::testing::fork_history(&cluster.world, NodeId(2));
     cluster.world.sleep(10 * SECOND).await;
     run(cluster, 1, &increment(1)).await;
 }
@@ -230,8 +231,6 @@ async fn a_client_keeps_its_position(world: World) {
     commit_without_site_2(&cluster).await;
     follower.begin(1, 1).await.unwrap();
     let kept = follower.replica.as_ref().unwrap().position;
-    // The pages' checker would take the commits that are given up for a loss.
-    world.drop_observers();
     stop_the_instances_and_open_site_2(&cluster).await;
     follower.begin(2, 2).await.unwrap();
     let start = follower.replica.as_ref().unwrap().position;
