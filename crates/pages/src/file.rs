@@ -102,7 +102,18 @@ impl DataFile {
             self.read_copies(first, count, priority),
             self.witness.read(first.0..first.0 + count, priority),
         );
-        Ok(Stored { first, copies: copies?, testimony: testimony? })
+        let (copies, mut testimony) = (copies?, testimony?);
+        let is_ahead = |index: u64| {
+            let page = PageId(first.0 + index);
+            let mut labels = copies.of_block(index as usize).map(page::label_of);
+            labels.any(|(id, version)| id == page && version > testimony.mark(page).version)
+        };
+        if (0..count).any(is_ahead) {
+            // A write may have come between the two reads.
+            let again = self.witness.read(first.0..first.0 + count, priority);
+            testimony = Box::pin(again).await?;
+        }
+        Ok(Stored { first, copies, testimony })
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {

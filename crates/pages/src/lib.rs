@@ -50,7 +50,7 @@
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one
 //!    wins. None is reported lost, and none is overwritten as blank, while a copy of it is away.
-//! 9. **No page is served, exported or rebuilt at a version below its mark.** A mark precedes its write, and
+//! 9. **No page is served, exported or rebuilt at a version below its mark, or read from a copy beyond it.** A mark precedes its write, and
 //!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
 //!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.
 //! 10. **A mark is never worked out from its page's copies.** One that two failure groups do not have sound is *in doubt*,

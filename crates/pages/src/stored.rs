@@ -10,7 +10,7 @@ use crate::witness::{Mark, Testimony};
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// Neighbouring pages. Their copies and their marks are read side by side, so a write that is under way
-/// can make a page look outdated, but never current.
+/// can make a page look outdated, but never current. No mark is older than its copies.
 pub(crate) struct Stored {
     pub first: PageId,
     pub copies: Copies,
@@ -44,7 +44,38 @@ impl<'a> StoredPage<'a> {
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        Self { page, copies, blocks, is_complete, mark }
+        let mut stored = Self { page, copies, blocks, is_complete, mark };
+        stored.disown_strangers();
+        stored
+    }
+
+    /// A mark precedes its write, so a sound copy beyond it was left by an earlier database or history, on a disk
+    /// that has dropped a write. Unless another copy bears the mark out, it may also be the mark that has gone back.
+    fn disown_strangers(&mut self) {
+        let mark = self.mark;
+        let judged = self.blocks.iter().zip(&self.copies);
+        let is_borne_out =
+            judged.clone().any(|(it, copy)| !it.is_damaged() && Mark::of(copy) == mark);
+        for (block, copy) in self.blocks.iter_mut().zip(&self.copies) {
+            let Block::Sound(version, _) = *block else { continue };
+            if is_borne_out && version >= mark.version && Mark::of(copy) != mark {
+                *block = Block::Damaged;
+            } else if version > mark.version {
+                *block = Block::SetAside;
+            }
+        }
+    }
+
+    /// What the mark would be if the newest copy that passes its checksum were believed.
+    pub fn mark_by_copies(&self) -> Option<Mark> {
+        let is_sound = |copy: &&&[u8]| matches!(Block::parse(self.page, copy), Block::Sound(..));
+        self.copies.iter().filter(is_sound).map(|copy| Mark::of(copy)).max_by_key(|it| it.version)
+    }
+
+    /// Whether only a copy beyond the mark could be served.
+    pub fn is_beyond_its_mark(&self) -> bool {
+        self.current().is_none()
+            && self.mark_by_copies().is_some_and(|it| it.version > self.floor())
     }
 
     /// No older version may be served.

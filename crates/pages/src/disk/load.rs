@@ -202,8 +202,15 @@ impl Loader {
         job: &Job,
         stored: &StoredPage<'a>,
     ) -> Option<(Version, &'a Body)> {
-        if matches!(job, Job::Rebuild(_)) {
-            return stored.best();
+        if let Job::Rebuild(redo) = job {
+            // The newest copy below the mark may be an earlier database's.
+            let mut sound = stored.blocks.iter().filter_map(|it| Block::best(&[*it]));
+            let leads_there = |start| self.leads_to(page, start, redo, stored.mark);
+            let best = stored.best();
+            return best
+                .filter(|it| leads_there(*it))
+                .or(sound.find(|it| leads_there(*it)))
+                .or(best);
         }
         let current = stored.current();
         if current.is_none() && stored.best().is_some() && matches!(job, Job::Load) {
@@ -211,6 +218,12 @@ impl Loader {
             self.context.runtime.probe("pages: the witness refused an old page");
         }
         current
+    }
+
+    fn leads_to(&self, page: PageId, start: (Version, &Body), redo: &LostRedo, mark: Mark) -> bool {
+        let mut copy = PageCopy::new(page, start.0, start.1);
+        redo.replay_up_to(mark.version, self.apply, &mut copy)
+            && mark.names(page, copy.version, &copy.body)
     }
 
     /// The current page, if any copy and `redo` give it. A copy that is set aside counts only if that leads
@@ -221,13 +234,8 @@ impl Loader {
         stored: &StoredPage,
         (redo, marks): (&LostRedo, &[Mark]),
     ) -> Option<PageCopy> {
-        let leads_to_mark = |&(version, body): &(Version, &Body)| {
-            marks.iter().any(|mark| {
-                let mut copy = PageCopy::new(page, version, body);
-                redo.replay_up_to(mark.version, self.apply, &mut copy)
-                    && mark.names(page, copy.version, &copy.body)
-            })
-        };
+        let leads_to_mark =
+            |start: &_| marks.iter().any(|it| self.leads_to(page, *start, redo, *it));
         // The redo may need no copy. Without a mark, nothing shows that it is the page's last.
         let is_marked = stored.mark.names_a_write();
         let blank =

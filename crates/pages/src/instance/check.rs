@@ -98,6 +98,7 @@ impl Suspect {
     fn among(page: PageId, stored: &StoredPage) -> Option<Self> {
         let StoredPage { copies, blocks, .. } = stored;
         let flaw = match stored.best() {
+            _ if stored.is_beyond_its_mark() => Flaw::NoMark,
             None => Flaw::NoSoundCopy,
             Some(_) if stored.mark.is_in_doubt() => Flaw::NoMark,
             Some((version, _)) if version < stored.floor() => Flaw::Outdated,
@@ -121,13 +122,6 @@ struct Survey {
     suspects: Vec<Suspect>,
     /// Those of which no copy shows a change.
     blank: Vec<PageId>,
-}
-
-/// A mark to record, if an operator has trusted one that is behind its page. Or else one that says nothing, and
-/// only has a flawed sheet written again.
-fn mending_mark(stored: &StoredPage, is_sheet_flawed: bool) -> Option<Mark> {
-    let seen = stored.is_unanimous().then(|| Mark::of(stored.copies[0]));
-    seen.filter(|it| it.version > stored.floor()).or(is_sheet_flawed.then(Mark::default))
 }
 
 /// The first page and the length of each read.
@@ -212,24 +206,26 @@ impl Pages {
     }
 
     /// For an operator who accepts that their pages may be out of date: believes what is left of the marks that
-    /// are in doubt, unless a disk that is away may settle them. Returns how many there were.
+    /// are in doubt or behind every copy, unless a disk that is away may settle them. Returns how many there were.
     pub async fn trust_damaged_marks(&self) -> Result<u64, Error> {
         let (witness, mut trusted) = (self.0.file.witness(), 0);
         for (PageId(first), count) in runs_of(0..self.0.file.page_count().await?) {
-            let testimony = witness.read(first..first + count, Priority::Background).await?;
-            let pages = (first..first + count).map(PageId);
-            let pages = pages
-                .filter(|it| testimony.mark(*it).is_in_doubt() && !witness.awaits(*it, &testimony));
-            let marks = Marks::from_iter(pages.map(|page| (page, Mark::TRUST)));
+            let all = self.0.file.read(PageId(first), count, Priority::Background).await?;
+            let mut marks = Marks::new();
+            for page in (first..first + count).map(PageId) {
+                let stored = all.page(page);
+                if stored.mark.is_in_doubt() && !witness.awaits(page, &all.testimony)
+                    || stored.is_complete && stored.is_beyond_its_mark()
+                {
+                    let both = stored.mark_by_copies().into_iter().chain([Mark::TRUST]);
+                    marks.extend(both.map(|mark| (page, mark)));
+                    trusted += 1;
+                }
+            }
             if !marks.is_empty() {
-                tracing::warn!(
-                    first,
-                    count = marks.len(),
-                    "damaged marks are trusted, on an operator's word"
-                );
+                tracing::warn!(first, "damaged marks are trusted, on an operator's word");
                 witness.record(&marks).await?;
             }
-            trusted += marks.len() as u64;
         }
         Ok(trusted)
     }
@@ -274,9 +270,9 @@ impl Pages {
             let is_blank = stored.best().is_some_and(|it| it.0.max(stored.floor()).0 == 0);
             survey.blank.extend(is_blank.then_some(page));
             survey.suspects.extend(Suspect::among(page, &stored));
-            if !all.testimony.is_awaited(page) {
-                let mark = mending_mark(&stored, all.testimony.is_flawed(page));
-                marks.extend(mark.map(|it| (page, it)));
+            if !all.testimony.is_awaited(page) && all.testimony.is_flawed(page) {
+                // This mark says nothing, and only has the sheet written again.
+                marks.push((page, Mark::default()));
             }
         }
         if mend && !marks.is_empty() {

@@ -361,3 +361,70 @@ fn of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
         assert!(!copy.is_ok_and(|it| it.version().0 < 2), "an old page was served");
     });
 }
+
+/// What an earlier database has left in the page's place, on a disk that has dropped every write there since.
+fn leave_a_strangers_page(mirror: &Mirror, version: u64) {
+    let block = resealed(mirror.old.to_vec(), |block| {
+        block[16..24].copy_from_slice(&version.to_le_bytes());
+        block[24..].fill(0x55);
+    });
+    mirror.drive.poke(mirror.offset, &block);
+}
+
+#[test]
+fn a_page_of_an_earlier_database_neither_is_served_nor_replaces_its_mirror() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        let sound = good.block();
+        leave_a_strangers_page(bad, [2, 50][world.seed() as usize / 2 % 2]);
+        if world.seed() / 4 % 2 == 0 {
+            rig.verify_on(1).await;
+        }
+        assert!(check(&rig, true).await.is_sound());
+        assert!(good.block() == sound && bad.block() == sound);
+    });
+}
+
+#[test]
+fn nor_is_it_served_while_its_mirror_is_away() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        leave_a_strangers_page(bad, 50);
+        assert_refused(&rig, Error::Unavailable).await;
+    });
+}
+
+/// Storage knows nothing of marks, and takes the higher version.
+#[test]
+#[should_panic(expected = "the resync has spread it")]
+fn known_issue_a_full_resync_spreads_no_page_of_an_earlier_database() {
+    simulate(0..1, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        leave_a_strangers_page(bad, 50);
+        resync_in_full(&rig, good.disk).await;
+        let outcome = change(&rig, 1, PAGE).await;
+        assert_ne!(outcome, Err(Error::Corrupt(PAGE)), "the resync has spread it");
+    });
+}
+
+#[test]
+fn a_page_whose_mark_has_gone_back_everywhere_is_served_on_an_operators_word() {
+    simulate(0..2, |world| async move {
+        let (rig, _) = prepare(&world).await;
+        let peek = |(drive, offset): (Drive, u64)| (drive.peek(offset, BLOCK_SIZE), drive, offset);
+        let old = Vec::from_iter(sheets(&rig).into_iter().map(peek));
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        old.iter().for_each(|(sheet, drive, offset)| drive.poke(*offset, sheet));
+        restart_all(&rig).await;
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        assert_eq!(flaws(&check(&rig, true).await), [(PAGE, Flaw::NoMark)]);
+        assert_eq!(trust_damaged_marks(&rig).await, 1);
+        rig.verify_on(1).await;
+    });
+}

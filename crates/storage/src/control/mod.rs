@@ -59,7 +59,7 @@ pub(crate) struct Control {
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// Why the copies of a disk that is overdue have not begun to leave it.
     refused_mending: parking_lot::Mutex<Option<Obstacle>>,
-    /// Extents whose last sound copy may be on an absent disk, by file and index, and when that was found.
+    /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
     /// When the rebalancing last ended a rest.
     rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,

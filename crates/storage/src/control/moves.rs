@@ -21,13 +21,14 @@ use std::time::Duration;
 use conclave_cluster::{Awaited, Job, JobKind, View};
 use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::DiskId;
+use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::{join_all, try_join_all};
 use tokio::sync::MutexGuard;
 
 use super::Control;
 use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
+use crate::blocks::UNREADABLE;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
 use crate::mirror::{ChunkMask, Chunks, Span};
@@ -50,6 +51,9 @@ const TRICKLE_MAX: Duration = Duration::from_millis(200);
 /// How many extents are asked about at once whether they are holes.
 const HOLES_AT_ONCE: usize = 64;
 
+/// An error that comes and goes can let the owner read a block that the move cannot, but hardly so often in a row.
+const FAILED_READS_MAX: u32 = 8;
+
 /// Some chunks of one new copy, which may not be right yet.
 #[derive(Clone, Copy)]
 struct Piece {
@@ -58,6 +62,7 @@ struct Piece {
     races: u32,
     /// Whether an earlier attempt has met damage.
     was_damaged: bool,
+    failed_reads: u32,
 }
 
 /// How some copying has gone, from best to worst.
@@ -66,6 +71,8 @@ enum Copied {
     Intact,
     /// Some block was damaged on every source.
     WithDamage,
+    /// The copy that is to be freed has a block that could not be read. It may be the only good one.
+    Unread,
     Not,
 }
 
@@ -170,7 +177,7 @@ impl Mover<'_> {
                 return Ok(false);
             }
             if !control.vouches_for(&self.file, self.planned.rows.index_of(row)).await? {
-                self.hold(row);
+                self.hold(row, self.absent);
                 return Ok(false);
             }
             self.job.advance(1);
@@ -180,10 +187,10 @@ impl Mover<'_> {
     }
 
     /// Leaves `row` out of the next moves, so that the others get their turn.
-    fn hold(&self, row: u32) {
+    fn hold(&self, row: u32, disk: Option<DiskId>) {
         let (extent, now) =
             ((self.file.id(), self.planned.rows.index_of(row)), self.control.node.runtime.now());
-        self.control.unvouched.lock().extend(self.absent.map(|disk| (extent, (disk, now))));
+        self.control.unvouched.lock().extend(disk.map(|disk| (extent, (disk, now))));
     }
 
     /// Whether a copy that was made of damage will do, although it may have been a failed read of a sound block.
@@ -232,9 +239,18 @@ impl Mover<'_> {
                 }
                 node.runtime.probe("storage: step move copied some");
                 for (piece, copied) in window.iter().zip(copied) {
+                    if copied == Copied::Unread && piece.failed_reads < FAILED_READS_MAX {
+                        let index = self.planned.rows.index_of(piece.row);
+                        if !self.control.vouches_for(&self.file, index).await? {
+                            self.hold(piece.row, self.replaced_by(target).map(|it| it.disk));
+                            return Ok(false);
+                        }
+                        pieces.push_back(Piece { failed_reads: piece.failed_reads + 1, ..*piece });
+                        continue;
+                    }
                     if copied == Copied::WithDamage && !self.bears_damage(*piece) {
                         if piece.was_damaged {
-                            self.hold(piece.row);
+                            self.hold(piece.row, self.absent);
                             return Ok(false);
                         }
                         pieces.push_back(Piece { was_damaged: true, ..*piece });
@@ -309,8 +325,13 @@ impl Mover<'_> {
         let unless_hole = |row: u32| async move {
             let mut copies = self.sources(target, row);
             copies.push(target.plus(row));
-            let piece =
-                Piece { row, chunks: disks.grain.whole_extent(), races: 0, was_damaged: false };
+            let piece = Piece {
+                row,
+                chunks: disks.grain.whole_extent(),
+                races: 0,
+                was_damaged: false,
+                failed_reads: 0,
+            };
             Ok::<_, Error>((!disks.is_hole(&copies).await?).then_some(piece))
         };
         for rows in Vec::from_iter(0..self.planned.rows.count).chunks(HOLES_AT_ONCE) {
@@ -321,13 +342,16 @@ impl Mover<'_> {
         Ok(pieces)
     }
 
+    fn replaced_by(&self, target: Location) -> Option<Location> {
+        let mut pairs = self.planned.gained().zip(self.planned.lost());
+        pairs.find(|(new, _)| *new == target).map(|(_, old)| old)
+    }
+
     /// The old copies, starting with the one that `target` replaces. Where no checksum decides, that
     /// keeps each copy as it was, while taking its mirror would make two of any damage.
     fn sources(&self, target: Location, row: u32) -> Mirrors {
-        let replaced =
-            self.planned.gained().zip(self.planned.lost()).find(|(new, _)| *new == target);
         let mut sources = self.planned.from.clone();
-        sources.sort_by_key(|source| replaced.is_none_or(|(_, old)| old != *source));
+        sources.sort_by_key(|source| self.replaced_by(target) != Some(*source));
         sources.iter().map(|source| source.plus(row)).collect()
     }
 
@@ -368,8 +392,14 @@ impl Mover<'_> {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
             Ok(match disks.fill(target.plus(row), (&span, &verifier), priority).await? {
-                Some(true) => Copied::Intact,
-                Some(false) => Copied::WithDamage,
+                Some(sources)
+                    if self.replaced_by(target).is_some_and(|it| self.view.is_online(it.disk))
+                        && sources.current[0].chunks(BLOCK_SIZE).any(|it| it == UNREADABLE) =>
+                {
+                    Copied::Unread
+                }
+                Some(sources) if verifier.are_intact(&sources) => Copied::Intact,
+                Some(_) => Copied::WithDamage,
                 None => Copied::Not,
             })
         });

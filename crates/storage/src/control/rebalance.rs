@@ -283,9 +283,11 @@ impl Control {
         reshaping: MutexGuard<'_, ()>,
     ) -> Result<(), Halt> {
         let (now, settings) = (self.node.runtime.now(), &self.node.settings);
-        self.unvouched
-            .lock()
-            .retain(|_, (disk, _)| is_offline(&view, *disk) && !goal.given_up.contains(disk));
+        self.unvouched.lock().retain(|_, (disk, found_at)| {
+            let is_as_it_was = self.node.disks.steady_for(*disk) >= now - *found_at;
+            let is_settled = is_offline(&view, *disk) || view.is_online(*disk);
+            is_as_it_was && is_settled && !goal.given_up.contains(disk)
+        });
         let needed_back = self.unvouched.lock().values().next().map(|(disk, _)| *disk);
         let changing = self.changing.lock().await;
         // Moving part of a lane makes its map longer.

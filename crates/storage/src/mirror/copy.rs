@@ -163,14 +163,17 @@ impl Verifier<'_> {
     /// What a new copy of a block should hold.
     fn for_new_copy<'a>(&self, sources: &'a Copies, index: usize) -> &'a [u8] {
         let (best, quality) = self.best(sources, index);
-        // The first is the copy that a move replaces, and its zeros stay as they do in a resync.
-        if quality == Quality::SetAside && sources.of_block(index).next() == Some(&ZEROS) {
+        // The first is the copy that a move replaces. Only the owner knows whether a higher version is a later one.
+        let first = sources.of_block(index).next().expect("there is one");
+        if self.format.is_labelled() && self.quality(index, first).is_sound() {
+            return first;
+        }
+        // Its zeros stay as they do in a resync.
+        if quality == Quality::SetAside && first == ZEROS {
             return &ZEROS;
         }
-        if let Some(stray) = sources.of_block(index).next().filter(|it| is_stray(it))
-            && !quality.is_sound()
-        {
-            return stray;
+        if is_stray(first) && !quality.is_sound() {
+            return first;
         }
         self.report_if_lost(index, quality, best);
         match best == UNREADABLE {
@@ -272,13 +275,13 @@ impl Disks {
     }
 
     /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with
-    /// that. Returns whether those [were intact](Verifier::are_intact), or `None` if it could not, as in [`Disks::copy_to`].
+    /// that. Returns what those held, or `None` if it could not, as in [`Disks::copy_to`].
     pub async fn fill(
         &self,
         copy: Location,
         (span, verifier): (&Span, &Verifier<'_>),
         priority: Priority,
-    ) -> Result<Option<bool>, Error> {
+    ) -> Result<Option<Copies>, Error> {
         let sources = self.sources(span, priority).await?;
 
         let data = match sources.current.iter().all(|copy| *copy == sources.current[0])
@@ -297,7 +300,7 @@ impl Disks {
         let put = Put { disk: copy.disk, offset, payload: payload_of(data) };
         let written = put.send(client, Durability::Durable, priority).await;
         let written = written.inspect_err(|error| self.report_failed_write(&routes, client, error));
-        Ok(written.ok().map(|()| verifier.are_intact(&sources)))
+        Ok(written.ok().map(|()| sources))
     }
 
     /// Makes durable all that `disk` has shown. Returns whether it could, as [`Disks::copy_to`] does.

@@ -124,7 +124,7 @@ pub enum Obstacle {
     )]
     Sealing,
     #[error(
-        "disk {0} may have the last sound copy of some data; bring it back, or give it up with `conclave disks remove {0}`"
+        "disk {0} may have the last sound copy of some data, and is away or cannot read it; mend that, or stop the disk and give it up with `conclave disks remove {0}`"
     )]
     LastCopy(DiskId),
     #[error(

@@ -253,6 +253,60 @@ fn an_extent_that_needs_a_dead_disk_keeps_no_other_there() {
     });
 }
 
+/// The higher version may have been left by an earlier database.
+#[test]
+fn a_move_keeps_a_sound_copy_beside_a_higher_version() {
+    let of_version = |version: u64| {
+        let mut block =
+            [&[0; 4][..], &1u32.to_le_bytes(), &[0; 8], &version.to_le_bytes()].concat();
+        block.resize(BLOCK_SIZE, 7);
+        Bytes::from([&crc32c::crc32c(&block[4..]).to_le_bytes(), &block[4..]].concat())
+    };
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let (group, format) = (cluster.group(1).await, BlockFormat::Versioned { tag: 1 });
+        let file = group.create("file", BLOCK, Options::database_of(format)).await.unwrap();
+        file.write(0, of_version(2), Priority::Read).await.unwrap();
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let [bad, good] = [0, 1].map(|it| copies[(it + world.seed() as usize) % 2]);
+        cluster.drive(bad.disk.0).poke(device_offset(&group, bad), &of_version(50));
+        group.reshape(Reshape { remove: Some(good.disk), ..Reshape::default() }).await.unwrap();
+        world.until(PATIENCE, || !group.view().unwrap().disks.contains_key(&good.disk)).await;
+        let copies = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap();
+        assert!(copies.of_block(0).any(|copy| copy == of_version(2)));
+    });
+}
+
+/// The read error passes, or else the operator stops that disk and gives it up.
+#[test]
+fn a_move_frees_no_copy_that_it_could_not_read_beside_a_rotten_one() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let group = cluster.group(1).await;
+        write_block(&group.create("file", BLOCK, Options::plain()).await.unwrap(), 0, 7).await;
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let [rotten, good] = [0, 1].map(|it| copies[(it + world.seed() as usize) % 2]);
+        let (drive, offset) = (cluster.drive(good.disk.0), device_offset(&group, good));
+        cluster.drive(rotten.disk.0).poke(device_offset(&group, rotten), b"rot");
+        drive.spoil_sector(offset);
+        let removal = Reshape { remove: Some(good.disk), ..Reshape::default() };
+        group.reshape(removal.clone()).await.unwrap();
+        world.sleep(COPY_PATIENCE).await;
+        assert_eq!(obstacle(&cluster).await, Some(Obstacle::LastCopy(good.disk)));
+        let passes = world.seed() / 2 % 2 == 0;
+        if passes {
+            drive.poke(offset, &block_of(7));
+        } else {
+            cluster.disk(good.disk.0).kill();
+            group.reshape(removal).await.unwrap();
+        }
+        world.sleep(PATIENCE).await;
+        assert!(!group.view().unwrap().disks.contains_key(&good.disk));
+        let block = cluster.file(1, "file").await.read(0, BLOCK_SIZE, Priority::Read).await;
+        assert_eq!(block.ok(), passes.then(|| block_of(7)));
+    });
+}
+
 /// A block rots, of a file or of its checksums, so that it can be read only with the help of a disk that is away.
 async fn rot_beside_an_absent_disk(world: World, is_of_checksums: bool) {
     let cluster = start(&world, 6, 3, u16::MAX).await;
