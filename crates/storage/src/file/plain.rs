@@ -277,8 +277,7 @@ impl File {
         }
         let sums = self.read_sums(&access, &blocks, Priority::Background).await?;
         Ok(sums.0.iter().all(|group| !group.is_damaged)
-            && (blocks.start / BLOCK..blocks.end / BLOCK)
-                .all(|it| sums.entry(it) == Entry::default()))
+            && (blocks.start / BLOCK..blocks.end / BLOCK).all(|it| sums.entry(it).is_of_zeros()))
     }
 
     async fn is_sound(&self, blocks: &Range<u64>) -> Result<bool, Error> {
@@ -325,7 +324,9 @@ impl Turn<'_> {
             data = [before, data, after].concat().into();
         }
         let mut sums = self.sums_to_change(&blocks).await?;
-        let entries = || (blocks.start / BLOCK..).zip(data.chunks(BLOCK_SIZE).map(Entry::of));
+        let level = self.file.node.membership.view().level;
+        let entry = |block| Entry::of(block, level);
+        let entries = || (blocks.start / BLOCK..).zip(data.chunks(BLOCK_SIZE).map(entry));
         entries().for_each(|(place, entry)| sums.set(place, sums.entry(place).or(entry)));
         self.write_editions(&mut sums).await?;
         self.write_copies([(blocks.start, data.clone())]).await?;
@@ -343,7 +344,7 @@ impl Turn<'_> {
         let (mut sums, mut writes) = (self.sums_to_change(&blocks).await?, Vec::new());
         for block in self.survey(blocks).await?.blocks.into_iter().filter(chosen) {
             let Some(right) = block.right else { continue };
-            sums.set(block.place, Entry::of(&right));
+            sums.set(block.place, Entry::of(&right, self.file.node.membership.view().level));
             writes.push((block.place, right));
         }
         let runs = writes.chunk_by(|(one, _), (next, _)| one + 1 == *next).map(|run| {

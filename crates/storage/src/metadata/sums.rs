@@ -4,13 +4,14 @@
 //! adds the new one, then writes the data, and then drops the old one. So a block matches at whichever
 //! step its writer dies, and a copy that has lost a finished write does not.
 //!
-//! The sum of zeros is zero, and new space needs no writing: a block of this register is blank, whatever the
+//! A sum of zero admits zeros, and new space needs no writing: a block of this register is blank, whatever the
 //! disks hold, until the catalog says that it has labels. That precedes its first write. From then on zeros
 //! there are damage like any other.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, Level};
 
 use super::map::{FileId, FileMap, Options, Sequence};
 use crate::{Copies, Edition, Heard, PART_BYTES, PARTS};
@@ -55,21 +56,33 @@ impl Entry {
     /// For a block whose contents are no longer known.
     pub const LOST: Self = Self([u32::MAX; 2]);
 
-    pub fn of(block: &[u8]) -> Self {
-        static OF_ZEROS: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| crc32c::crc32c(&[0; BLOCK_SIZE]));
-        let sum = crc32c::crc32c(block) ^ *OF_ZEROS;
-        Self([sum.min(u32::MAX - 1); 2])
+    pub fn of(block: &[u8], level: Level) -> Self {
+        Self([if level >= Level::V0_5 { hash(block) } else { crc(block) }; 2])
     }
 
     pub fn admits(self, block: &[u8]) -> bool {
-        self.0.contains(&Self::of(block).0[0])
+        self.0.contains(&hash(block)) || self.0.contains(&crc(block))
+    }
+
+    pub fn is_of_zeros(self) -> bool {
+        static OF_ZEROS: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK_SIZE]));
+        self.0 == [0; 2] || self.0 == [*OF_ZEROS; 2]
     }
 
     /// For the time in which a block goes from `self` to `next`.
     pub fn or(self, next: Self) -> Self {
         Self([self.0[0], next.0[0]])
     }
+}
+
+fn hash(block: &[u8]) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(block) as u32).clamp(1, u32::MAX - 1)
+}
+
+/// What is written below level 5. It is one and the same for all blocks that end in their own CRC-32C.
+fn crc(block: &[u8]) -> u32 {
+    static OF_ZEROS: LazyLock<u32> = LazyLock::new(|| crc32c::crc32c(&[0; BLOCK_SIZE]));
+    (crc32c::crc32c(block) ^ *OF_ZEROS).min(u32::MAX - 1)
 }
 
 /// One block of checksums, as the best of its copies has it.
@@ -140,5 +153,17 @@ impl Sums {
     /// first copy that matches.
     pub fn pick<'a>(&self, place: u64, copies: &'a Copies, index: usize) -> Option<&'a [u8]> {
         copies.of_block(index).find(|copy| self.entry(place).admits(copy))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_sums() {
+        let sums = [Level::V0_4, Level::V0_5].map(|level| Entry::of(&[7; BLOCK_SIZE], level));
+        assert_eq!(sums.map(|it| it.0[0]), [259_995_936, 1_958_118_813]);
+        assert!(sums.iter().all(|it| it.admits(&[7; BLOCK_SIZE]) && !it.admits(&[8; BLOCK_SIZE])));
     }
 }

@@ -70,6 +70,23 @@ fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
     });
 }
 
+#[test]
+fn a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc() {
+    let with_trailer = |byte| {
+        let rest = block_of(byte).slice(4..);
+        Bytes::from([&rest[..], &crc32c::crc32c(&rest).to_le_bytes()].concat())
+    };
+    simulate(0..2, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::plain()).await;
+        for byte in [1, 2] {
+            file.write(0, with_trailer(byte), Priority::Read).await.unwrap();
+        }
+        let (liar, offset) = copies[world.seed() as usize % 2];
+        cluster.drive(liar).poke(offset, &with_trailer(1));
+        assert!(first_block(&file).await == Ok(with_trailer(2)));
+    });
+}
+
 /// By the file's size, its checksums fall on the same pair of disks as its first block, or on the other.
 #[test]
 fn a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error() {
