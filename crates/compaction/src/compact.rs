@@ -61,11 +61,7 @@ impl Compactor {
                 let is_mine = |it: &Compaction| {
                     is_rival || share == Some((it.lot() % sharers as u64) as usize)
                 };
-                // Tight disks would soon refuse payments, unless old runs give up space.
-                let levels = match room.is_tight {
-                    true => manifest.levels.clone(),
-                    false => manifest.levels.sparing().await,
-                };
+                let levels = manifest.levels.sparing().await;
                 if levels.spares_any() {
                     spared_depths.insert(tree, levels.depth() - levels.unspared_depth());
                 }
@@ -91,8 +87,8 @@ impl Compactor {
     /// What must be merged for the sake of space.
     fn owed_bytes(&self, (tree, levels): (TreeId, &Levels), room: Room) -> u64 {
         match room.is_tight {
+            _ if levels.spares_any() => 0,
             true => levels.bytes(),
-            false if levels.spares_any() => 0,
             false => self.retirement.lock().debt_bytes(tree, levels),
         }
     }
@@ -168,7 +164,7 @@ impl Compactor {
         Some(compaction.within(bytes).expiring(retirement.expiry(tree)))
     }
 
-    fn compacting_members(&self) -> Vec<Member> {
+    pub(crate) fn compacting_members(&self) -> Vec<Member> {
         let view = self.membership().view();
         let owners = self.router.owners();
         let mut members = Vec::from_iter(view.on_duty());

@@ -13,6 +13,7 @@
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
 //! | `pacing` | the same | merges follow the growth of their tree, and hurry when it is deep |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
+//! | `shed` | one of those | while old runs may not be written anew, which have no row left |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `readers` | every member | who reads each range of keys of the trees that do not fit one memory |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
@@ -49,6 +50,7 @@ mod retire;
 mod retrieve;
 mod room;
 mod scatter;
+mod shed;
 mod sweep;
 mod usage;
 
@@ -222,6 +224,7 @@ impl Compactor {
             .spawn(compactor.clone().serve_drafts(compactor.database().flush_requests()));
         compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_following_horizons());
+        compactor.runtime().spawn(compactor.clone().keep_shedding());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());
         compactor.runtime().spawn(compactor.clone().keep_measuring_room());

@@ -51,6 +51,12 @@ impl Retirement {
         })
     }
 
+    /// The tree's horizon, if every row that was sampled of `run` lies before it.
+    pub fn horizon_beyond(&self, tree: TreeId, run: &Run) -> Option<RowAge> {
+        let youngest = self.ages.get(&run.meta().id)?.last()?;
+        self.horizons.get(&tree).copied().filter(|horizon| youngest < horizon)
+    }
+
     /// An estimate, for the runs that have been sampled.
     fn expired_in(&self, tree: TreeId, levels: &Levels) -> u64 {
         let runs = levels.runs().take_while(|_| self.horizons.contains_key(&tree));

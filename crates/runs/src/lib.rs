@@ -36,7 +36,7 @@
 //!    filters give way to those.
 //! 7. **Only a filter that has been tested says "absent".** The writer tries every key on it, and puts
 //!    its checksum into the directory. One that differs from that says "maybe". (`seal`)
-//! 8. **No run that has two copies is rewritten with one,** unless a zone is lost and the disks are about to refuse writes. (`spare`)
+//! 8. **No run that has two copies is rewritten with one,** however full the disks are. (`spare`)
 
 mod ends;
 mod excise;

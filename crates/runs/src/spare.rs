@@ -2,15 +2,16 @@
 //!
 //! A run from before has a copy on the absent disks, and whatever replaced it would have none. So it is *spared*: it may
 //! change its rank, but is not written anew. Younger runs have one copy anyway, and are merged in levels of their own above it.
+//! It goes once it has no row left.
 
 use std::sync::Arc;
 
-use conclave_storage::Purpose;
-use conclave_types::KeyRange;
+use conclave_storage::{Priority, Purpose};
+use conclave_types::{Direction, KeyRange};
 
 use crate::file::storage_error;
 use crate::levels::into_layers;
-use crate::{Compaction, Levels, NewRun, Result, Run, Store};
+use crate::{Compaction, Expiry, Levels, NewRun, Rank, Result, Run, RunId, Scan, Store};
 
 impl Run {
     /// One that cannot be opened may have a second copy.
@@ -28,11 +29,11 @@ impl Store {
     /// What a rewriting of `inputs` is for. Only one that would cost a copy needs whole pairs.
     pub(crate) async fn purpose_for(&self, inputs: &[Arc<Run>], purpose: Purpose) -> Purpose {
         for run in inputs {
-            if purpose != Purpose::Merging || !run.is_unmirrored().await {
+            if !purpose.rewrites_runs() || !run.is_unmirrored().await {
                 return purpose;
             }
         }
-        Purpose::Tidying
+        if purpose == Purpose::Compacting { Purpose::Rescuing } else { Purpose::Tidying }
     }
 
     /// Invariant 8. Disks may have left or returned while the `outputs` were written.
@@ -42,8 +43,8 @@ impl Store {
         purpose: Purpose,
     ) -> Result<()> {
         for id in outputs.iter().map(|run| run.meta.id) {
-            let check = self.open_file(id).await?.file.require_whole_pairs(purpose).await;
-            if check.is_err() && self.purpose_for(inputs, purpose).await != Purpose::Tidying {
+            let check = self.open_file(id).await?.file.require_whole_pairs().await;
+            if check.is_err() && self.purpose_for(inputs, purpose).await.rewrites_runs() {
                 return check.map_err(|error| storage_error(id, error));
             }
         }
@@ -82,6 +83,49 @@ impl Levels {
         }
         let unspared = self.runs.iter().filter(|(_, run)| !self.spares(run));
         into_layers(&Vec::from_iter(unspared.cloned())).len()
+    }
+
+    /// The spared runs that lie over no others, each with the number of entries in those that lie over it.
+    pub fn lowest_spared(&self) -> impl Iterator<Item = (Rank, &Run, u64)> {
+        self.runs().filter(|(_, run)| self.spares(run)).filter_map(|(rank, run)| {
+            let column = self.column(&run.meta().keys);
+            let (lowest, above) = column.split_last()?;
+            let entries = above.iter().map(|it| it.meta().digest.entries).sum();
+            Arc::ptr_eq(lowest, run).then_some((rank, &**run, entries))
+        })
+    }
+
+    /// The runs that reach into `keys`. Of two that overlap, the newer comes first.
+    fn column(&self, keys: &KeyRange) -> Vec<&Arc<Run>> {
+        Vec::from_iter(self.layers.iter().flat_map(|layer| {
+            let first = layer.partition_point(|run| run.meta().keys.high <= keys.low);
+            layer[first..].iter().take_while(|run| run.meta().keys.low < keys.high)
+        }))
+    }
+
+    /// Whether one of the lowest runs has a row that is neither hidden nor expired. It hides nothing itself, so it can only
+    /// add to the rows of those above it, and it is enough to count.
+    pub async fn gives_a_row(&self, id: RunId, expiry: Option<Expiry>) -> Result<bool> {
+        let (_, run) = self.runs().find(|(_, run)| run.meta().id == id).expect("it is listed");
+        let (keys, mut column) = (&run.meta().keys, self.runs.to_vec());
+        column.retain(|(_, other)| other.meta().keys.overlaps(keys));
+        let (lowest, above) = column.split_last().expect("it overlaps itself");
+        assert_eq!(lowest.1.meta().id, id, "a run that lies over others may hide their rows");
+        let mut counts = [0u64; 2];
+        for (runs, count) in [&column[..], above].into_iter().zip(&mut counts) {
+            let reading = (Priority::Background, usize::MAX);
+            let mut scan = Scan::new(&into_layers(runs), keys.clone(), Direction::Forward, reading);
+            while !scan.rest().is_empty() {
+                scan.read().await?;
+                scan.advance(|_, value| {
+                    let is_kept = |value| !expiry.as_ref().is_some_and(|it| it(value));
+                    *count += u64::from(value.is_some_and(is_kept));
+                    true
+                });
+                self.store.runtime().yield_now().await;
+            }
+        }
+        Ok(counts[0] != counts[1])
     }
 
     pub fn spares_any_in(&self, range: &KeyRange) -> bool {

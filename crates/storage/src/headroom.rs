@@ -32,13 +32,13 @@ pub enum Purpose {
     FlushingDeletes,
     /// Runs that take the place of others, in order to free space.
     Compacting,
-    /// Data that would otherwise be lost.
+    /// Data that would otherwise be lost; or, on tight disks, runs in the place of others that have one copy.
     Rescuing,
 }
 
 impl Purpose {
     /// Whether what it writes replaces runs, which are then deleted.
-    pub(crate) fn rewrites_runs(self) -> bool {
+    pub fn rewrites_runs(self) -> bool {
         matches!(self, Self::Merging | Self::Compacting)
     }
 

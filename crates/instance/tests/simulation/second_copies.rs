@@ -4,6 +4,7 @@ use conclave_instance::Stack;
 use conclave_instance::admin::Session;
 use conclave_instance::config::{ByteSize, Layout};
 use conclave_instance::testing::SimulatedCluster;
+use conclave_runs::RunId;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_storage::Options;
@@ -54,6 +55,11 @@ async fn pay(cluster: &SimulatedCluster, connection: &mut Connection, round: i64
     flush(cluster).await;
 }
 
+fn listed_runs(cluster: &SimulatedCluster) -> Vec<RunId> {
+    let manifests = cluster.stack(2).unwrap().database.known_manifests();
+    Vec::from_iter(manifests.values().flat_map(|it| it.levels.runs()).map(|it| it.1.meta().id))
+}
+
 async fn old_runs_rot_while_a_site_is_away(world: World) {
     let (cluster, mut connection) = start(&world, stretched(2, 6)).await;
     let before = world.random_in(4..12) as i64;
@@ -64,16 +70,16 @@ async fn old_runs_rot_while_a_site_is_away(world: World) {
     world.sleep(15 * SECOND).await;
     let stack = cluster.stack(2).unwrap();
     let at_first = stack.compactor.statistics();
-    let listed = || {
-        let manifests = stack.database.known_manifests();
-        Vec::from_iter(manifests.values().flat_map(|it| it.levels.runs()).map(|it| it.1.meta().id))
-    };
-    let old_runs = listed();
+    let listed = || listed_runs(&cluster);
+    let mut old_runs = listed();
     assert!(old_runs.len() > 1);
+    let emptied = || world.probe_count("compaction: a spared run had no row left");
+    let emptied_at_first = emptied();
     for round in before..ROUNDS {
         pay(&cluster, &mut connection, round).await;
     }
-    assert!(old_runs.iter().all(|run| listed().contains(run)), "old rows have lost a copy");
+    let gone = old_runs.extract_if(.., |run| !listed().contains(run)).count() as u64;
+    assert!(gone == emptied() - emptied_at_first, "old rows have lost a copy");
     let at_last = stack.compactor.statistics();
     assert!(at_last.depth <= at_first.depth + 7, "the runs are {} deep", at_last.depth);
     assert_eq!(at_last.failures, at_first.failures);
@@ -165,40 +171,83 @@ fn known_issue_the_head_of_an_old_backlog_is_cleared_while_a_site_is_away() {
     });
 }
 
-#[test]
-fn full_disks_get_the_space_of_old_rows_back_although_a_site_is_lost() {
-    simulate(0..2, |world| async move {
-        let layout = Layout { disk_size: ByteSize(32 << 20), ..stretched(2, 4) };
-        let (cluster, mut connection) = start(&world, layout).await;
-        let take_most = |Stack { group, .. }| async move {
-            group.create("ballast", 40 << 20, Options::database()).await.map(drop)
-        };
-        inside(cluster.stack(2).unwrap(), take_most).await.unwrap().unwrap();
-        let mut next = 0;
-        let mut fill = async |connection: &mut Connection| {
-            for count in 0.. {
-                next += 20;
-                let insert = format!(
-                    "INSERT INTO paid SELECT {next} + n, repeat('x', 1500) FROM generate_series(1, 20) n"
-                );
-                match code(&ask(connection, &insert).await) {
-                    None if count % 20 == 0 => flush(&cluster).await,
-                    None => {}
-                    Some("53100") => return count,
-                    Some(other) => panic!("an insert failed with {other}"),
-                }
+async fn delete_on_full_disks_without_a_site(world: World, every: u32) {
+    let layout = Layout { disk_size: ByteSize(32 << 20), ..stretched(2, 4) };
+    let (cluster, mut connection) = start(&world, layout).await;
+    let take_most = |Stack { group, .. }| async move {
+        group.create("ballast", 40 << 20, Options::database()).await.map(drop)
+    };
+    inside(cluster.stack(2).unwrap(), take_most).await.unwrap().unwrap();
+    let mut next = 0;
+    let mut fill = async |connection: &mut Connection| {
+        for count in 0.. {
+            next += 20;
+            let insert = format!(
+                "INSERT INTO paid SELECT {next} + n, repeat('x', 1500) FROM generate_series(1, 20) n"
+            );
+            match code(&ask(connection, &insert).await) {
+                None if count % 20 == 0 => flush(&cluster).await,
+                None => {}
+                Some("53100") => return count,
+                Some(other) => panic!("an insert failed with {other}"),
             }
-            unreachable!("the disks are small")
+        }
+        unreachable!("the disks are small")
+    };
+    fill(&mut connection).await;
+    let run_bytes = || cluster.stack(2).unwrap().compactor.statistics().run_bytes;
+    let before = run_bytes();
+    assert!(before > 0);
+    lose(&cluster, 1, Loss::Power);
+    world.sleep(10 * SECOND).await;
+    for end in (40..=440).step_by(40) {
+        let delete = format!("DELETE FROM paid WHERE id <= {end} AND id % {every} = 0");
+        assert_eq!(ask(&mut connection, &delete).await.error, None);
+    }
+    world.sleep(30 * SECOND + PATIENCE).await;
+    assert!(run_bytes() < before, "no space was freed");
+}
+
+#[test]
+fn full_disks_get_the_space_of_old_runs_back_although_a_site_is_lost() {
+    simulate(0..2, |world| delete_on_full_disks_without_a_site(world, 1));
+}
+
+/// The other rows of their run would lose a copy.
+#[test]
+#[should_panic(expected = "no space was freed")]
+fn known_issue_a_part_of_an_old_run_is_freed_while_a_site_is_lost() {
+    simulate(0..2, |world| delete_on_full_disks_without_a_site(world, 2));
+}
+
+/// One old row outlives all the others, beneath more entries than its run has.
+#[test]
+fn an_old_run_goes_with_its_last_row_while_a_site_is_away() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut connection) = start(&world, stretched(2, 6)).await;
+        let mut run = async |statement: &str| {
+            let reply = ask(&mut connection, statement).await;
+            assert_eq!(reply.error, None);
+            flush(&cluster).await;
+            reply.results
         };
-        fill(&mut connection).await;
-        let run_bytes = || cluster.stack(2).unwrap().compactor.statistics().run_bytes;
-        let before = run_bytes();
-        assert!(before > 0);
+        run("CREATE TABLE aged (id int PRIMARY KEY, age int NOT NULL); ALTER TABLE aged SET (retention_column = age)")
+            .await;
+        run("INSERT INTO aged SELECT n, 1 + (n = 77)::int FROM generate_series(1, 200) n").await;
         lose(&cluster, 1, Loss::Power);
-        world.sleep(10 * SECOND).await;
-        assert_eq!(ask(&mut connection, "DELETE FROM paid WHERE id < 60").await.error, None);
-        world.sleep(30 * SECOND).await;
-        assert!(run_bytes() >= before, "old rows have lost a copy within a minute");
-        world.until(PATIENCE, || run_bytes() < before).await;
+        world.sleep(15 * SECOND).await;
+        let old_runs = listed_runs(&cluster);
+        run("INSERT INTO aged SELECT n, 9 FROM generate_series(-50, 300) n WHERE n NOT BETWEEN 1 AND 200").await;
+        for (horizon, old_rows) in [(2, 1), (3, 0)] {
+            run(&match world.seed() % 2 {
+                0 => format!("DELETE FROM aged WHERE age < {horizon}"),
+                _ => format!("ALTER TABLE aged SET (retain_from = {horizon})"),
+            })
+            .await;
+            world.sleep(40 * SECOND).await;
+            assert_eq!(run("SELECT count(*) FROM aged").await, [[[151 + old_rows]]]);
+            let left = listed_runs(&cluster).into_iter().filter(|run| old_runs.contains(run));
+            assert_eq!(left.count() as i64, old_rows);
+        }
     });
 }

@@ -201,7 +201,7 @@ fn a_split_keeps_the_site_that_has_all_the_data() {
 async fn may_compact(cluster: &SimulatedCluster, purpose: Purpose) -> bool {
     let make_output = move |Stack { group, .. }| async move {
         let (merging, size) = (group.for_purpose(purpose), group.extent_size());
-        merging.create("output", size, Options::plain()).await?.require_whole_pairs(purpose).await
+        merging.create("output", size, Options::plain()).await?.require_whole_pairs().await
     };
     inside(cluster.stack(2).unwrap(), make_output).await.unwrap().is_ok()
 }
@@ -232,7 +232,7 @@ fn votes_and_copies_stay_in_their_site_and_no_order_takes_a_site_away() {
         assert!(!may_compact(&cluster, Purpose::Compacting).await);
         world.sleep(35 * SECOND).await;
         assert!(!may_compact(&cluster, Purpose::Merging).await);
-        assert!(may_compact(&cluster, Purpose::Compacting).await);
+        assert!(!may_compact(&cluster, Purpose::Compacting).await);
         assert_eq!(newest_view(&cluster).unwrap().mirror_sets, pairs);
     });
 }

@@ -146,10 +146,7 @@ impl Control {
         }
         let whole = Geometry { pairs, ..geometry.clone() };
         match space.plan(&whole, count, copies) {
-            Err(_)
-                if purpose.rewrites_runs()
-                    && !self.node.disks.may_give_up_a_copy(view, purpose) =>
-            {
+            Err(_) if purpose.rewrites_runs() => {
                 self.node.runtime.probe("storage: a compaction waited for a whole pair");
                 let free = space.free_in(&geometry.clone().only(whole.pairs));
                 let [needed, free] = [count, free].map(|it| it * geometry.extent_size);

@@ -27,7 +27,7 @@ use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{Error, Location, Placement, Purpose, Room};
+use crate::{Error, Location, Placement, Room};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -146,15 +146,14 @@ impl File {
         self.cached.map().map_or(0, |map| map.size)
     }
 
-    /// Fails unless two disks that are online have each extent, or `purpose` can wait no longer. It is for a file that is to replace others.
-    pub async fn require_whole_pairs(&self, purpose: Purpose) -> Result<(), Error> {
+    /// Fails unless two disks that are online have each extent. It is for a file that is to replace others.
+    pub async fn require_whole_pairs(&self) -> Result<(), Error> {
         let view = self.node.disks.catch_up().await?;
         let map = self.cached.map().ok_or_else(|| self.not_found())?;
         let lone =
             map.extents().filter(|all| all.iter().filter(|it| view.is_online(it.disk)).count() < 2);
         match lone.count() as u64 * self.node.root.extent_size {
             0 => Ok(()),
-            _ if self.node.disks.may_give_up_a_copy(&view, purpose) => Ok(()),
             needed => Err(Error::NoSpace { needed, place: Room::WholePairs, free: 0 }),
         }
     }

@@ -20,16 +20,13 @@ use super::receipts::Receipts;
 use super::tracker::Tracker;
 use super::{Bequest, Bequests, Changes, Estate, Grain};
 use crate::Mirrors;
-use crate::{Error, Purpose, Settings};
+use crate::{Error, Settings};
 
 /// How often disks are looked at for silence, and at most reported.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often in that time it is looked whether blocks wait, since all members may be waiting for those.
 const GLANCES: u32 = 4;
-
-/// Tight disks wait for a zone so many times longer than its votes do.
-const ZONE_PATIENCE_FACTOR: u32 = 6;
 
 /// All disks, as this member uses them.
 pub(crate) struct Disks {
@@ -319,22 +316,10 @@ impl Disks {
 
     /// Whether `zone` has data, and all of that has been offline for so long that its votes leave.
     pub fn has_lost_zone(&self, view: &View, zone: u16) -> bool {
-        self.has_lacked_zone_for(view, zone, 1)
-    }
-
-    fn has_lacked_zone_for(&self, view: &View, zone: u16, patiences: u32) -> bool {
         let Some(patience) = self.settings.vote_patience else { return false };
-        let is_overdue =
-            |disk| !view.disks[&disk].in_group() && self.steady_for(disk) >= patience * patiences;
+        let is_overdue = |disk| !view.disks[&disk].in_group() && self.steady_for(disk) >= patience;
         let mut disks = view.data_disks_in(zone).peekable();
         disks.peek().is_some() && disks.all(is_overdue)
-    }
-
-    /// Without a zone no pair may be whole for days. Disks that are nearly full cannot wait so long for space.
-    pub fn may_give_up_a_copy(&self, view: &View, purpose: Purpose) -> bool {
-        let is_lost =
-            |disk| self.has_lacked_zone_for(view, view.zone_of(disk), ZONE_PATIENCE_FACTOR);
-        purpose == Purpose::Compacting && view.disks_away().any(is_lost)
     }
 
     /// For a disk that every member has heard of.

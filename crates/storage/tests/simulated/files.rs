@@ -273,10 +273,8 @@ fn a_file_without_a_birth_is_known_to_be_younger_than_an_absence() {
     });
 }
 
-/// Nearly full disks would otherwise refuse writes for as long as the site is away.
 #[test]
-#[should_panic(expected = "old rows may be rewritten with one copy")]
-fn known_issue_old_rows_keep_two_copies_on_full_disks_while_a_site_is_lost() {
+fn old_rows_keep_two_copies_on_full_disks_while_a_site_is_lost() {
     simulate(0..1, |world| async move {
         let (cluster, mut zones) =
             (Cluster::with_five_votes(&world).await, conclave_cluster::Zones::default());
