@@ -45,6 +45,11 @@ impl Database {
         assert!(self.0.replay_pause.set(pause).is_ok(), "a database has one follower");
     }
 
+    /// Waits for this member's commits that a copy would take long to apply, and puts others off until the result is dropped.
+    pub async fn hold_large_commits(&self) -> impl Send + use<> {
+        self.0.large_commits.clone().write_owned().await
+    }
+
     /// A snapshot of some instant during the call.
     pub(crate) async fn open_snapshot(
         &self,

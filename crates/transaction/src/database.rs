@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     pub committing: Committing,
     pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub replay_pause: OnceLock<crate::ReplayPause>,
+    /// Each large commit shares it.
+    pub large_commits: Arc<tokio::sync::RwLock<()>>,
     pub fresh: FreshTrees,
     pub manifests: Manifests,
     pub meters: Meters,
@@ -120,6 +122,7 @@ impl Database {
             committing: Committing::default(),
             lock_check: OnceLock::new(),
             hooks: OnceLock::new(),
+            large_commits: Arc::default(),
             replay_pause: OnceLock::new(),
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),
@@ -175,6 +178,10 @@ impl Database {
 
     pub fn runtime(&self) -> &Runtime {
         &self.0.runtime
+    }
+
+    pub fn clock(&self) -> &conclave_pages::Clock {
+        self.0.pages.clock()
     }
 
     pub fn forest(&self) -> &Forest {

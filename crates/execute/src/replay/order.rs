@@ -47,7 +47,8 @@ impl Drawing<'_, '_> {
             .is_replaying()
             .then(|| self.executor.work.tape.draws.repeat(Source::Clock));
         Ok(repeated.flatten().unwrap_or_else(|| {
-            let now = timestamp_of(self.executor.engine.runtime().wall_clock());
+            let clock = self.executor.engine.database().clock();
+            let now = timestamp_of(clock.stamp(self.executor.work.transaction.level()));
             self.executor.work.strategy.latest_time = now;
             self.executor.work.tape.record_anew(
                 Source::Clock,

@@ -212,7 +212,11 @@ impl Post {
     }
 
     fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
-        Envelope { generation, clock: self.clock.reading(), message }
+        let clock = match message {
+            Message::ToRecovery(_) => self.clock.reading_for_newcomers(),
+            _ => self.clock.reading(),
+        };
+        Envelope { generation, clock, message }
     }
 }
 

@@ -248,7 +248,7 @@ impl Session {
         if catalog.path != *path {
             catalog = Arc::new(catalog.with_path(path.clone()));
         }
-        let context = followed.context_at(timestamp_of(engine.runtime().wall_clock()));
+        let context = followed.context_at(timestamp_of(engine.database().clock().shown_time()));
         let level = engine.database().membership().look_at_view(|view| view.level);
         Surroundings { engine, catalog, context, level }
     }

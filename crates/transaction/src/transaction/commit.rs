@@ -8,7 +8,10 @@ use conclave_tree::TreeId;
 use smallvec::SmallVec;
 
 use crate::commit::{Goal, LARGE_COMMIT_BYTES, Obstacle, Proposal};
-use crate::{Commit, Error, RESERVED, Result, Transaction, Validated};
+use crate::{ChangePart, Commit, Error, RESERVED, Result, Transaction, Validated};
+
+/// A copy applies a smaller commit in a few milliseconds.
+const HELD_COMMIT_BYTES: usize = 1 << 20;
 
 impl Transaction {
     /// Checks that all reads so far fit one instant and are durable, and that this instance is still
@@ -115,7 +118,13 @@ impl Transaction {
             Box::pin(self.database.committer().await_flushes()).await;
         }
         self.attempt.proposal.request.note = SmallVec::from_slice(note);
+        let admission = if self.is_slow_to_copy() {
+            Some(Box::pin(self.await_admission()).await)
+        } else {
+            None
+        };
         let validated = self.propose(Goal::Apply).await?;
+        drop(admission);
         self.note_rows();
         if self.is_awaited() {
             self.database.0.pages.hurry(validated.logged_at());
@@ -124,6 +133,24 @@ impl Transaction {
         commit.is_of_system = self.memory.is_of_system();
         self.attempt.clear();
         Ok(Some(commit))
+    }
+
+    fn is_slow_to_copy(&self) -> bool {
+        let Proposal { writes, attachments, .. } = &self.attempt.proposal;
+        writes.memory_bytes() > HELD_COMMIT_BYTES
+            || attachments.iter().any(|it| !ChangePart::is_one(it))
+    }
+
+    /// See [`Database::hold_large_commits`].
+    async fn await_admission(&mut self) -> tokio::sync::OwnedRwLockReadGuard<()> {
+        let gate = self.database.0.large_commits.clone();
+        match gate.clone().try_read_owned() {
+            Ok(admission) => admission,
+            Err(_) => {
+                self.let_go();
+                gate.read_owned().await
+            }
+        }
     }
 
     /// One that has met a conflict would only meet more, and an edit of a manifest is what flushes wait for.

@@ -12,15 +12,24 @@
 //! time, and members that exchange readings agree to within a message's journey, however wrong their machines' clocks
 //! are. It only orders. The time of day differs from it by a lead, which the change stream measures.
 //!
+//! What SQL is shown must be a date, and must not run back under a lock either. So a reading also has the latest *stamp*
+//! that any member has shown. A member whose clock is behind goes on from there at half speed, until that has caught up.
+//!
 //! The change stream needs a little more. A record is in its log before any page that it had latched can leave,
 //! and the reading that goes with that page is taken later still. So it covers all earlier records of that log too.
 
+mod reading;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use conclave_runtime::Runtime;
 use conclave_types::{Epoch, Level};
-use serde::{Deserialize, Serialize};
+
+pub use self::reading::Reading;
+
+/// A stamp that is more microseconds ahead is ignored, or one wrong clock would put its date into every member's rows.
+const STAMP_LEAD_MAX: u64 = 5_000_000;
 
 /// Compare timestamps alone only if no member has left between them.
 #[repr(align(64))] // Often written, so it gets a cache line of its own.
@@ -30,24 +39,13 @@ pub struct Clock {
     unix_micros: AtomicU64,
     /// The steady time at which the monotonic clock showed zero.
     origin: AtomicU64,
+    stamp: AtomicU64,
+    /// What a clock at half speed would have shown then, to have reached every stamp in time.
+    stamp_origin: AtomicU64,
     ignores_time_of_day: AtomicBool,
     /// Below level 5 nothing takes a lead off. So the time stands still until the time of day has caught up.
     waits_for_time_of_day: AtomicBool,
     runtime: Runtime,
-}
-
-/// What a message carries, so that work after its receipt is ordered after work before its sending.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Reading {
-    generation: Epoch,
-    timestamp: u64,
-    unix_micros: u64,
-}
-
-impl Reading {
-    pub fn steady_time(self) -> u64 {
-        self.unix_micros
-    }
 }
 
 /// A commit's place among those of all logs. Of two that conflict, the later has the greater.
@@ -70,6 +68,8 @@ impl Clock {
             timestamp,
             unix_micros,
             origin,
+            stamp: AtomicU64::default(),
+            stamp_origin: AtomicU64::default(),
             ignores_time_of_day,
             waits_for_time_of_day,
             runtime,
@@ -152,8 +152,49 @@ impl Clock {
     }
 
     pub fn reading(&self) -> Reading {
-        let unix_micros = self.unix_micros();
-        Reading { generation: self.generation(), timestamp: self.now(), unix_micros }
+        let (unix_micros, stamp) = (self.unix_micros(), self.stamp.load(Ordering::SeqCst));
+        Reading { generation: self.generation(), timestamp: self.now(), unix_micros, stamp }
+    }
+
+    /// For the messages that all members exchange when one joins. No tick has brought its steady time into step yet.
+    pub(crate) fn reading_for_newcomers(&self) -> Reading {
+        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
+            return self.reading();
+        }
+        self.fresh_reading()
+    }
+
+    /// The time of day for SQL. It is no earlier than the stamps that this member has heard of.
+    pub fn shown_time(&self) -> SystemTime {
+        let (own, origin) = (self.runtime.wall_clock(), self.stamp_origin.load(Ordering::SeqCst));
+        if origin == 0 {
+            return own;
+        }
+        let led = UNIX_EPOCH + Duration::from_micros(origin + uptime(&self.runtime) / 2);
+        if led <= own {
+            own
+        } else if micros_of(led) <= time_of_day(&self.runtime) + STAMP_LEAD_MAX {
+            led
+        } else {
+            // This machine's clock has been put back.
+            self.stamp_origin.store(0, Ordering::SeqCst);
+            self.stamp.store(0, Ordering::SeqCst);
+            own
+        }
+    }
+
+    /// The same, as a stamp. Below level 5 no reading can have one.
+    pub fn stamp(&self, level: Level) -> SystemTime {
+        let time = self.shown_time();
+        if level >= Level::V0_5 {
+            self.note_stamp(micros_of(time));
+        }
+        time
+    }
+
+    fn note_stamp(&self, stamp: u64) {
+        raise(&self.stamp_origin, stamp.saturating_sub(uptime(&self.runtime) / 2));
+        raise(&self.stamp, stamp);
     }
 
     /// The same, with the steady time of this instant.
@@ -166,11 +207,20 @@ impl Clock {
         self.enter(reading.generation);
         self.advance(reading.timestamp);
         self.leap_to(reading.unix_micros);
+        if reading.stamp > self.stamp.load(Ordering::SeqCst)
+            && reading.stamp <= time_of_day(&self.runtime) + STAMP_LEAD_MAX
+        {
+            self.note_stamp(reading.stamp);
+        }
     }
 }
 
 pub(crate) fn time_of_day(runtime: &Runtime) -> u64 {
-    runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    micros_of(runtime.wall_clock())
+}
+
+fn micros_of(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
 fn uptime(runtime: &Runtime) -> u64 {
