@@ -23,6 +23,7 @@ pub(crate) struct Feed {
 #[derive(Default)]
 pub(crate) struct Calls {
     transaction_id: Option<i64>,
+    has_asked_for_position: bool,
     /// By statement, function and arguments: the results, and how many of them this run has been given.
     made: BTreeMap<Vec<u8>, (Vec<Value>, usize)>,
 }
@@ -74,10 +75,12 @@ pub(crate) async fn call(
             }
             executor.work.transaction.confirm_midway().await?;
             let id = executor.await_workers(engine.slots()?.new_transaction_id()).await??;
-            Ok(Value::Int(*executor.work.tape.feed_calls.transaction_id.insert(id)))
+            executor.work.tape.feed_calls.transaction_id = Some(id);
+            executor.work.prepare_for_copy().map(|()| Value::Int(id))
         }
         FeedFunction::CurrentLsn => {
             executor.work.transaction.confirm_midway().await?;
+            executor.work.tape.feed_calls.has_asked_for_position = true;
             Ok(executor.work.sight(engine.slots()?.current_lsn().await?.value()))
         }
         _ => change_slot_once(executor, function, arguments).await,
@@ -153,6 +156,25 @@ pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>)
 }
 
 impl Work {
+    /// Whoever asks for the feed's position and then for an identifier, and has written nothing, is about to copy tables
+    /// and to follow the feed from there. Its snapshot must come after that position, and before any rows that may change.
+    fn prepare_for_copy(&mut self) -> Flow<()> {
+        let is_copy = self.tape.feed_calls.has_asked_for_position
+            && self.request.is_interactive
+            && self.strategy.is_replayable
+            && !self.strategy.expects_writes
+            && !self.transaction.has_writes();
+        if !is_copy
+            || self.will_read_snapshot()
+            || self.has_asked_for_one_snapshot()
+            || self.is_read_committed()
+        {
+            return Ok(());
+        }
+        self.strategy.wants_snapshot = true;
+        Err(Stop::Retry(Retry::Again))
+    }
+
     /// `SET TRANSACTION SNAPSHOT`.
     pub async fn import_snapshot(&mut self, name: &str) -> Flow<()> {
         if self.attempt.has_queried || self.transaction.has_set_savepoints() {

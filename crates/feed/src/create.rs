@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, read_version};
 use conclave_plan::replication::{NewSlot, Relation};
-use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
+use conclave_plan::stop::{Flow, Retry, Stop, error, not_serving};
 use conclave_runtime::Bug;
 use conclave_stream::{Break, Kind, Link, Order, Reach, Start};
 use conclave_transaction::ExportedSnapshot;
@@ -38,8 +38,16 @@ pub(crate) async fn create(
 
 async fn finish(tenure: Arc<Tenure>, pid: i32, is_temporary: bool) -> Result<NewSlot> {
     let (feed, name) = (&tenure.feed, &tenure.name[..]);
-    let start = Start::at_position(feed.least_position().await?);
+    let least = feed.least_position().await?;
+    let start = Start::at_position(least);
     feed.order::<Link>(name, Order::Subscribe { reader: Kind::Slot.reader(name), start }).await?;
+    if least > 0 && feed.survey(Reach::AsItIs).await?.offset < least {
+        let refusal = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the control node would give positions that the original of this database has given"
+        );
+        return Err(refusal.with_hint("Upgrade every instance first."));
+    }
     feed.runtime().probe("feed: a slot is half made");
     for _ in 0..ATTEMPTS_MAX {
         let (snapshot, progress, relations) = match find_start(&tenure).await {

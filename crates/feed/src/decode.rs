@@ -1,5 +1,6 @@
 //! Follows the change logs of the stream's commits, and sends what the client's publications have of them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -9,7 +10,8 @@ use conclave_plan::replication::{Action, Chunk, FeedOptions, Record, Relation};
 use conclave_plan::stop::not_serving;
 use conclave_runtime::Runtime;
 use conclave_stream::{Break, Commit, Flaw};
-use conclave_transaction::{Attachment, ChangePart, TreeId};
+use conclave_transaction::{Attachment, ChangePart, TreeId, tree_kept_by};
+use conclave_tree::Operation;
 use conclave_types::{HashMap, codec};
 use conclave_value::{Lsn, Result, SqlState, timestamp_of};
 use tokio::sync::mpsc;
@@ -30,6 +32,8 @@ pub(crate) struct Decoder {
     is_selection_stale: bool,
     tables: HashMap<Oid, Table>,
     trees: HashMap<TreeId, Oid>,
+    /// Those that were made while a publication has been missing, and that no table has yet.
+    fresh_trees: BTreeSet<TreeId>,
     /// Those that the transaction has unpublished. A table that is renamed or moved between publications comes back.
     removed: HashMap<Oid, Table>,
     transaction: Transaction,
@@ -85,7 +89,7 @@ impl Transaction {
 impl Decoder {
     pub fn new(
         runtime: Runtime,
-        options: FeedOptions,
+        (options, selection): (FeedOptions, Selection),
         relations: Relations,
         chunks: mpsc::Sender<Result<Chunk>>,
     ) -> Self {
@@ -95,10 +99,11 @@ impl Decoder {
             runtime,
             options,
             relations: relations.clone(),
-            selection: Selection::default(),
+            selection,
             is_selection_stale: true,
             tables,
             trees,
+            fresh_trees: BTreeSet::new(),
             removed,
             transaction,
             output,
@@ -211,12 +216,37 @@ impl Decoder {
     }
 
     /// Invariant 5, for a commit throughout which a publication may have been missing.
-    fn require_publications(&self, source: &Source, commit: &Commit, position: Lsn) -> Result<()> {
-        match &self.selection.missing {
-            Some(name) if written_trees(source, commit)?.any(|it| it != TreeId::ROOT) => {
-                Err(did_not_exist(name, position))
+    fn require_publications(
+        &mut self,
+        source: &Source,
+        commit: &Commit,
+        position: Lsn,
+    ) -> Result<()> {
+        let Some(name) = &self.selection.missing else {
+            self.fresh_trees.clear();
+            return Ok(());
+        };
+        let (mut kept, has_roster) =
+            (BTreeSet::new(), self.relations.contains_key(&Relation::ROSTER));
+        for row in commit.rows().map_err(|flaw| source.damaged(flaw))? {
+            match row.tree {
+                TreeId::REGISTRY => match (codec::decode(row.key), row.operation) {
+                    (Ok(tree), Operation::Delete) => _ = self.fresh_trees.remove(&tree),
+                    (tree, _) => self.fresh_trees.extend(tree),
+                },
+                TreeId::ROOT => kept.extend(tree_kept_by(row.key)),
+                _ => {}
             }
-            _ => Ok(()),
+        }
+        self.fresh_trees.retain(|tree| !kept.contains(tree));
+        // Where there is a roster, the commit that gives a table a new tree logs any change of its rows.
+        let is_copied =
+            |tree| self.fresh_trees.contains(&tree) || has_roster && kept.contains(&tree);
+        match written_trees(source, commit)?
+            .any(|it| !is_copied(it) && self.selection.may_concern(it))
+        {
+            true => Err(did_not_exist(name, position)),
+            false => Ok(()),
         }
     }
 
@@ -272,11 +302,21 @@ impl Decoder {
     }
 
     fn take_record(&mut self, source: &Source, record: Record) -> Result<()> {
-        if matches!(record, Record::Row { .. } | Record::Truncate { .. }) {
+        if !matches!(record, Record::Relation(_) | Record::Unpublished(_)) {
             self.select();
-            if let (Some(name), false) = (&self.selection.missing, self.transaction.is_repeated) {
-                return Err(did_not_exist(name, self.transaction.position));
+        }
+        let missing = match &record {
+            &(Record::Row { table, .. } | Record::Unlogged(table)) => {
+                self.selection.missing_for(table)
             }
+            Record::Truncate { tables, .. } if tables.is_empty() => self.selection.missing.as_ref(),
+            Record::Truncate { tables, .. } => {
+                tables.iter().find_map(|&it| self.selection.missing_for(it))
+            }
+            Record::Relation(_) | Record::Unpublished(_) => None,
+        };
+        if let (Some(name), false) = (missing, self.transaction.is_repeated) {
+            return Err(did_not_exist(name, self.transaction.position));
         }
         let Self { transaction, output, .. } = self;
         let malformed = || source.damaged(Flaw::Malformed);
@@ -313,6 +353,7 @@ impl Decoder {
             }
             Record::Relation(relation) => self.redefine(&relation),
             Record::Unpublished(table) => self.remove(table),
+            Record::Unlogged(_) => {}
         }
         Ok(())
     }
@@ -333,6 +374,11 @@ impl Decoder {
                 self.output.horizon(self.transaction.position, new, horizon);
             }
         }
+    }
+
+    /// All commits before this `position` have been taken.
+    pub fn reach(&mut self, position: Lsn) {
+        self.through = self.through.max(position);
     }
 
     /// Waits while the client is slow.

@@ -1,6 +1,6 @@
 //! Transactions' identifiers, which only rise (invariant 8).
 //!
-//! Each is a time that all members have been told of. That outlasts any of them, but not all. So none is given out
+//! From level 5 on they are [counted](crate::counter). Below it each is a time that all members have been told of. That outlasts any of them, but not all. So none is given out
 //! unless it is below a stored [`Ceiling`], from which a member begins that may have missed some.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use conclave_plan::stop::fail;
 use conclave_runtime::Bug;
 use conclave_stream::Time;
-use conclave_types::Epoch;
+use conclave_types::{Epoch, Level};
 use conclave_value::Result;
 use serde::{Deserialize, Serialize};
 
@@ -26,12 +26,21 @@ pub(crate) struct Ceiling {
     epoch: Epoch,
 }
 
+impl Ceiling {
+    pub fn as_identifier(self) -> u64 {
+        (self.time.0 + 1) << 8
+    }
+}
+
 impl Feed {
     pub(crate) async fn new_identifier(&self) -> Result<i64> {
         if !self.database.is_primary() {
             fail!(READ_ONLY_SQL_TRANSACTION, "only the primary cluster assigns transaction IDs");
         }
         let view = self.database.membership().view();
+        if view.level >= Level::V0_5 {
+            return self.ask_for_count().await;
+        }
         let (timeline, epoch) = (view.timeline.id, view.epoch);
         let known = self.ceiling.lock().filter(|it| it.timeline == timeline);
         let floor = if known.is_some() { Time(0) } else { self.floor(timeline).await? };

@@ -11,7 +11,7 @@
 //! | `decode`, `pgoutput` | from change logs to messages |
 //! | `selection` | which publications a client's names mean at each position |
 //! | `send` | reading a slot, and moving it on |
-//! | `positions`, `identifiers` | numbers that must go on rising in another history, or after all members have died |
+//! | `positions`, `identifiers`, `counter` | numbers that must go on rising in another history, or after all members have died |
 //!
 //! # Invariants
 //!
@@ -26,10 +26,12 @@
 //!    when a publication that is asked for did not exist. (`source`, `decode`, `selection`)
 //! 6. **Memory is bounded** by a few segments and the largest row, however large a transaction is.
 //! 7. **A copy's slots begin above the positions of the database that it was copied from,** whatever the clocks say. (`positions`)
-//! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`)
+//!    No commit is passed over for a position that lies beyond the end, or that the stream has leapt over. (`send`)
+//! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`, `counter`)
 
 #![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
 
+mod counter;
 mod create;
 mod decode;
 mod identifiers;
@@ -57,6 +59,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use crate::counter::Reserve;
 use crate::identifiers::Ceiling;
 use crate::tenure::Tenure;
 
@@ -74,6 +77,8 @@ pub struct Feed {
     started_in: Epoch,
     /// One that has been stored. Absent until this member has given out an identifier.
     ceiling: Arc<Mutex<Option<Ceiling>>>,
+    /// Only the control node has one.
+    reserve: Arc<tokio::sync::Mutex<Option<Reserve>>>,
 }
 
 impl Feed {
@@ -84,7 +89,9 @@ impl Feed {
             temporary_slots: Arc::default(),
             started_in: database.membership().view().epoch,
             ceiling: Arc::default(),
+            reserve: Arc::default(),
         };
+        feed.serve_counter();
         database.runtime().spawn(feed.clone().keep_sweeping());
         feed
     }
@@ -190,6 +197,6 @@ impl Slots for Feed {
         pid: i32,
         options: FeedOptions,
     ) -> BoxFuture<'a, Result<Transmission>> {
-        Box::pin(send::start(self, name, pid, options))
+        Box::pin(send::start(self, (name, pid), options, None))
     }
 }

@@ -1,14 +1,16 @@
 //! Which publications a client's names mean at each position of the stream.
 //!
 //! As in PostgreSQL, a name means the publication that had it then. Failing that, it means the one that has it now,
-//! which may have been renamed since.
+//! which may have been renamed since. While it means neither, no change may be passed over of a table that it has now,
+//! or has been seen to have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use conclave_plan::catalog::{ObjectKey, Oid, Publication, object_key};
 use conclave_plan::replication::{Action, FeedOptions, Relation};
 use conclave_plan::stop::error;
+use conclave_transaction::TreeId;
 use conclave_value::{Lsn, SqlError};
 
 use crate::slot::Relations;
@@ -22,18 +24,51 @@ pub(crate) struct Selection {
     doubtful: Vec<String>,
     /// and these are known to have been dropped or renamed.
     given_up: BTreeSet<String>,
+    /// The tables that the names have had, or will have.
+    concerned: BTreeSet<Oid>,
+    /// The present trees, with the table whose rows are in each. That is none for an index or a sequence.
+    owners: BTreeMap<TreeId, Option<Oid>>,
 }
 
 impl Selection {
+    pub fn new(
+        FeedOptions { catalog, publications, .. }: &FeedOptions,
+        masters: Option<TreeId>,
+    ) -> Self {
+        let mut selection = Self::default();
+        let sequences = catalog.sequences().map(|it| it.tree);
+        let all = catalog.tables().flat_map(|it| it.trees()).chain(sequences).chain(masters);
+        selection.owners.extend(all.chain(TreeId::FIXED).map(|tree| (tree, None)));
+        for table in catalog.tables() {
+            selection.owners.insert(table.storage_id(), Some(table.oid));
+            if table.publishing.publications.iter().any(|it| publications.contains(&it.name)) {
+                selection.concerned.insert(table.oid);
+            }
+        }
+        selection
+    }
+
+    /// The missing name that keeps a change of this table from being passed over.
+    pub fn missing_for(&self, table: Oid) -> Option<&String> {
+        self.missing.as_ref().filter(|_| self.concerned.contains(&table))
+    }
+
+    /// A tree that is gone may have been any table's.
+    pub fn may_concern(&self, tree: TreeId) -> bool {
+        self.owners
+            .get(&tree)
+            .is_none_or(|owner| owner.is_some_and(|it| self.concerned.contains(&it)))
+    }
+
     pub fn follow(&mut self, options: &FeedOptions, relations: &Relations) {
-        let (roster, present) = (relations.get(&Relation::ROSTER), &options.present_publications);
+        let roster = relations.get(&Relation::ROSTER);
         let known: Vec<&Arc<Publication>> = match roster {
             Some(roster) => roster.publications.iter().collect(),
             None => relations.values().flat_map(|it| &it.publications).collect(),
         };
         (self.meant, self.missing, self.doubtful) = Default::default();
         for name in &options.publications {
-            let now = present.iter().find(|it| it.name == *name).map(|it| it.oid);
+            let now = options.catalog.publications().find(|it| it.name == *name).map(|it| it.oid);
             let then = known.iter().find(|it| it.name == *name);
             match then.or_else(|| known.iter().find(|it| Some(it.oid) == now)) {
                 Some(found) => self.meant.push(found.oid),
@@ -43,6 +78,9 @@ impl Selection {
                 None => self.doubtful.push(name.clone()),
             }
         }
+        let is_meant =
+            |it: &&Arc<Relation>| it.publications.iter().any(|it| self.meant.contains(&it.oid));
+        self.concerned.extend(relations.values().filter(is_meant).map(|it| it.oid));
     }
 
     /// Stands in for a roster, at the start and at the end of a commit. `keeps` says of a row of the catalog that
@@ -66,7 +104,7 @@ impl Selection {
     /// The name that keeps a change of this table from being passed over. Without a roster, one that has no table
     /// may be that of the successor of the table's own publication.
     pub fn lacks(&self, options: &FeedOptions, relation: &Relation) -> Option<&String> {
-        let is_present = |oid| options.present_publications.iter().any(|it| it.oid == oid);
+        let is_present = |oid| options.catalog.publications().any(|it| it.oid == oid);
         let is_orphan = || {
             relation
                 .publications

@@ -9,12 +9,13 @@ use conclave_plan::replication::{Chunk, FeedOptions, Transmission};
 use conclave_plan::stop::{error, not_serving};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_stream::{Break, Kind, Order, Reach, Time};
-use conclave_value::{Lsn, Result};
+use conclave_value::{Lsn, Result, SqlError};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::decode::Decoder;
+use crate::selection::Selection;
 use crate::slot::{Progress, Relations, Slot};
 use crate::source::{Boundary, Source};
 use crate::tenure::Tenure;
@@ -40,6 +41,8 @@ struct Checkpoint {
 
 struct Sender {
     tenure: Arc<Tenure>,
+    /// The client says that it has all before this.
+    claimed: Lsn,
     confirmed: Watched<Lsn>,
     /// Those that have been passed, from the last that is confirmed on.
     checkpoints: Mutex<VecDeque<Checkpoint>>,
@@ -52,11 +55,25 @@ struct Stored {
     since: Instant,
 }
 
+fn foreign(position: Lsn, why: impl std::fmt::Display) -> SqlError {
+    error!(INVALID_PARAMETER_VALUE, "{position} is {why}").with_hint(
+        "The position is another cluster's, or from before the disks were put back. Begin again from a new snapshot.",
+    )
+}
+
+fn require_within(position: Lsn, end: u64) -> Result<()> {
+    match position.0 <= end + OVERSHOOT_MAX {
+        true => Ok(()),
+        false => Err(foreign(position, format_args!("beyond the end of the feed, {}", Lsn(end)))),
+    }
+}
+
+/// It has a `target` if it is only to advance the slot.
 pub(crate) async fn start(
     feed: &Feed,
-    name: &str,
-    pid: i32,
+    (name, pid): (&str, i32),
     mut options: FeedOptions,
+    target: Option<Lsn>,
 ) -> Result<Transmission> {
     let (tenure, runtime) = (Tenure::take(feed, name, pid).await?, feed.runtime());
     let progress = tenure.change(None, |slot| slot).await?.ok_or_else(not_serving)?;
@@ -73,24 +90,23 @@ pub(crate) async fn start(
                 lost(name, it.last_break.map_or(Break::Lost, |it| it.1)).with_detail(missing)
             );
         }
-        _ if options.from.0 > survey.offset + OVERSHOOT_MAX => {
-            return Err(error!(
-                INVALID_PARAMETER_VALUE,
-                "{} is beyond the end of the feed, {}",
-                options.from,
-                Lsn(survey.offset)
-            )
-            .with_hint("The position is another cluster's. Begin again from a new snapshot."));
-        }
         _ => options.from = options.from.max(progress.confirmed),
     }
+    require_within(options.from, survey.offset)?;
+    let claimed = target.unwrap_or(options.from);
     let stored =
         Stored { progress, relations: feed.relations_of(name).await?, since: runtime.now() };
+    let selection = Selection::new(&options, feed.masters_tree().await?);
     let ((chunks, mut receiver), (end, ended)) = (mpsc::channel(CHUNKS_AHEAD), oneshot::channel());
     let confirmed = Watched::new(progress.confirmed);
-    let sender =
-        Arc::new(Sender { tenure, confirmed: confirmed.clone(), checkpoints: Mutex::default() });
-    runtime.spawn(async move { _ = end.send(sender.run(stored, options, chunks).await) });
+    let sender = Arc::new(Sender {
+        tenure,
+        claimed,
+        confirmed: confirmed.clone(),
+        checkpoints: Mutex::default(),
+    });
+    runtime
+        .spawn(async move { _ = end.send(sender.run(stored, (options, selection), chunks).await) });
     Ok(Transmission {
         chunks: futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed(),
         confirmed,
@@ -100,7 +116,7 @@ pub(crate) async fn start(
 
 /// The stream is read, since it may change the definitions that the slot has to store.
 pub(crate) async fn advance(feed: &Feed, name: &str, pid: i32, target: Lsn) -> Result<Lsn> {
-    let mut transmission = start(feed, name, pid, FeedOptions::default()).await?;
+    let mut transmission = start(feed, (name, pid), FeedOptions::default(), Some(target)).await?;
     let minimum = transmission.confirmed.get();
     if target < minimum {
         return Err(error!(
@@ -118,13 +134,13 @@ impl Sender {
     async fn run(
         self: Arc<Self>,
         mut stored: Stored,
-        options: FeedOptions,
+        wishes: (FeedOptions, Selection),
         chunks: mpsc::Sender<Result<Chunk>>,
     ) -> Result<Lsn> {
         let (runtime, sender, progress) =
             (self.tenure.feed.runtime(), self.clone(), stored.progress);
         let decoder =
-            Decoder::new(runtime.clone(), options, stored.relations.clone(), chunks.clone());
+            Decoder::new(runtime.clone(), wishes, stored.relations.clone(), chunks.clone());
         let mut reading = runtime.spawn_owned(async move { sender.read(progress, decoder).await });
         // A save is never given up halfway, or `stored` might not be what the rows have.
         let outcome = loop {
@@ -164,6 +180,12 @@ impl Sender {
         loop {
             let contents = source.next().await?;
             if let Some(contents) = &contents {
+                let leap = source.leap_before(contents);
+                if (leap.start.0 + OVERSHOOT_MAX + 1..leap.end.0 - OVERSHOOT_MAX)
+                    .contains(&self.claimed.0)
+                {
+                    return Err(foreign(self.claimed, "a position that this feed has never given"));
+                }
                 let decoding = async {
                     let commits = source.commits(contents)?;
                     for commit in
@@ -183,6 +205,7 @@ impl Sender {
                     relations: decoder.relations.clone(),
                 });
             }
+            decoder.reach(source.boundary.position);
             decoder.flush().await?;
             if runtime.planted(Bug::SlotConfirmsWhatWasSent) {
                 self.confirmed.set(source.boundary.position);
@@ -213,6 +236,11 @@ impl Sender {
     async fn save(&self, stored: &mut Stored) -> Result<()> {
         let (Tenure { feed, name, .. }, old) = (&*self.tenure, stored.progress);
         let (confirmed, now) = (self.confirmed.get().max(old.confirmed), feed.runtime().now());
+        let read = self.checkpoints.lock().back().map_or(old.confirmed, |it| it.boundary.position);
+        if confirmed.0 > read.max(old.confirmed).0 + OVERSHOOT_MAX {
+            // Or the slot would pass over commits that have yet to be made.
+            require_within(confirmed, feed.survey(Reach::AsItIs).await?.offset)?;
+        }
         let checkpoint = self.last_checkpoint_by(confirmed);
         let (progress, relations) = match checkpoint.clone() {
             Some(Checkpoint { boundary, relations, .. }) => {

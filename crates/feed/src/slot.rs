@@ -5,7 +5,8 @@
 //! | `12`, its name | the format, one byte, and a [`Slot`] |
 //! | `13`, its name | the format, and its [`Relations`] |
 //! | `13`, `0`, `p` | the format, and the mark of the feed's positions |
-//! | `13`, `0`, `t` | the format, and the ceiling of transactions' identifiers |
+//! | `13`, `0`, `t` | the format, and the ceiling of transactions' identifiers below level 5 |
+//! | `13`, `0`, `n` | the format, and their counter |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ const SLOT_PREFIX: u8 = 12;
 const RELATIONS_PREFIX: u8 = 13;
 pub(crate) const MARK_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'p'];
 pub(crate) const CEILING_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b't'];
+pub(crate) const COUNTER_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'n'];
 
 /// All published tables, at some position.
 pub(crate) type Relations = Arc<BTreeMap<Oid, Arc<Relation>>>;
@@ -108,6 +110,17 @@ impl Feed {
 
     pub(crate) async fn all_slots(&self) -> Result<Vec<(String, Slot)>> {
         self.transact(|transaction| Box::pin(scan(transaction))).await
+    }
+
+    /// The tree in which the cluster keeps the masters of its locks.
+    pub(crate) async fn masters_tree(&self) -> Result<Option<TreeId>> {
+        self.transact(|transaction| {
+            Box::pin(async move {
+                let row = transaction.get(TreeId::ROOT, conclave_masters::TREE_KEY, Intent::Read);
+                Ok(row.await?.and_then(|it| codec::decode(it).ok()))
+            })
+        })
+        .await
     }
 
     pub(crate) async fn relations_of(&self, name: &str) -> Result<Relations> {

@@ -114,7 +114,7 @@ impl<'t> Source<'t> {
         commits.sort_by_key(|(_, it)| {
             (it.header.position.generation, era_of(it.header.position), it.time())
         });
-        let mut end = self.boundary.position;
+        let mut end = self.leap_before(contents).end;
         for (positions, commit) in &mut commits {
             *positions = end..Lsn(end.0 + commit.span());
             end = positions.end;
@@ -122,9 +122,13 @@ impl<'t> Source<'t> {
         Ok(commits)
     }
 
-    pub fn pass(&mut self, Contents { segment, .. }: &Contents, commits: &[Placed]) {
-        let position =
-            commits.last().map_or(self.boundary.position, |(positions, _)| positions.end);
+    /// The positions that this history has left out there.
+    pub fn leap_before(&self, contents: &Contents) -> Range<Lsn> {
+        self.boundary.position..Lsn(self.boundary.position.0 + contents.segment.leap())
+    }
+
+    pub fn pass(&mut self, contents @ Contents { segment, .. }: &Contents, commits: &[Placed]) {
+        let position = commits.last().map_or(self.leap_before(contents).end, |it| it.0.end);
         (self.boundary, self.closed) =
             (Boundary { link: segment.link(), position }, segment.closed());
     }

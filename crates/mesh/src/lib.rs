@@ -77,6 +77,7 @@ pub enum Channel {
     Sequences,
     Stream,
     Standby,
+    Feed,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

@@ -363,6 +363,8 @@ bugs! {
     FeedPositionsRestart,
     /// A new timeline's feed takes no heed of the positions of the last.
     CopyRepeatsPositions,
+    /// As in release 0.4.0, the feed's positions never leap.
+    CollectorCannotLeap,
     /// Transactions' identifiers begin anew from the clocks once all members have died.
     IdentifiersIgnoreCeiling,
     /// A rollback to a savepoint leaves the change log as it is.

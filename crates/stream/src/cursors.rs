@@ -113,6 +113,11 @@ impl Cursors {
         })
     }
 
+    /// Whether they have come to the log of `member`.
+    pub(crate) fn have_reached(&self, member: Member) -> bool {
+        self.0.get(&member.node).is_some_and(|it| it.life >= member.incarnation)
+    }
+
     /// Whether they have passed all records that the `others` have.
     pub fn cover_all_of(&self, others: &Self) -> bool {
         others.0.iter().all(|(&node, &Cursor { life: incarnation, position, .. })| {

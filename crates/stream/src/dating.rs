@@ -59,7 +59,7 @@ impl std::str::FromStr for Time {
 const STEP_MIN: Duration = Duration::from_millis(10);
 
 /// Clocks that are closer than this agree.
-const SKEW_MAX: Duration = Duration::from_secs(1);
+pub(crate) const SKEW_MAX: Duration = Duration::from_secs(1);
 
 /// A smaller lead is no more than the error of measuring it.
 const LEAD_MIN: Duration = Duration::from_micros(50);

@@ -6,6 +6,7 @@
 //!
 //! The numbers are little-endian. The length and the hash, which is XXH3, are those of what follows them. The head
 //! is in the common encoding. The body, if there is one, is packed with zstd. In format 2 an *appendix* follows the head.
+//! Format 3 is format 1 with the longer head of a segment that leaps.
 
 use bytes::Bytes;
 use conclave_types::codec;
@@ -16,7 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Flaw;
 
 const FORMAT: u8 = 1;
-pub(crate) const FORMAT_WITH_APPENDIX: u8 = 2;
+const FORMAT_WITH_APPENDIX: u8 = 2;
+pub(crate) const FORMAT_WITH_LEAP: u8 = 3;
 const PREFIX_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;
 
@@ -35,11 +37,15 @@ impl Frame {
         appendix: &Appendix,
         body: &[u8],
     ) -> Self {
-        let mut bytes = vec![0; PREFIX_BYTES];
         match *appendix == Appendix::default() {
-            true => codec::encode_into(&(FORMAT, head), &mut bytes),
-            false => codec::encode_into(&(FORMAT_WITH_APPENDIX, head, appendix), &mut bytes),
+            true => Self::seal_as(FORMAT, head, body),
+            false => Self::seal_as(FORMAT_WITH_APPENDIX, &(head, appendix), body),
         }
+    }
+
+    pub fn seal_as(format: u8, head: &impl Serialize, body: &[u8]) -> Self {
+        let mut bytes = vec![0; PREFIX_BYTES];
+        codec::encode_into(&(format, head), &mut bytes);
         if !body.is_empty() {
             bytes.extend(zstd::bulk::compress(body, ZSTD_LEVEL).expect("any bytes can be packed"));
         }
@@ -66,6 +72,10 @@ impl Frame {
         &self.0
     }
 
+    pub fn format(&self) -> Option<u8> {
+        self.0.get(PREFIX_BYTES).copied()
+    }
+
     pub fn hash(&self) -> u64 {
         u64::from_le_bytes(self.0[4..PREFIX_BYTES].try_into().expect("eight bytes"))
     }
@@ -78,7 +88,7 @@ impl Frame {
         &self,
     ) -> Result<(Head, Appendix, Packed), Flaw> {
         let decoded = match self.0[PREFIX_BYTES..].split_first().ok_or(Flaw::Malformed)? {
-            (&FORMAT, rest) => {
+            (&(FORMAT | FORMAT_WITH_LEAP), rest) => {
                 codec::decode_prefix(rest).map(|(head, body)| ((head, Appendix::default()), body))
             }
             (&FORMAT_WITH_APPENDIX, rest) => codec::decode_prefix(rest),
@@ -99,6 +109,10 @@ impl Frame {
 pub(crate) struct Packed(Bytes);
 
 impl Packed {
+    pub fn unpacked_bytes(&self) -> u64 {
+        zstd::zstd_safe::get_frame_content_size(&self.0).ok().flatten().unwrap_or(0)
+    }
+
     pub fn unpack(&self) -> Result<Vec<u8>, Flaw> {
         match self.0.is_empty() {
             true => Ok(Vec::new()),

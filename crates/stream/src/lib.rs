@@ -10,6 +10,7 @@
 //! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
 //! | `spool`, `register`, `register_file` | the segments and the readers, on the disks |
+//! | `positions` | where the feed's positions begin, and when they leap |
 //! | `collector`, `service` | the control node's part, and every member's |
 //! | `apply` | writing rows in large sorted batches |
 //!
@@ -40,6 +41,7 @@ mod dating;
 mod discards;
 mod frame;
 mod merge;
+mod positions;
 mod rank;
 mod register;
 mod register_file;
@@ -57,9 +59,10 @@ pub use attachment::Slice;
 pub use collector::{Order, Reach, Start, Survey};
 pub use cursors::{Cursors, Rings, rings_of};
 pub use dating::Time;
-pub use register::{Kind, Reader, Status, position_at};
+pub use positions::position_at;
+pub use register::{Kind, Reader, Status};
 pub use segment::{Commit, Link, NO_TREE, Segment};
-pub use service::{Delivery, Request, Stream, check_file};
+pub use service::{Delivery, Request, Stream, check_file, kept_run};
 pub use spool::Place;
 
 /// Begins the names of the stream's files in the disk group.
@@ -110,7 +113,7 @@ fn for_now(cause: impl std::fmt::Display) -> Error {
 pub enum Flaw {
     #[error("fails its checksum")]
     Checksum,
-    #[error("is in format {0}, and this program knows only those up to {known}", known = frame::FORMAT_WITH_APPENDIX)]
+    #[error("is in format {0}, and this program knows only those up to {known}", known = frame::FORMAT_WITH_LEAP)]
     UnknownFormat(u8),
     #[error("is malformed")]
     Malformed,

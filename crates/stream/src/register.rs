@@ -13,14 +13,6 @@ const ENTRY_BYTES_MAX: usize = 60;
 /// Any role with the right may make slots, so those leave room for an archive and a standby cluster, whatever their names.
 const SLOTS_BYTES_MAX: usize = BLOCK_SIZE - 2 * (NAME_BYTES_MAX + ENTRY_BYTES_MAX);
 
-/// The year 2020. Clients that take positions for signed numbers are right for 68 years from then.
-const POSITIONS_BEGIN: Time = Time(1_577_836_800_000_000);
-
-/// The feed's position at which a stream begins at that time. It rises by 4 GiB a second, and so faster than any stream's.
-pub fn position_at(time: Time) -> u64 {
-    ((time.since(POSITIONS_BEGIN).as_micros() << 32) / 1_000_000).min(1 << 63) as u64
-}
-
 /// What a reader is, which the start of its name says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -97,8 +89,7 @@ impl Register {
                 || names().filter(is_slot).fold(ENTRY_BYTES_MAX, add) <= SLOTS_BYTES_MAX)
     }
 
-    /// The feed's position at which a new stream begins. It is above those of earlier ones, which had the
-    /// register written far more often than once in 4 GiB.
+    /// The feed's position at which a new stream begins. It is above those of earlier ones.
     pub fn first_offset(&self) -> u64 {
         (self.version + 1) << 32
     }

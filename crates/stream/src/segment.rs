@@ -16,7 +16,7 @@ use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::dating::Dating;
-use crate::frame::{Frame, Packed};
+use crate::frame::{FORMAT_WITH_LEAP, Frame, Packed};
 use crate::{Cursors, Flaw, Time};
 
 /// Stands for the tree of the runs into which a change log has spilled.
@@ -150,11 +150,16 @@ pub(crate) struct SegmentBuilder {
     body: Vec<u8>,
     last: [u64; 3],
     attached: Vec<(TreeId, RunMeta)>,
-    /// That of all its commits.
+    leap: u64,
+    /// That of its leap and all its commits.
     pub span: u64,
 }
 
 impl SegmentBuilder {
+    pub fn leaping(leap: u64) -> Self {
+        Self { leap, span: leap, ..Self::default() }
+    }
+
     pub fn push(&mut self, commit: Commit) {
         self.span += commit.span();
         for part in commit.change_log() {
@@ -200,7 +205,11 @@ impl SegmentBuilder {
     ) -> Segment {
         self.attached.sort_by_key(|(tree, _)| *tree == NO_TREE);
         let header = Header { previous, progress, latest_lives, attached: self.attached };
-        let frame = Frame::seal_with(&header, &header.progress.dating.period, &self.body);
+        let period = &header.progress.dating.period;
+        let frame = match self.leap {
+            0 => Frame::seal_with(&header, period, &self.body),
+            leap => Frame::seal_as(FORMAT_WITH_LEAP, &(&header, period, leap), &self.body),
+        };
         Segment::of(frame).expect("it was just made")
     }
 }
@@ -210,15 +219,19 @@ impl SegmentBuilder {
 pub struct Segment {
     pub(crate) frame: Frame,
     pub(crate) header: Header,
+    leap: u64,
     body: Packed,
 }
 
 impl Segment {
     pub(crate) fn of(frame: Frame) -> Result<Self, Flaw> {
-        let (mut header, period, body): (Header, _, _) = frame.open_with()?;
+        let ((mut header, period, leap), body): ((Header, _, _), _) = match frame.format() {
+            Some(FORMAT_WITH_LEAP) => frame.open()?,
+            _ => frame.open_with().map(|(header, period, body)| ((header, period, 0), body))?,
+        };
         header.progress.dating.period = period;
         header.previous.number.checked_add(1).ok_or(Flaw::Malformed)?;
-        Ok(Self { frame, header, body })
+        Ok(Self { frame, header, leap, body })
     }
 
     /// Takes the segment at the start of `bytes`.
@@ -265,9 +278,21 @@ impl Segment {
         &all[..all.partition_point(|(tree, _)| *tree != NO_TREE)]
     }
 
-    /// That of all its commits.
+    /// How many of the feed's positions are left out before its first commit.
+    pub fn leap(&self) -> u64 {
+        self.leap
+    }
+
+    /// That of its leap and all its commits.
     pub(crate) fn span(&self) -> Result<u64, Flaw> {
-        Commit::all_of(&self.unpack()?).map(|commit| Ok(commit?.span())).sum()
+        Commit::all_of(&self.unpack()?)
+            .map(|commit| Ok(commit?.span()))
+            .chain([Ok(self.leap)])
+            .sum()
+    }
+
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.body.unpacked_bytes()
     }
 
     pub fn unpack(&self) -> Result<Vec<u8>, Flaw> {
@@ -313,6 +338,14 @@ pub(crate) mod tests {
         }
         progress.dating.end_tick();
         builder.finish(Link::start_of(77), progress, [(NodeId(1), Incarnation(3))].into())
+    }
+
+    #[test]
+    fn golden_bytes_of_a_segment_that_leaps() {
+        let (progress, lives) = Default::default();
+        let segment = SegmentBuilder::leaping(300).finish(Link::start_of(77), progress, lives);
+        assert_eq!(hex(&segment.frame.bytes()[12..]), "034d0000000000000000000000ac02");
+        assert_eq!((segment.leap(), segment.span()), (300, Ok(300)));
     }
 
     #[test]

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
-use conclave_runs::RunMeta;
+use conclave_runs::{Listed, Rank, Run, RunId, RunMeta};
 use conclave_storage::Flaws;
 use conclave_transaction::{Database, TreeId};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -130,7 +130,14 @@ impl Stream {
 
     /// The time of day at an earlier `instant`, by the clocks of most members.
     pub async fn time_of_day_at(&self, instant: conclave_runtime::Instant) -> Result<Time> {
-        tick::time_of_day_at(self.database.forest().pages(), instant).await
+        let membership = self.database.membership();
+        let closed = async {
+            match membership.view().level >= Level::V0_5 {
+                true => ask(membership, Order::Closed).await,
+                false => Ok(None),
+            }
+        };
+        tick::time_of_day_at(self.database.forest().pages(), instant, closed).await
     }
 
     /// Gives an order to the collector, even if the cluster is not the primary.
@@ -198,6 +205,18 @@ pub async fn check_file(database: &Database, name: &str, repair: bool) -> Result
         None => ask::<Option<Link>>(membership, Order::Mark).await?.map_or(0, |tip| tip.number),
     };
     spool::check(group, file, (released, tip), repair).await
+}
+
+/// The run with this `id`, if a reader has yet to copy it. No tree need list it any more.
+pub async fn kept_run(database: &Database, id: RunId) -> Result<Option<Arc<Run>>> {
+    let view = database.membership().view();
+    if view.level < Level::V0_5 && view.control != database.me() {
+        return Ok(None);
+    }
+    let meta: Option<RunMeta> = ask(database.membership(), Order::FindRun(id)).await?;
+    let levels =
+        database.runs().no_runs().replaced_by(meta.map(|meta| Listed { rank: Rank::BOTTOM, meta }));
+    Ok(levels.runs().next().map(|(_, run)| run.clone()))
 }
 
 async fn ask<T: DeserializeOwned>(membership: &Membership, order: Order) -> Result<T> {

@@ -205,6 +205,20 @@ pub(crate) async fn check(
     Ok(flaws)
 }
 
+pub(crate) async fn find(group: &DiskGroup, file: SpoolFile, number: u64) -> Result<Segment> {
+    let mut frames = Frames::of(&file.open(group).await?, 0);
+    frames.records.priority = Priority::Background;
+    while let Some(frame) = frames.next(true).await? {
+        if frames.start > 0
+            && let Ok(segment) = Segment::of(frame)
+            && segment.link().number == number
+        {
+            return Ok(segment);
+        }
+    }
+    Err(frames.lack())
+}
+
 /// Reads the segments of `file` that follow `after`, up to number `last` at the most. `hint` may say where they begin.
 pub(crate) async fn read(
     group: &DiskGroup,

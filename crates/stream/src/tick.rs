@@ -21,7 +21,7 @@ use conclave_types::{Level, Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::dating::Clocks;
+use crate::dating::{Clocks, SKEW_MAX};
 use crate::service::Call;
 use crate::{Result, Rings, Time, for_now, rings_of};
 
@@ -116,13 +116,24 @@ pub(crate) async fn next_time(pages: &Pages, floor: Time) -> Result<Time> {
     ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
 }
 
-/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good, it takes the later.
-pub(crate) async fn time_of_day_at(pages: &Pages, instant: Instant) -> Result<Time> {
+/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good and disagree, it takes the
+/// one by which the stream was last `closed`, or else the earlier: clients send again only what came after it.
+pub(crate) async fn time_of_day_at(
+    pages: &Pages,
+    instant: Instant,
+    closed: impl Future<Output = Result<Option<Time>>>,
+) -> Result<Time> {
     let (runtime, asked) = (pages.runtime(), pages.runtime().now());
     let answers = ask_all(pages, &pages.membership().view(), Round::Tell).await?;
     let mut times = Vec::from_iter(answers.iter().map(|answer| answer.now));
-    let median = *times.select_nth_unstable(answers.len() / 2).1;
     let (answered, own) = (runtime.now(), Time::from(runtime.wall_clock()));
+    times.sort_unstable();
+    let [earlier, mut median] = [times.len() - 1, times.len()].map(|count| times[count / 2]);
+    if median.since(earlier) >= SKEW_MAX
+        && closed.await?.is_none_or(|it| it.0 < earlier.0.midpoint(median.0))
+    {
+        median = earlier;
+    }
     let back = |time: Time, at: Instant| time.0.saturating_sub((at - instant).as_micros() as u64);
     Ok(Time(back(own, answered).clamp(back(median, answered), back(median, asked))))
 }

@@ -377,11 +377,25 @@ fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
 #[test]
 fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
     const INSERT: &str = "INSERT INTO t# VALUES (2)";
+    const OTHER: &str = "INSERT INTO u# DEFAULT VALUES";
     const RETYPE: &str = "ALTER TABLE t# ALTER id TYPE varchar(1)";
     const DROP: &str = "DROP PUBLICATION p#";
     const CREATE: &str = "CREATE PUBLICATION p# FOR TABLE t#";
     let cluster = &start_cluster(false);
-    let cases: [(&[&str], _, _); 14] = [
+    let cases: [(&[&str], _, _); 23] = [
+        (&[DROP, RETYPE, CREATE], "p#", "19"),
+        (
+            &[DROP, "CREATE INDEX ON t# (lower(id))", "SELECT nextval('u#_id_seq')", CREATE],
+            "p#",
+            "19",
+        ),
+        (&[DROP, RETYPE, INSERT, CREATE], "p#", "1 42704"),
+        (&[DROP, "CREATE TEMP TABLE x# AS SELECT 1", "TRUNCATE u#", OTHER, CREATE], "p#", "19"),
+        (&[&[DROP, OTHER, CREATE].join(";")], "p#", "19"),
+        (&[DROP, &[RETYPE, INSERT].join(";"), CREATE], "p#", "1 42704"),
+        (&[DROP, &[INSERT, RETYPE].join(";"), CREATE], "p#", "1 42704"),
+        (&[DROP, INSERT, RETYPE, CREATE], "p#", "1 42704"),
+        (&[DROP, "DROP TABLE t#; CREATE TABLE t# AS SELECT '2' id", CREATE], "p#", "1 42704"),
         (&["ALTER PUBLICATION p# RENAME TO q#", INSERT], "q#", "129"),
         (&[DROP, CREATE, INSERT], "p#", "129"),
         (&[&[DROP, CREATE, INSERT].join(";")], "p#", "129"),
@@ -404,7 +418,7 @@ fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
     for (number, (statements, asked, expected)) in cases.into_iter().enumerate() {
         let numbered = |text: &str| text.replace('#', &number.to_string());
         let before = [
-            "CREATE TABLE t# (id text PRIMARY KEY)",
+            "CREATE TABLE t# (id text PRIMARY KEY); CREATE TABLE u# (id serial UNIQUE)",
             CREATE,
             "SELECT pg_create_logical_replication_slot('s#', 'pgoutput')",
             "INSERT INTO t# VALUES (1)",
@@ -435,19 +449,20 @@ fn the_staging_table_of_large_work_is_not_taken_for_anothers_new_table() {
 }
 
 #[test]
-#[should_panic(expected = "no row was changed")]
-fn known_issue_a_slot_passes_a_draw_from_a_time_without_its_publication() {
+#[should_panic(expected = "none of its rows was changed")]
+fn known_issue_a_slot_passes_a_dropped_tables_rows_from_a_time_without_its_publication() {
     let cluster = &start_cluster(false);
     for sql in [
-        "CREATE TABLE t (id serial PRIMARY KEY)",
+        "CREATE TABLE t (id serial PRIMARY KEY); CREATE TABLE gone (id int)",
         "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
-        "SELECT nextval('t_id_seq')",
+        "INSERT INTO gone VALUES (1)",
+        "DROP TABLE gone",
         "CREATE PUBLICATION p FOR TABLE t",
         "INSERT INTO t VALUES (9)",
     ] {
         ask(cluster, sql);
     }
-    assert_eq!(read_slot(cluster, "s", "p"), "9", "no row was changed");
+    assert_eq!(read_slot(cluster, "s", "p"), "9", "none of its rows was changed");
 }
 
 fn compare_messages(binary: bool, encoding: &str) {

@@ -1,6 +1,6 @@
 //! Logs the changes of published tables, for the feed (invariant 16).
 
-use conclave_plan::catalog::{Object, Table};
+use conclave_plan::catalog::{Object, Oid, Table};
 use conclave_plan::replication::{Record, Relation};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
@@ -11,12 +11,18 @@ use conclave_value::Value;
 use super::Changer;
 use crate::work::Work;
 
-/// What a transaction must know to log [`Record::UNPUBLISHED_CHANGE`] in its place.
+/// Any further ones are logged as [`Record::UNPUBLISHED_CHANGE`].
+const UNLOGGED_TABLES_MAX: usize = 7;
+
+/// What a transaction must know to log [`Record::Unlogged`] in its place.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Unlogged {
-    /// Since it last changed a publication.
-    has_changed_rows: bool,
-    has_changed_publications: bool,
+    /// Those whose rows it has changed since it last changed a publication.
+    tables: [Oid; UNLOGGED_TABLES_MAX],
+    /// It goes one beyond their room.
+    count: u8,
+    /// It has changed a publication, or has given a table a new tree.
+    is_marking: bool,
 }
 
 impl Changer<'_, '_> {
@@ -65,24 +71,40 @@ impl Work {
     /// For each row that changes.
     #[inline]
     pub(super) fn note_change(&mut self, table: &Table) -> Flow<()> {
-        let unlogged = &mut self.attempt.unlogged;
-        if !(unlogged.has_changed_rows || table.is_published() || table.is_temporary()) {
-            unlogged.has_changed_rows = true;
-            if unlogged.has_changed_publications {
-                self.log_record(&Record::UNPUBLISHED_CHANGE)?;
-            }
+        let Unlogged { tables, count, is_marking } = &mut self.attempt.unlogged;
+        let index = usize::from(*count);
+        if index > UNLOGGED_TABLES_MAX
+            || tables.contains(&table.oid)
+            || table.is_published()
+            || table.is_temporary()
+        {
+            return Ok(());
+        } else if let Some(free) = tables.get_mut(index) {
+            *free = table.oid;
         }
-        Ok(())
+        *count += 1;
+        let named = tables.get(index).copied();
+        if *is_marking { self.log_unlogged(named) } else { Ok(()) }
     }
 
     /// Must precede each statement that changes a publication.
     pub(crate) fn begin_changing_publications(&mut self) -> Flow<()> {
-        let next = Unlogged { has_changed_rows: false, has_changed_publications: true };
-        let before = std::mem::replace(&mut self.attempt.unlogged, next);
-        if before.has_changed_rows && !before.has_changed_publications {
-            self.log_record(&Record::UNPUBLISHED_CHANGE)?;
-        }
+        self.begin_marking()?;
+        self.attempt.unlogged = Unlogged { is_marking: true, ..Unlogged::default() };
         Ok(())
+    }
+
+    fn begin_marking(&mut self) -> Flow<()> {
+        let Unlogged { tables, count, is_marking } = self.attempt.unlogged;
+        self.attempt.unlogged.is_marking = true;
+        let mut due = 0..if is_marking { 0 } else { count.into() };
+        due.try_for_each(|index: usize| self.log_unlogged(tables.get(index).copied()))
+    }
+
+    #[cold]
+    fn log_unlogged(&mut self, table: Option<Oid>) -> Flow<()> {
+        let table = table.filter(|_| self.transaction.level() >= Level::V0_5);
+        self.log_record(&table.map_or(Record::UNPUBLISHED_CHANGE, Record::Unlogged))
     }
 
     fn log_record(&mut self, record: &Record) -> Flow<()> {
@@ -96,10 +118,13 @@ impl Work {
         restarts_identity: bool,
     ) -> Flow<()> {
         // It writes no row, by which the feed could tell that a table which is not published has changed.
-        let is_marked =
-            tables.iter().any(|it| !it.is_temporary()) && self.transaction.level() >= Level::V0_4;
+        if self.transaction.level() >= Level::V0_4 {
+            let mut unpublished =
+                tables.iter().filter(|it| !it.is_temporary() && !it.is_published());
+            unpublished.try_for_each(|it| self.log_unlogged(Some(it.oid)))?;
+        }
         match Vec::from_iter(tables.iter().filter(|it| it.is_published()).map(|it| it.oid)) {
-            tables if tables.is_empty() && !is_marked => Ok(()),
+            tables if tables.is_empty() => Ok(()),
             tables => self.log_record(&Record::Truncate { tables, cascades, restarts_identity }),
         }
     }
@@ -119,6 +144,15 @@ impl Work {
         let relation = |object: Option<&Object>| {
             if let Object::Table(it) = object? { it.relation() } else { None }
         };
+        let tree = |object: Option<&Object>| match object? {
+            Object::Table(it) if !it.is_temporary() => Some(it.storage_id()),
+            _ => None,
+        };
+        // Its rows may only have been copied, so the feed passes over a new tree.
+        if tree(new).is_some() && tree(new) != tree(old) && self.transaction.level() >= Level::V0_5
+        {
+            self.begin_marking()?;
+        }
         match (relation(old), relation(new)) {
             (_, Some(new)) => {
                 self.attempt.catalog.note_oid_in_use(new.oid);

@@ -94,9 +94,9 @@ impl Worker {
         Ok(findings)
     }
 
-    /// A run that is not listed is still being written, or will never be read again.
+    /// A run that is not needed is still being written, or will never be read again.
     async fn scrub_run(&self, id: RunId, blocks: Range<u64>) -> Result<Findings> {
-        let Some(run) = listed_run(&self.database, id).await? else {
+        let Some(run) = needed_run(&self.database, id).await? else {
             return Ok(Findings::default());
         };
         let mut findings = Findings::default();
@@ -156,6 +156,14 @@ impl Worker {
         };
         findings.bytes_read = bytes.end - bytes.start;
         Ok(findings)
+    }
+}
+
+/// One that a tree lists, or that a reader of the change stream has yet to copy.
+pub(super) async fn needed_run(database: &Database, id: RunId) -> Result<Option<Arc<Run>>> {
+    match listed_run(database, id).await? {
+        None => Ok(conclave_stream::kept_run(database, id).await?),
+        listed => Ok(listed),
     }
 }
 

@@ -8,7 +8,7 @@ use conclave_storage::FileMap;
 use conclave_transaction::Database;
 use conclave_types::BLOCK_SIZE;
 
-use super::step::listed_run;
+use super::step::needed_run;
 use crate::role::Role;
 
 pub(super) fn serve(database: &Database) {
@@ -27,8 +27,8 @@ pub(super) async fn is_whole(
 ) -> Result<bool> {
     Ok(match Role::of(file) {
         Ok(Role::Pages) => database.forest().pages().are_current_on_disk(blocks).await?,
-        // One that is not listed soon will be, or else will be deleted.
-        Ok(Role::Run(id)) => match listed_run(database, id).await? {
+        // Any other soon will be listed, or else will be deleted.
+        Ok(Role::Run(id)) => match needed_run(database, id).await? {
             Some(run) => run.check_copies(blocks, false).await?.lost.is_empty(),
             None => false,
         },

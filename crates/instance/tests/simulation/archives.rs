@@ -153,7 +153,11 @@ impl Archive {
         elsewhere(runtime.random(), |world| async move {
             bug.inspect(|&bug| world.plant(bug));
             let run = restore(world, files, route).await;
-            let restored = trees_of(&run.cluster).await;
+            let (mut restored, mut trees) = (trees_of(&run.cluster).await, trees);
+            // The restored cluster has begun a band of identifiers of its own.
+            for all in [&mut restored, &mut trees] {
+                all.get_mut(&TreeId::ROOT).unwrap().remove(&b"\x0d\0n"[..]);
+            }
             assert!(restored.keys().eq(trees.keys()), "the archive gives other trees");
             let masterships =
                 trees[&TreeId::ROOT].get(&[11][..]).map(|it| codec::decode(it).unwrap());
@@ -213,7 +217,8 @@ impl Gauge {
         let growth = |(id, end): (u16, u64)| end.checked_sub(*before.get(&id)?);
         let written: u64 = Self::log_ends(&self.cluster).into_iter().filter_map(growth).sum();
         let wait = self.waits.read(|it| it.iter().sum::<Duration>().checked_div(it.len() as u32));
-        wait.is_some_and(|wait| {
+        // Longer waits are no fault of the limits, and a slow server must not excuse itself.
+        wait.map(|it| it.min(100 * MILLISECOND)).is_some_and(|wait| {
             let rounds = (self.cluster.world.elapsed() - *since).div_duration_f64(wait);
             written as f64 > rounds * (limits.chunk_bytes * limits.requests) as f64
         })
@@ -359,7 +364,7 @@ pub async fn restore(world: World, store: Arc<dyn Store>, route: Route) -> Run {
 /// Demands a cause for each break of an archive.
 #[derive(Clone, Default)]
 pub struct Inquest {
-    /// Whether half a ring has been written without a segment.
+    /// Whether half a ring has been written without a segment or the end of a tick. A merge that stalls ends its ticks.
     was_outrun: Watched<bool>,
 }
 
@@ -369,7 +374,8 @@ impl Inquest {
         loop {
             for stack in run.instances().filter_map(|id| run.cluster.stack(id)) {
                 let (count, log) = (
-                    run.world.probe_count("stream: a segment was written"),
+                    run.world.probe_count("stream: a segment was written")
+                        + run.world.probe_count("stream: a tick has ended"),
                     stack.pages.statistics(),
                 );
                 let (segments, used, written) =
@@ -397,6 +403,32 @@ impl Inquest {
         });
         assert!(has_cause, "the archive was broken without a cause: {why:?}");
     }
+}
+
+/// The moments after `base` that the clocks have shown just once, in the first period or the last. It goes only by the files' names.
+fn moments_beyond_doubt(archive: &Archive, series: &Series, base: &Manifest) -> Vec<Range<u64>> {
+    let (_, _, proof) = base.place_in_stream().unwrap();
+    let prefix = format!("stream/{:016x}-", proof.stream);
+    let volume = |name: &String| {
+        let numbers = name.strip_prefix(&prefix)?.split('-').map(|it| it.parse::<u64>().ok());
+        let numbers = numbers.chain([Some(0)]).collect::<Option<Vec<_>>>()?;
+        (numbers[1] >= proof.number).then(|| (numbers[3], numbers[2]))
+    };
+    let volumes = Vec::from_iter(archive.files.files.lock().keys().filter_map(volume));
+    let periods = Vec::from_iter(volumes.chunk_by(|one, next| one.0 == next.0));
+    let instant = Time::from(base.instant).0;
+    let Some((first, last)) = periods.first().zip(periods.last()) else { return Vec::new() };
+    let restarts =
+        series.backups().filter(|it| it.number > base.number && archive.last_break().is_some());
+    let restarts = Vec::from_iter(restarts.map(|it| Time::from(it.instant).0));
+    let steps =
+        periods[1..].iter().map(|it| it[0].0).chain(restarts.clone()).fold(u64::MAX, u64::min);
+    let until =
+        first.iter().map(|it| it.1).take_while(|&closed| closed < steps).last().unwrap_or(0);
+    let before_last = volumes[..volumes.len() - last.len()].iter().map(|it| it.1 + 1);
+    let from = before_last.fold(last[0].0.max(instant), u64::max);
+    let end = if restarts.is_empty() { last[last.len() - 1].1 } else { 0 };
+    [first[0].0.max(instant)..until, from..end].into_iter().filter(|it| !it.is_empty()).collect()
 }
 
 /// Keeps an archive of a whole run.
@@ -441,8 +473,15 @@ impl Keeper {
         let plan = async |goal| Route::plan(&*archive.files, Some(base.number), goal).await;
         let ends = [Time::from(base.instant).0, plan(Goal::Latest).await.unwrap().time.0];
         let time = Time(run.world.random_in(ends[0].min(ends[1])..ends[0].max(ends[1]) + 1));
+        let certain = moments_beyond_doubt(&archive, &series, base);
+        for moments in &certain {
+            for moment in [moments.start, run.world.random_in(moments.clone()), moments.end - 1] {
+                plan(Goal::At(Time(moment))).await.expect("a sound moment");
+            }
+        }
         let route = match plan(Goal::At(time)).await {
             Err(error) if run.world.probe_count("stream: a period began") > 0 => {
+                assert!(!certain.iter().any(|it| it.contains(&time.0)), "a sound moment: {error}");
                 plan(crate::wrong_clocks::offered_by(error)[0]).await.unwrap()
             }
             route => route.unwrap(),

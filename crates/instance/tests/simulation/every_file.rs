@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_instance::scrub::Order;
 use conclave_instance::testing::{Role, SimulatedCluster};
 use conclave_instance::{Settings, Stack};
 use conclave_simulator::{World, simulate};
@@ -163,4 +164,64 @@ fn a_half_applied_batch_outlasts_damage_beside_an_absent_disk() {
         sites.promote(&*sites.pair().standby).await;
     })
     .assert_reached(&["standby: a batch was finished from the inbox"]);
+}
+
+const LOAD: &str =
+    "CREATE TABLE gone AS SELECT sha512(i::text::bytea) FROM generate_series(1, 100000) i";
+
+/// Returns a cluster whose only runs are kept for its reader.
+async fn keep_runs_for_a_reader(world: &World) -> SimulatedCluster {
+    let cluster =
+        drains::start_on(world, (1, 6), |it| it.storage.copy_patience = Some(12 * SECOND)).await;
+    world.heal();
+    world.drop_observers();
+    Reader::subscribe(&cluster).await;
+    run(&cluster, 1, LOAD).await;
+    run(&cluster, 1, "DROP TABLE gone").await;
+    world.until(PATIENCE, || world.probe_count("stream: a run was kept") > 0).await;
+    world.sleep(SECOND).await;
+    cluster
+}
+
+#[test]
+fn a_run_that_only_a_reader_needs_is_scrubbed_and_moved_off_a_dead_disk() {
+    simulate(0..4, async |world: World| {
+        let cluster = &keep_runs_for_a_reader(&world).await;
+        let stack = cluster.stack(1).unwrap();
+        let file = file_of(stack.clone(), "run").await;
+        let disk = file.extents().next().unwrap()[1].disk;
+        if world.seed() < 2 {
+            damage(cluster, &file, stack.group.extent_size());
+            stack.scrubber.order(Order::Run { bytes_per_second: 1 << 30 });
+            let pass = || {
+                stack
+                    .scrubber
+                    .order(Order::Look)
+                    .and_then(|it| it.last)
+                    .filter(|it| it.repaired > 0)
+            };
+            return world.until(PATIENCE, || pass().is_some()).await;
+        }
+        cluster.disk(disk.0).kill();
+        world.sleep(90 * SECOND).await;
+        let moved = file_of(cluster.stack(1).unwrap(), "run").await;
+        assert!(moved.name == file.name && moved.extents().flatten().all(|it| it.disk != disk));
+    });
+}
+
+#[test]
+fn runs_that_are_kept_for_a_reader_give_way_as_soon_as_room_is_short() {
+    simulate(0..2, async |world: World| {
+        let stack = keep_runs_for_a_reader(&world).await.stack(1).unwrap();
+        let fill = |Stack { group, runtime, .. }: Stack| async move {
+            let disks = group.status().await?;
+            let size =
+                (disks.free_bytes() - disks.headroom_bytes() - disks.capacity_bytes() / 10) / 2;
+            group.create("ballast", size, Options::plain()).await?;
+            runtime.sleep(SECOND / 2).await;
+            group.names("db/runs/").await
+        };
+        assert_eq!(inside(stack, fill).await.unwrap().unwrap(), [""; 0]);
+    })
+    .assert_reached(&["stream: a kept run gave way"]);
 }

@@ -75,8 +75,8 @@ pub struct FeedOptions {
     /// Transactions that commit before this are not sent.
     pub from: Lsn,
     pub publications: Vec<String>,
-    /// All that there are when the client asks.
-    pub present_publications: Vec<std::sync::Arc<crate::catalog::Publication>>,
+    /// As it is when the client asks.
+    pub catalog: std::sync::Arc<crate::catalog::Catalog>,
     pub is_binary: bool,
     pub wants_messages: bool,
     pub context: Context,

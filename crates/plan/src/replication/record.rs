@@ -44,11 +44,13 @@ pub enum Record<'a> {
     /// The table is published so from here on.
     Relation(Arc<Relation>),
     Unpublished(Oid),
+    /// From level 5 on: rows of this table, which is in no publication, have changed at this place. It is logged only
+    /// where the commit's trees would not show that.
+    Unlogged(Oid),
 }
 
 impl Record<'_> {
-    /// A transaction that changes publications has changed, at this place, a table that is in none. It is
-    /// a truncation of nothing, which earlier releases pass over.
+    /// [`Self::Unlogged`] for any table. It is a truncation of nothing, which earlier releases pass over.
     pub const UNPUBLISHED_CHANGE: Self =
         Self::Truncate { tables: Vec::new(), cascades: false, restarts_identity: false };
 }
@@ -185,6 +187,11 @@ mod tests {
         ];
         assert_eq!(codec::encode(&records), LOG);
         assert_eq!(codec::decode(LOG), Ok(records));
+    }
+
+    #[test]
+    fn golden_bytes_of_an_unlogged_change() {
+        assert_eq!(codec::encode(&Record::Unlogged(8)), [4, 8]);
     }
 
     #[test]

@@ -2,25 +2,29 @@
 //!
 //! A member begins only once it is the control node, and so when the one before has been fenced.
 
+mod kept;
 mod orders;
 mod room;
 mod survey;
 mod takeover;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_pages::Pages;
+use conclave_runs::{RunId, RunMeta};
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
+use conclave_types::Level;
 
 pub(crate) use self::orders::Location;
 pub use self::orders::{Order, Start};
 pub use self::survey::{Reach, Survey};
 use crate::merge::Merge;
+use crate::positions::draw_leap;
 use crate::register::Register;
 use crate::register_file::{RegisterFile, Shown};
 use crate::segment::{Progress, SegmentBuilder};
@@ -51,6 +55,10 @@ struct State {
     ticks: Ticks,
     /// The feed's positions leap to here at the next tick, if they are below.
     least_offset: u64,
+    /// The runs that would have been deleted but for the readers.
+    spared: BTreeSet<RunId>,
+    /// Those of the last segment that was read for its attached runs.
+    looked_up: Vec<RunMeta>,
 }
 
 struct Live {
@@ -96,6 +104,7 @@ impl Collector {
                 biased;
                 () = running.pages.membership().evicted() => {}
                 _ = running.run() => {}
+                _ = running.keep_yielding_runs() => {}
             }
         });
         collector
@@ -215,6 +224,7 @@ impl Collector {
             match self.tick(output, is_marked).await {
                 Ok(()) => {
                     unreadable_since = None;
+                    runtime.probe("stream: a tick has ended");
                     self.state.update(|state| state.ticks.ended = number);
                     let awaited =
                         self.state.wait_for(|it| (it.ticks.awaited > number).then_some(()));
@@ -242,8 +252,9 @@ impl Collector {
         let mut before = self.with_live(|it| it.tip.progress.clone());
         let tick = Tick::close(&self.pages).await?;
         let mut merge = Merge::new(&self.database, &tick, before.clone(), chunk_bytes)?;
+        let mut leap = self.leap_before(&tick, &before);
         loop {
-            let mut builder = SegmentBuilder::default();
+            let mut builder = SegmentBuilder::leaping(std::mem::take(&mut leap));
             let has_more = merge.fill(&mut builder, segment_bytes).await?;
             let is_new_period = merge.progress.dating.period.since != before.dating.period.since;
             if is_new_period {
@@ -261,6 +272,15 @@ impl Collector {
             }
             self.runtime().probe("stream: a tick had several segments");
         }
+    }
+
+    /// There has been no cold start if any member of this tick was in an earlier one.
+    fn leap_before(&self, Tick { view, .. }: &Tick, before: &Progress) -> u64 {
+        let is_warm = view.members.iter().any(|&member| before.cursors.have_reached(member));
+        if is_warm || view.level < Level::V0_5 {
+            return 0;
+        }
+        draw_leap(self.runtime(), self.with_live(|live| live.tip.offset))
     }
 
     async fn emit(
@@ -373,6 +393,9 @@ impl Collector {
         change(&mut register);
         register.spool = register.spool.filter(|_| register.released().is_some());
         let mut file = self.register_file.lock().await;
+        // The next stream begins above this one, and above a segment that is under way.
+        register
+            .skip_to(self.state.read(|state| state.shown).map_or(0, |it| it.offset + (1 << 32)));
         // So each change mends all of the file.
         file.note(self.group(), self.state.read(|state| state.shown)).await.map_err(for_now)?;
         file.save(self.group(), &mut register).await.map_err(for_now)?;

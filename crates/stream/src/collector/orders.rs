@@ -1,12 +1,14 @@
 //! What the collector is asked, through any member.
 
 use conclave_runs::RunId;
+use conclave_runtime::Bug;
 use conclave_types::{Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Collector, State};
-use crate::register::{NAME_BYTES_MAX, position_at};
+use crate::positions::{draw_leap, position_at};
+use crate::register::NAME_BYTES_MAX;
 use crate::segment::Progress;
 use crate::spool::{Appender, Opening, SpoolFile};
 use crate::tick::Tick;
@@ -37,6 +39,10 @@ pub enum Order {
     Survey(crate::Reach),
     /// Lists a reader of the cluster that this one was copied from, as broken, unless it is known. From the same level on.
     Inherit(String),
+    /// Answered with the description of a run, if a reader has yet to copy it. Only from [`conclave_types::Level::V0_5`] on.
+    FindRun(RunId),
+    /// Answered with the time up to which the stream is closed, if there is one. From the same level on.
+    Closed,
 }
 
 /// Where a new reader would like to begin. If it cannot, it begins at the present.
@@ -126,6 +132,10 @@ impl Collector {
                 self.change(|register| register.status.last_backup = Some(instant)).await.map(done)
             }
             Order::NeedsRun(run) => Ok(codec::encode(&self.needs_run(run).await?)),
+            Order::Closed => Ok(codec::encode(
+                &self.state.read(|it| Some(it.live()?.tip.progress.dating.closed())),
+            )),
+            Order::FindRun(run) => Ok(codec::encode(&self.find_run(run).await?)),
             Order::Locate { reader, after } => {
                 let location = self.await_state(|state| state.locate(&reader, after).transpose());
                 Ok(codec::encode(&location.await??))
@@ -157,7 +167,13 @@ impl Collector {
         }
         let (spool, link) = match register.spool.zip(register.released()) {
             None => {
-                register.skip_to(position_at(self.now()));
+                let (least, by_clock) = (register.first_offset(), position_at(self.now()));
+                let first = if by_clock > least {
+                    by_clock
+                } else {
+                    least + draw_leap(self.runtime(), least)
+                };
+                register.skip_to(first);
                 self.begin(start, register.first_offset()).await?
             }
             Some((spool, released)) => {
@@ -179,6 +195,7 @@ impl Collector {
     }
 
     async fn leap_to(&self, position: u64) -> Result<()> {
+        let position = if self.runtime().planted(Bug::CollectorCannotLeap) { 0 } else { position };
         if position > 0 && self.survey(crate::Reach::AsItIs).await?.offset < position {
             self.change(|register| register.skip_to(position)).await?;
             self.state.update(|state| state.least_offset = state.least_offset.max(position));

@@ -1,9 +1,8 @@
-//! Keeping segments and attached runs for the readers, but never at the database's expense (invariant 5).
+//! Keeping segments for the readers, but never at the database's expense (invariant 5).
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use conclave_runs::RunId;
 use conclave_storage::Purpose;
 
 use super::{Collector, Live};
@@ -26,7 +25,7 @@ pub(super) struct Room {
     /// Of the spool, in one copy.
     limit_bytes: u64,
     pub file_bytes: u64,
-    is_short: bool,
+    pub is_short: bool,
 }
 
 impl Room {
@@ -79,21 +78,5 @@ impl Collector {
             _ => return Ok(()),
         };
         self.break_readers(Some(spool), why, |_, reader| reader.link.number <= released).await
-    }
-
-    /// Whether a run that is no longer listed must stay. A tick first brings in the commit that may have attached it.
-    pub(super) async fn needs_run(&self, run: RunId) -> Result<bool> {
-        let spool = self.await_state(|state| Some(state.register.spool)).await?;
-        let attached_in = match self.await_tick(false).await {
-            Ok(_) => self.state.read(|state| state.live()?.tip.attached.get(&run).copied()),
-            Err(_) => Some(u64::MAX),
-        };
-        let Some(number) = attached_in else { return Ok(false) };
-        if !self.measure_room().await?.is_short {
-            self.runtime().probe("stream: a run was kept");
-            return Ok(true);
-        }
-        self.break_readers(spool, Break::NoRoom, |_, reader| reader.link.number < number).await?;
-        Ok(false)
     }
 }

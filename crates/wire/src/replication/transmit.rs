@@ -37,7 +37,7 @@ impl Connection {
         let mut options = FeedOptions { context: self.session.context(), ..options };
         let start = async {
             engine.admit_to_feed(&publications).await?;
-            options.present_publications.extend(engine.latest_catalog().publications().cloned());
+            options.catalog = engine.latest_catalog();
             engine.slots()?.start(name, pid, options).await
         };
         let mut transmission = match self.unless_interrupted(engine, start).await {

@@ -204,6 +204,50 @@ fn unrelated_commits_keep_their_order_whatever_the_clocks_say() {
     });
 }
 
+/// No tick comes in time to bring the steady times into step.
+async fn commit_just_after(world: World, event: impl AsyncFnOnce(&SimulatedCluster, u16)) {
+    let (cluster, mut follower) = start_apart(&world, 60 * SECOND).await;
+    event(&cluster, cluster.stack(1).unwrap().membership.view().control.node.0 % 3 + 1).await;
+    let mut series = Series::default();
+    series.extend(&cluster, &[1, 2, 3], 300 * MILLISECOND).await;
+    assert_eq!(tags(&cluster, &mut follower).await, series.tags, "the feed has swapped commits");
+}
+
+#[test]
+fn a_newcomer_is_in_step_before_its_first_commit() {
+    simulate(0..8, |world| {
+        commit_just_after(world, async |cluster, id| {
+            let world = &cluster.world;
+            cluster.node(id).kill();
+            cluster.node(id).jump_wall_clock([30, -30][world.seed() as usize % 2]);
+            cluster.node(id).revive();
+            world.sleep(3 * SECOND).await;
+            world.within(PATIENCE, cluster.whole()).await;
+            let times = [1, 2, 3].map(|id| cluster.stack(id).unwrap().pages.clock().steady_time());
+            assert!(times.iter().all(|it| it.abs_diff(times[0]) < 5000), "{times:?}");
+        })
+    });
+}
+
+#[test]
+#[should_panic(expected = "the feed has swapped commits")]
+fn known_issue_unrelated_commits_keep_their_order_just_after_a_suspend() {
+    simulate(0..4, async |world: World| {
+        let (cluster, mut follower) = start_apart(&world, 60 * SECOND).await;
+        let mut series = Series::default();
+        series.extend(&cluster, &[1, 2], 300 * MILLISECOND).await;
+        cluster.node(2).suspend();
+        world.sleep(100 * MILLISECOND).await;
+        cluster.node(2).resume();
+        series.extend(&cluster, &[1, 2], 300 * MILLISECOND).await;
+        assert_eq!(
+            tags(&cluster, &mut follower).await,
+            series.tags,
+            "the feed has swapped commits"
+        );
+    });
+}
+
 async fn all_stop_and_their_clocks_go_back(world: World) {
     let (cluster, mut ids) = (start(&world, 2, |_| {}).await, Vec::new());
     for step in [-3600, 0, -5, -86_400, 0] {

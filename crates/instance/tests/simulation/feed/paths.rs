@@ -168,3 +168,23 @@ fn an_imported_snapshot_lasts_for_just_its_transaction() {
         assert_eq!(code(&ask(&mut reader, &write).await), Some("40001"));
     });
 }
+
+/// So Debezium begins a copy if its slot exists already.
+#[test]
+fn a_copy_that_begins_at_the_present_position_is_not_ended_by_payments() {
+    simulate(0..4, async |world: World| {
+        let cluster = archive_rules::start(&world, 2, |_| {}).await;
+        let mut copier = connect(&cluster, 1).await.unwrap();
+        for sql in ["BEGIN; SELECT count(*) FROM pg_class", "SELECT FROM pg_current_wal_lsn()"] {
+            run(&cluster, 2, &increment(1)).await;
+            assert_eq!(ask(&mut copier, sql).await.error, None);
+        }
+        assert_eq!(ask(&mut copier, "SELECT txid_current()").await.error, None);
+        for sql in ["SELECT n FROM counts WHERE id = 1", "SELECT sum(n)::bigint FROM counts"] {
+            let reply = ask(&mut copier, sql).await;
+            assert_eq!((code(&reply), reply.results.concat().concat()), (None, vec![2]));
+            run(&cluster, 2, &increment(1)).await;
+        }
+        assert_eq!(ask(&mut copier, "COMMIT").await.error, None);
+    });
+}

@@ -64,9 +64,12 @@ async fn a_slot_outlives_all_instances(world: World) {
         ended = follower.follow(2, u64::MAX) => panic!("{}", ended.unwrap_err()),
         reply = rival => assert_eq!(code(&reply), Some("55006")),
     }
+    let end =
+        crate::switchovers::query(&cluster, 1, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+            .await[0];
     restart_all(&cluster).await;
     let is_kept =
-        count_slots(&cluster, "confirmed_flush_lsn < pg_current_wal_lsn() AND NOT active").await
+        count_slots(&cluster, &format!("confirmed_flush_lsn - '0/0' < {end} AND confirmed_flush_lsn < pg_current_wal_lsn() AND NOT active")).await
             == 1;
     assert!(is_kept, "what was not confirmed is not kept");
     run(&cluster, 2, &increment(2)).await;

@@ -1,0 +1,179 @@
+//! The positions and identifiers of a history that was given up pass for none of the next.
+
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug_by, simulate};
+
+use super::changes::compare;
+use super::follower;
+use crate::archive_rules::{Reader, run, start};
+use crate::drains::increment;
+use crate::run::{PATIENCE, SECOND};
+use crate::standbys::{demand_equality, switch_over};
+use crate::switchovers::{Sites, query};
+
+const IDENTIFIER: &str = "SELECT txid_current()";
+
+async fn cold_start<T>(cluster: &SimulatedCluster, meanwhile: impl FnOnce() -> T) -> T {
+    let processes = [cluster.nodes(), cluster.disks()].concat();
+    processes.iter().for_each(|it| it.cut_power());
+    let result = meanwhile();
+    processes.iter().for_each(|it| it.revive());
+    cluster.world.sleep(3 * SECOND).await;
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+    result
+}
+
+/// Afterwards all disks are put back. They were copied while they ran, or else while they were stopped.
+async fn in_a_lost_history<T>(cluster: &SimulatedCluster, work: impl Future<Output = T>) -> T {
+    let copy = || [1, 2, 3, 4].map(|disk| (cluster.drive(disk), cluster.drive(disk).snapshot()));
+    let world = &cluster.world;
+    let past =
+        if world.seed().is_multiple_of(2) { cold_start(cluster, copy).await } else { copy() };
+    let result = work.await;
+    cold_start(cluster, || {
+        world.drop_observers();
+        past.into_iter().for_each(|(drive, contents)| drive.restore(contents));
+    })
+    .await;
+    result
+}
+
+async fn a_client_outlives_its_history(world: World) {
+    let cluster = &start(&world, 1, |_| {}).await;
+    run(cluster, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
+    Reader::subscribe(cluster).await;
+    let mut client = follower(cluster);
+    client.begin(1, 1).await.unwrap();
+    client.confirms = false;
+    in_a_lost_history(cluster, async {
+        run(cluster, 1, &increment(1)).await;
+        compare(cluster, &mut client).await;
+        cluster.node(1).jump_wall_clock([0, -3600][world.seed() as usize / 2 % 2]);
+    })
+    .await;
+    for row in 2..9 {
+        run(cluster, 1, &increment(row)).await;
+    }
+    cluster.stack(1).unwrap().stream.catch_up().await;
+    let kept = client.replica.as_ref().unwrap().position;
+    // As in PostgreSQL, a slot is advanced only to the end.
+    let end = query(cluster, 1, "SELECT (pg_current_wal_lsn() - '0/0')::bigint").await[0] as u64;
+    let [kept, target] =
+        [kept, kept.min(end - 9999)].map(|it| format!("{:X}/{:X}", it >> 32, it as u32));
+    for sql in [
+        format!(
+            "START_REPLICATION SLOT f LOGICAL {kept} (proto_version '1', publication_names 'f')"
+        ),
+        format!("SELECT pg_replication_slot_advance('f', '{target}')"),
+    ] {
+        let mut connection = client.connect(1).await.unwrap();
+        let asking = conclave_follower::query(&mut connection, &sql);
+        let answer = world.runtime().timeout(10 * SECOND, asking).await;
+        assert!(
+            matches!(&answer, Ok(Err(it)) if it.is("22023")),
+            "it passes for its own: {answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_position_from_before_the_disks_were_put_back_is_refused() {
+    simulate(0..4, a_client_outlives_its_history);
+    catch_bug_by(
+        Bug::CollectorCannotLeap,
+        &["passes for its own"],
+        0..1,
+        a_client_outlives_its_history,
+    );
+}
+
+#[test]
+fn a_client_goes_on_through_cold_starts() {
+    simulate(0..2, async |world: World| {
+        let (cluster, mut client) = super::changes::start(&world, 2).await;
+        for turn in 0..6 {
+            run(&cluster, 1, &increment(1)).await;
+            cold_start(&cluster, || ()).await;
+            if turn % 3 > 0 {
+                compare(&cluster, &mut client).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_new_stream_that_is_ahead_of_the_clock_begins_elsewhere_in_each_history() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let begin = async || {
+            let create = "SELECT (lsn - '0/0')::bigint FROM pg_create_logical_replication_slot('s', 'pgoutput')";
+            let first = query(cluster, 1, create).await[0];
+            run(cluster, 1, "SELECT FROM pg_drop_replication_slot('s')").await;
+            first
+        };
+        let first = begin().await;
+        cluster.node(1).jump_wall_clock(-3600);
+        let (lost, next) = (in_a_lost_history(cluster, begin()).await, begin().await);
+        assert!(first + (1 << 40) < lost.min(next) && lost != next, "{first:X} {lost:X} {next:X}");
+    });
+}
+
+#[test]
+fn a_slot_is_not_moved_beyond_the_end_of_the_feed() {
+    simulate(0..1, async |world: World| {
+        let (cluster, mut client) = super::changes::start(&world, 2).await;
+        let mut connection = client.connect(1).await.unwrap();
+        let start =
+            "START_REPLICATION SLOT f LOGICAL 0/0 (proto_version '1', publication_names 'f')";
+        connection.query(|body| body.extend(start.bytes()));
+        connection.receive().await.unwrap();
+        let foreign = (client.replica.as_ref().unwrap().position + 300).to_be_bytes();
+        connection
+            .send(Some(b'd'), |body| body.extend([b"r", &foreign.repeat(4)[..], &[0]].concat()));
+        let listening = async { while connection.receive().await.is_ok() {} };
+        _ = world.runtime().timeout(3 * SECOND, listening).await;
+        drop(connection);
+        for row in 1..9 {
+            run(&cluster, 1, &increment(row)).await;
+        }
+        compare(&cluster, &mut client).await;
+    });
+}
+
+#[test]
+fn a_copy_whose_control_node_cannot_leap_makes_no_slot() {
+    simulate(0..1, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start(&world).await;
+        run(first, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
+        switch_over(first, second).await;
+        world.plant(Bug::CollectorCannotLeap);
+        assert!(follower(second).begin(1, 2).await.is_err_and(|it| it.is("55000")));
+    });
+}
+
+#[test]
+fn identifiers_rise_after_the_disks_were_put_back() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let lost = in_a_lost_history(cluster, query(cluster, 1, IDENTIFIER)).await;
+        assert!(lost < query(cluster, 1, IDENTIFIER).await);
+    });
+}
+
+#[test]
+fn identifiers_rise_above_those_of_a_copy_whose_clocks_were_decades_ahead() {
+    simulate(0..2, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let decade = || second.nodes().iter().for_each(|it| it.jump_wall_clock(315_000_000));
+        decade();
+        switch_over(first, second).await;
+        demand_equality(second, first).await;
+        decade();
+        cold_start(second, || ()).await;
+        let lost = query(second, 1, IDENTIFIER).await;
+        sites.promote(&*sites.pair().primary).await;
+        world.within(PATIENCE, first.whole()).await;
+        assert!(lost < query(first, 1, IDENTIFIER).await, "the identifier has fallen");
+    });
+}
