@@ -59,7 +59,7 @@ pub async fn encrypt_if_empty(store: Arc<dyn Store>, key: Key) -> Result<()> {
     if store.list().await?.keys().all(|name| name.strip_suffix(".new") == Some(MARKER))
         && store.list_in(crate::archive::FOLDER).await?.is_empty()
     {
-        Encrypted { store, key }.put(MARKER.into(), SCHEME.into()).await?;
+        Encrypted { store, key }.put_if_absent(MARKER.into(), SCHEME.into()).await?;
     }
     Ok(())
 }
@@ -149,6 +149,15 @@ impl Store for Encrypted {
             self.store.put(name, file).await
         };
         put.boxed()
+    }
+
+    fn put_if_absent(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        async move { self.store.put_if_absent(name.clone(), self.seal(&name, &contents)?).await }
+            .boxed()
+    }
+
+    fn has_readers(&self) -> BoxFuture<'_, io::Result<bool>> {
+        self.store.has_readers()
     }
 
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {

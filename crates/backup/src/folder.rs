@@ -1,4 +1,7 @@
 //! A backup in a directory of this machine, which only its owner can read.
+//!
+//! A file is written as a draft, and then renamed. Each holder of the lock has drafts of its own, and begins by removing
+//! those of all others. So one that has lost the lock has nothing left to rename, however late it wakes.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
@@ -21,6 +24,9 @@ const FLUSH_BYTES: usize = 4 << 20;
 
 const LOCK_FILE: &str = "lock";
 
+/// Ends the name of each draft that is written under the lock.
+const LOCKED_DRAFT: &str = ".part";
+
 /// It uses the machine directly, so it is not for simulations.
 pub struct Folder {
     path: PathBuf,
@@ -36,6 +42,7 @@ struct WriterLock {
     /// What it has written into the file, which whoever takes that over replaces.
     name: Vec<u8>,
     file: File,
+    draft_extension: String,
 }
 
 impl WriterLock {
@@ -59,9 +66,21 @@ impl WriterLock {
         let name = [access.label(), &random].concat();
         // A full device must not keep backups from being removed.
         let is_written = file.write_all_at(&name, 0).and_then(|()| file.sync_data()).is_ok();
-        let lock = Self { path, name: if is_written { name } else { Vec::new() }, file };
+        let draft_extension = format!("{:016x}{LOCKED_DRAFT}", u64::from_le_bytes(random));
+        let name = if is_written { name } else { Vec::new() };
+        let lock = Self { path, name, file, draft_extension };
         // Its last holder may have removed it after it was opened here.
-        lock.require().map(|()| lock).map_err(|_| in_use(&[]))
+        lock.require().map_err(|_| in_use(&[]))?;
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            if is_locked_draft(&path.to_string_lossy()) {
+                match fs::remove_file(path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed?,
+                }
+            }
+        }
+        Ok(lock)
     }
 
     /// A network file system takes the lock from a machine that sleeps, and does not tell the command.
@@ -80,8 +99,13 @@ impl Drop for WriterLock {
     }
 }
 
+fn is_locked_draft(name: &str) -> bool {
+    let holder = name.strip_suffix(LOCKED_DRAFT).and_then(|it| it.rsplit_once('.'));
+    holder.is_some_and(|(_, it)| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
 fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
-    // A command that has lost the lock may still have one of this name open.
+    // A write that was given up may still have one of this name open.
     drop(fs::remove_file(path));
     let mut options = OpenOptions::new();
     let mut file = options.write(true).create_new(true).mode(0o600).open(path)?;
@@ -113,6 +137,7 @@ fn lock(path: &Path, how: fn(&File) -> Result<(), TryLockError>) -> io::Result<F
 impl Folder {
     pub(crate) fn with_access(path: &Path, access: Access) -> io::Result<Self> {
         let (locked, writer) = match access {
+            Access::Look => (None, None),
             Access::Read => (Some(lock(path, File::try_lock_shared)?), None),
             Access::Change => {
                 (Some(lock(path, File::try_lock)?), Some(WriterLock::take(path, access)?))
@@ -135,6 +160,11 @@ impl Folder {
     /// Opens a directory for reading. Nobody may be writing it.
     pub fn open(path: &Path) -> io::Result<Self> {
         Self::with_access(path, Access::Read)
+    }
+
+    fn draft_of(&self, name: &str) -> PathBuf {
+        let extension = self.writer.as_ref().map_or("new", |it| &it.draft_extension);
+        self.path.join(name).with_added_extension(extension)
     }
 
     fn with<T: Send + 'static>(
@@ -182,14 +212,14 @@ impl Store for Folder {
             }
             // The top of an otherwise empty file system is a natural place for a backup.
             files.remove("lost+found");
-            files.remove(LOCK_FILE);
+            files.retain(|name, _| name != LOCK_FILE && !is_locked_draft(name));
             Ok(files)
         })
     }
 
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let draft = self.draft_of(&name);
         self.change(&name, move |path, require_lock| {
-            let draft = path.with_added_extension("new");
             require_lock()?;
             write_durably(&draft, &contents).inspect_err(|_| drop(fs::remove_file(&draft)))?;
             require_lock().and_then(|()| fs::rename(draft, path))
@@ -211,7 +241,14 @@ impl Store for Folder {
     fn set_aside(&self, name: String, _: u64, other: String) -> BoxFuture<'_, io::Result<()>> {
         let other = self.path.join(other);
         self.change(&name, |path, require_lock| {
-            require_lock().and_then(|()| fs::rename(path, other))
+            require_lock()?;
+            // However late a link is made, it takes nothing away. But not every file system has them.
+            match fs::hard_link(path, &other) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                    fs::rename(path, other)
+                }
+                linked => linked,
+            }
         })
     }
 }
@@ -230,6 +267,23 @@ mod tests {
         drop(elsewhere);
         drop(Folder::with_access(directory.path(), Access::Change).unwrap());
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+
+    /// The steps of two `put`s, of which the first has lost its lock just after a look at it.
+    #[test]
+    fn a_command_that_wakes_within_a_write_puts_no_older_file_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let inside = |name| directory.path().join(name);
+        let sleeper = Folder::with_access(directory.path(), Access::Base).unwrap();
+        write_durably(&sleeper.draft_of("manifest"), b"older").unwrap();
+        fs::remove_file(inside(LOCK_FILE)).unwrap();
+        let heir = Folder::with_access(directory.path(), Access::Base).unwrap();
+        assert!(fs::rename(sleeper.draft_of("manifest"), inside("manifest")).is_err());
+
+        write_durably(&heir.draft_of("manifest"), b"newer").unwrap();
+        write_durably(&sleeper.draft_of("manifest"), b"older").unwrap();
+        fs::rename(heir.draft_of("manifest"), inside("manifest")).unwrap();
+        assert_eq!(fs::read(inside("manifest")).unwrap(), b"newer");
     }
 
     #[test]

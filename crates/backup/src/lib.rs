@@ -24,8 +24,7 @@
 //! 4. **Only a whole, sound backup is used.** Files are durable before they are listed, the manifest
 //!    comes last, and each frame's checksum covers its file's identity and its place there. A page
 //!    whose versions have a gap is an error too, and so is the absence of one that the trees have used.
-//!    A backup is read back in this way before it counts as finished, with the runs that it shares unless it is
-//!    told to read only a part of those. (`part`, `rebuild`, `take::runs`)
+//!    A backup is read back in this way before it counts as finished, with the runs that it shares. (`part`, `rebuild`, `take::runs`)
 //! 5. **A restore serves all or nothing.** It runs as the formatting of new disks, which no instance
 //!    can join until it is finished. (`restore`)
 //! 6. **Memory does not grow with the pages.** Redo is stored in files sorted by page, and a restore
@@ -39,7 +38,7 @@
 //!    the disks have been put back from copies. (`base`)
 //! 9. **A backup's own pages and redo are of one history.** The disks can have been put back only
 //!    before a cold start, so after any cold start they begin again. (`take`)
-//! 10. **A backup goes only once the latest has been found sound** in all that the two do not share,
+//! 10. **A backup goes only once the latest has been found sound,**
 //!     and only one command changes a directory at a time. (`series`, `folder`, `bucket`)
 //! 11. **A restore to a time applies each commit up to then that its backup lacks, or fails.** The backup notes where
 //!     the logs ended at its instant, and between which two segments of the stream that lies. Both must be in
@@ -84,7 +83,7 @@ pub use restore::{Bookmark, Restoration, restore};
 pub use series::Series;
 pub use service::{LargeWork, Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
-pub use take::{Source, take};
+pub use take::{Source, take, time_of_day};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -98,6 +97,8 @@ pub enum Error {
         "backup {0} is the latest, which is always kept; to be rid of all, remove the directory"
     )]
     IsLatest(u64),
+    #[error("another command is reading the backups")]
+    BeingRead,
     #[error("{0:?} is there, and is no part of a backup; choose an empty or new directory")]
     Occupied(String),
     #[error("a backup of another database is there; choose another place, or remove it")]
@@ -243,10 +244,6 @@ pub struct Settings {
     pub read_ahead_bytes: usize,
     /// Batches of pages that a restore writes at once. Of runs it writes a quarter as many for each disk.
     pub writes: usize,
-    /// A backup reads again at least about this much of the runs that it shares, and at least a thirty-second. The default
-    /// is all of them. Less saves up to 94% of the reading, but then 31 backups can count that cannot be restored, so it
-    /// is only for a store that finds and mends its own rot (journal 522).
-    pub reread_bytes: u64,
     /// How often the logs are looked at.
     pub poll_period: Duration,
     /// How often progress is recorded, for a later run to go on from.
@@ -267,11 +264,6 @@ pub struct Settings {
     pub archive_period: Duration,
 }
 
-impl Settings {
-    /// For backups that read only a part of what they share.
-    pub const SOME_REREAD_BYTES: u64 = 4 << 20;
-}
-
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -282,7 +274,6 @@ impl Default for Settings {
             part_bytes: 128 << 20,
             read_ahead_bytes: 16 << 20,
             writes: 32,
-            reread_bytes: u64::MAX,
             poll_period: Duration::from_millis(200),
             save_period: Duration::from_secs(10),
             hold_limit: Duration::from_millis(20),

@@ -25,6 +25,8 @@ pub enum Location {
 /// What a command means to do there. Of those that change the backups, only one can at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
+    /// To read one small file, in nobody's way.
+    Look,
     Read,
     /// To remove backups.
     Change,

@@ -40,11 +40,18 @@ impl Bookmark {
             Err(conclave_storage::Error::NotFound(_)) => return Ok(None),
             file => file?,
         };
-        let block = file.read(0, BLOCK_SIZE, Priority::Read).await?;
+        // A disk may have dropped a write, and pages that have begun to change must not be written again.
+        let copies = file.read_copies(0, BLOCK_SIZE, Priority::Read).await?;
+        let sound = copies.current.iter().filter_map(|block| Self::decode(block));
+        let furthest =
+            sound.max_by_key(|it| (it.applied.map(|link| link.number), it.next_run, it.next_page));
+        Ok(Some(furthest.unwrap_or_default()))
+    }
+
+    fn decode(block: &[u8]) -> Option<Self> {
         let (checksum, rest) = block.split_at(size_of::<u32>());
         let is_sound = checksum == crc32c::crc32c(rest).to_le_bytes();
-        let bookmark = codec::decode_prefix(rest).ok().filter(|_| is_sound);
-        Ok(Some(bookmark.map_or_else(Self::default, |(bookmark, _)| bookmark)))
+        Some(codec::decode_prefix(rest).ok().filter(|_| is_sound)?.0)
     }
 }
 

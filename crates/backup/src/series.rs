@@ -23,8 +23,6 @@ pub struct Series {
     damaged_latest: Option<(u64, u64)>,
     /// The id of a backup that has just been read in full.
     verified: Option<u64>,
-    /// That of one which has just been taken, so that its pages and its new runs have been.
-    taken: Option<u64>,
 }
 
 pub(crate) fn name_of_earlier(number: u64) -> String {
@@ -66,7 +64,7 @@ impl Series {
 
     /// The same just after [`crate::take`] has returned `taken`.
     pub async fn read_after(store: &dyn Store, taken: &Manifest) -> Result<Self> {
-        Ok(Self { taken: Some(taken.id), ..Self::read(store).await? })
+        Ok(Self { verified: Some(taken.id), ..Self::read(store).await? })
     }
 
     /// The oldest comes first.
@@ -135,7 +133,10 @@ impl Series {
         } else if number + 1 == self.next_number() {
             return Err(Error::IsLatest(number));
         }
-        self.verify_latest(store, number).await?;
+        self.verify_latest(store).await?;
+        if store.has_readers().await? {
+            return Err(Error::BeingRead);
+        }
         store.remove(name_of_earlier(number)).await?;
         // What only a damaged one needed goes with the next backup.
         self.damaged.remove(&number);
@@ -162,27 +163,21 @@ impl Series {
         }
         let numbers = self.damaged.iter().chain(self.sound.keys()).copied();
         for number in Vec::from_iter(numbers.filter(|&number| number < oldest_kept)) {
-            self.remove(store, number).await?;
+            match self.remove(store, number).await {
+                Err(error @ Error::BeingRead) => {
+                    tracing::warn!("old backups are left for the next time, as {error}");
+                    break;
+                }
+                removed => removed?,
+            }
         }
         Ok(())
     }
 
-    /// Damage in a run that the `doomed` backup has too is no reason to keep that. So after a backup, which has
-    /// just read its share of those, only the others are read.
-    async fn verify_latest(&mut self, store: &Arc<dyn Store>, doomed: u64) -> Result<()> {
+    /// A backup that has just been taken has been read back in full.
+    async fn verify_latest(&mut self, store: &Arc<dyn Store>) -> Result<()> {
         let latest = Manifest::open(&**store).await?;
-        if self.taken == Some(latest.id) {
-            let (shared, older) =
-                (Needs::of(self.sound.get(&doomed)), Needs::of(self.backups().rev().skip(1)));
-            let (files, size) = (store.list().await?, Settings::default().batch_pages);
-            for run in &latest.runs {
-                if older.runs.contains(&run.id) && !shared.runs.contains(&run.id) {
-                    for piece in run.pieces(&files) {
-                        run::read_all(&**store, piece.batches(size), |_| ()).await?;
-                    }
-                }
-            }
-        } else if self.verified != Some(latest.id) {
+        if self.verified != Some(latest.id) {
             verify(store.clone(), &latest, &Settings::default(), &Watched::default()).await?;
             self.verified = Some(latest.id);
         }

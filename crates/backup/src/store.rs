@@ -22,6 +22,21 @@ pub trait Store: Send + Sync {
     /// Makes or replaces a file, durably, and entirely or not at all.
     fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>>;
 
+    /// The same, but a file that is there stays. A store that commands can share must make that one step.
+    fn put_if_absent(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            match self.list().await?.contains_key(&name) {
+                true => Ok(()),
+                false => self.put(name, contents).await,
+            }
+        })
+    }
+
+    /// Whether another command is reading the backups, if no lock keeps those out.
+    fn has_readers(&self) -> BoxFuture<'_, io::Result<bool>> {
+        ready(Ok(false)).boxed()
+    }
+
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>>;
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>>;

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use conclave_backup::{Access, Archiver, Settings, Time, end_archive, unlock};
+use anyhow::{Context, Result, anyhow};
+use conclave_backup::{Access, Archiver, Error, Settings, Store, Time, end_archive, unlock};
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_runtime::{Runtime, Watched};
@@ -40,20 +40,36 @@ pub fn run(directory: &Directory, Arguments { place, reading, forget }: &Argumen
         let (cluster, name) =
             (reading.reach(&runtime, directory).await?, place.path.canonical_name()?);
         if *forget {
-            let was_known = end_archive(&*cluster, name.clone(), &settings).await?;
-            ensure!(
-                was_known,
-                "the cluster has no such archive; `conclave status` lists those that it has"
-            );
-            return place
-                .say(json!({ "forgotten": name }), "The cluster keeps nothing more for it.");
+            let store = place.open(&runtime, Access::Look).await.ok();
+            let name = end_archive(&*cluster, (store.as_deref(), &name), &settings).await?;
+            let unknown =
+                "the cluster has no such archive; `conclave status` lists those that it has";
+            let forgotten = json!({ "forgotten": name.context(unknown)? });
+            return place.say(forgotten, "The cluster keeps nothing more for it.");
         }
-        let store = place.open(&runtime, Access::Archive).await?;
+        crate::service::survive_hangups(&runtime)?;
+        let store = open_patiently(&runtime, place, &settings).await?;
         let archiver = Archiver::new(&runtime, cluster.clone(), (store, name), &settings);
+        let archiver = archiver.claim_store().await?;
         keep_archiving(&runtime, &archiver, (cluster, place), &settings).await
     })?;
     let verb = if *forget { "forget" } else { "archive to" };
     outcome.with_context(|| format!("cannot {verb} {}", place.path))
+}
+
+async fn open_patiently(
+    runtime: &Runtime,
+    place: &Place,
+    settings: &Settings,
+) -> Result<Arc<dyn Store>> {
+    let is_busy = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Io(it)) if it.kind() == std::io::ErrorKind::ResourceBusy);
+    loop {
+        match place.open(runtime, Access::Archive).await {
+            Err(error) if is_busy(&error) => eprintln!("conclave: for now, {error}"),
+            store => return store,
+        }
+        runtime.sleep(settings.archive_period).await;
+    }
 }
 
 async fn keep_archiving(
@@ -62,7 +78,6 @@ async fn keep_archiving(
     (cluster, place): (Arc<Cluster>, &Place),
     settings: &Settings,
 ) -> Result<()> {
-    crate::service::survive_hangups(runtime)?;
     let (key, stop) = (place.key()?, stop_requested()?);
     let back_up = || async {
         let store = unlock(place.path.open(runtime, Access::Base).await?, key).await?;

@@ -90,7 +90,11 @@ impl Reading {
 
     pub async fn reach(&self, runtime: &Runtime, directory: &Directory) -> Result<Arc<Cluster>> {
         let deployment = crate::secrets::load_and_follow(runtime, directory)?;
-        Ok(Cluster::reach(runtime, &deployment, self.instance.map(NodeId)).await?.into())
+        let cluster = Cluster::new(runtime, &deployment).preferring(self.instance.map(NodeId))?;
+        if let Err(error) = Cluster::reach(runtime, &deployment, None).await {
+            eprintln!("conclave: for now, {error}");
+        }
+        Ok(cluster.into())
     }
 }
 
@@ -103,8 +107,7 @@ pub struct Arguments {
     /// Once it is finished, remove all but the latest COUNT backups.
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
-    /// Read back all that it shares with earlier backups, and copy again what is damaged.
-    /// With `--read-all=false` it reads a thirty-second, so damage can go unnoticed for 31 backups.
+    /// It has no effect: a backup always reads back all that it shares.
     #[arg(
         long,
         action = clap::ArgAction::Set,
@@ -118,9 +121,9 @@ pub struct Arguments {
 
 pub fn back_up(directory: &Directory, arguments: Arguments) -> Result<()> {
     let Arguments { place, reading, keep, read_all } = arguments;
-    let mut settings = reading.settings()?;
+    let settings = reading.settings()?;
     if !read_all {
-        settings.reread_bytes = Settings::SOME_REREAD_BYTES;
+        eprintln!("conclave: --read-all=false has no effect; a backup reads all that it shares");
     }
     place.run(("back up to", "Backed up"), async |runtime, progress| {
         let cluster = reading.reach(runtime, directory).await?;
@@ -306,7 +309,7 @@ impl Place {
         let ((manifest, to_time), elapsed) =
             outcome.with_context(|| format!("cannot {verb} {}", self.path))?;
         let Progress { resumed_pages, shared_pages, run_blocks, restarts, .. } = progress.get();
-        let to_time = to_time.filter(|&time| time > manifest.instant.into());
+        let to_time = to_time.filter(|&time| time != manifest.instant.into());
         let report = Report {
             backup: Listed::of(&manifest),
             resumed_bytes: bytes_of(resumed_pages + shared_pages + run_blocks.found),

@@ -336,3 +336,107 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
     assert!(!sleeper.0.wait().unwrap().success());
     assert_eq!(place.shell("fs.ls '/buckets/ledger/the books/'"), files);
 }
+
+fn small_cluster() -> Testbed {
+    Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() })
+}
+
+fn archives_with_a_base(cluster: &Testbed) -> usize {
+    cluster
+        .status()
+        .stream
+        .iter()
+        .flat_map(|it| it.readers.values())
+        .filter(|it| it.has_base)
+        .count()
+}
+
+#[test]
+fn of_two_clusters_that_begin_to_archive_to_one_prefix_one_is_refused() {
+    let (place, clusters) = (Place::bucket(), [(); 2].map(|()| small_cluster()));
+    let mut archivers =
+        clusters.each_ref().map(|it| Running::start(&mut place.command(it, "archive")));
+    let has_ended = |it: &mut Running| it.0.try_wait().unwrap().is_some();
+    let loser =
+        clusters[0].await_until("one is refused", || archivers.iter_mut().position(has_ended));
+    let winner = &clusters[1 - loser];
+    winner
+        .await_until("the other has a base", || (archives_with_a_base(winner) == 1).then_some(()));
+    assert!(clusters[loser].status().stream.unwrap().readers.is_empty());
+    place.run(winner, "verify-backup --to-time=latest").unwrap();
+}
+
+/// One directory takes the other's place, as another host's would.
+#[test]
+fn two_directories_with_one_path_are_two_archives() {
+    let (place, cluster) = (Place::directory(), small_cluster());
+    let aside = |name| place.scratch.path().join(name);
+    let archive_as_one_of = |count| {
+        let mut command = place.command(&cluster, "archive");
+        let mut archiver = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(archiver.0.stdout.take().unwrap()).lines();
+        assert!(lines.next().unwrap().unwrap().starts_with("Archiving"));
+        query(&cluster, "INSERT INTO notes VALUES (1)");
+        cluster.terminate_command(&archiver.0);
+        assert!(archiver.0.wait().unwrap().success());
+        assert_eq!(cluster.status().stream.unwrap().readers.len(), count);
+    };
+    query(&cluster, "CREATE TABLE notes (id int)");
+    archive_as_one_of(1);
+    fs::rename(&place.path, aside("first")).unwrap();
+    archive_as_one_of(2);
+    fs::rename(&place.path, aside("second")).unwrap();
+    place.assert_refused(&cluster, "archive --forget", "it has several");
+    fs::rename(aside("first"), &place.path).unwrap();
+    archive_as_one_of(2);
+    assert_eq!(place.run(&cluster, "verify-backup").unwrap()["number"], 1, "it has had a gap");
+    place.run(&cluster, "archive --forget").unwrap();
+    place.assert_refused(&cluster, "archive --forget", "no such archive");
+    fs::remove_dir_all(&place.path).unwrap();
+    place.run(&cluster, "archive --forget").unwrap();
+}
+
+#[test]
+fn no_backup_is_removed_from_a_bucket_while_a_command_reads_it() {
+    let (mut place, cluster, (sender, reads)) = (Place::bucket(), small_cluster(), mpsc::channel());
+    place.run(&cluster, "backup").unwrap();
+    let (direct, is_awake) = (place.environment.clone(), Arc::new(RwLock::new(())));
+    let (asleep, gate) = (is_awake.write(), is_awake.clone());
+    interpose(&mut place, move |request| {
+        let head = String::from_utf8_lossy(request.split(|&it| it == b'?').next().unwrap());
+        if ["/pages-", "/redo-"].iter().any(|it| head.contains(it)) {
+            _ = sender.send(());
+            drop(gate.read());
+        }
+    });
+    let mut reader = Running::start(&mut place.command(&cluster, "verify-backup"));
+    reads.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+    place.environment = direct;
+    let count_after = |words| {
+        place.run(&cluster, words).unwrap();
+        place.run(&cluster, "backups").unwrap()["backups"].as_array().unwrap().len()
+    };
+    assert_eq!(count_after("backup --keep=1"), 2);
+    drop(asleep);
+    assert!(reader.0.wait().unwrap().success());
+    assert_eq!(count_after("backups --keep=1"), 1);
+}
+
+#[test]
+fn a_backup_and_an_archiver_wait_for_any_instance_to_serve() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 2, disks: 3, ..Options::default() });
+    let places = [(); 2].map(|()| Place::directory());
+    [1, 2].into_iter().for_each(|id| cluster.kill(Process::Instance(id)));
+    let [mut backup, archiver] =
+        [(0, "backup"), (1, "archive")].map(|(index, verb): (usize, _)| {
+            let mut command = places[index].command(&cluster, &format!("{verb} --instance=2"));
+            let mut running = Running::start(command.stderr(Stdio::piped()));
+            running.0.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            running
+        });
+    cluster.launch(Process::Instance(1));
+    assert!(backup.0.wait().unwrap().success());
+    cluster.await_until("it has a base", || (archives_with_a_base(&cluster) == 1).then_some(()));
+    drop(archiver);
+    places[0].assert_refused(&cluster, "backup --instance=9", "no instance 9");
+}

@@ -145,7 +145,9 @@ fn a_backup_that_counts_is_sound_in_all_the_runs_that_it_shares() {
     let path = &place.path().join("backup");
     finish(bench(&cluster, "--steps=load --history=500000").spawn().unwrap());
     cluster.back_up(path);
-    for flag in [None, None, None, Some("--read-all")] {
+    for flag in
+        [None, None, None, Some("--read-all"), Some("--read-all=false"), Some("--read-all=false")]
+    {
         let runs = files_in(path).into_iter().filter(|it| it.to_str().unwrap().contains("/run-"));
         let largest = runs.max_by_key(|it| fs::metadata(it).unwrap().len()).unwrap();
         let mut bytes = fs::read(&largest).unwrap();

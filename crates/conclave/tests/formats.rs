@@ -174,6 +174,9 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     assert!(status.contains("Damaged") && status.contains(complaint), "{status}");
     let readiness = cluster.get(Process::Instance(1), "/ready").unwrap();
     assert_eq!(readiness, (503, "cannot read the catalog\n".into()));
+    let backup = cluster.run(["backup", cluster.scratch_path("later").to_str().unwrap()], &[]);
+    assert!(!backup.status.success(), "a backup that cannot be restored succeeds");
+    assert!(String::from_utf8_lossy(&backup.stderr).contains(complaint), "{backup:?}");
 
     let target = Testbed::new(PROGRAM, options);
     for outcome in [cluster.verify_backup(&path), target.try_restore(&path)] {

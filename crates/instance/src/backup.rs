@@ -54,6 +54,14 @@ impl Cluster {
         Ok(Self { instance, ..Self::new(runtime, deployment) })
     }
 
+    /// The same without a first look, for a command that waits until some instance serves.
+    pub fn preferring(self, instance: Option<NodeId>) -> Result<Self> {
+        match instance.filter(|&id| self.deployment.config.instance(id).is_none()) {
+            Some(id) => Err(conclave_cluster::Error::UnknownNode(id).into()),
+            None => Ok(Self { instance, ..self }),
+        }
+    }
+
     async fn session(&self) -> Result<Session, crate::admin::Error> {
         if let Some(session) = self.idle.lock().pop() {
             return Ok(session);

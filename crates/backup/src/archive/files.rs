@@ -5,6 +5,7 @@
 //! stream/…-CLOSED-SINCE                the same, of a later period than the stream's first
 //! stream/STREAM-SEGMENT-run-RUN-INDEX  a slice of a run that this segment attaches
 //! end-of-stream                        names the last volume, so that the loss of the last ones shows
+//! end-of-stream.owner                  see [`super::owner`]
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +56,16 @@ impl Volume {
             }
         }
         found
+    }
+
+    /// Anybody can make a name. In an encrypted store, opening the file shows that it was made with the key.
+    pub async fn authenticate(self, store: &dyn Store) -> Result<()> {
+        let Err(error) = store.read(self.name(), 0..0).await else { return Ok(()) };
+        // An archiver removes an empty volume once a later one says more.
+        let says_more = |end: &Self| {
+            (end.stream, end.last) == (self.stream, self.last) && end.closed >= self.closed
+        };
+        Self::at_end(store).await?.filter(says_more).map(drop).ok_or(error.into())
     }
 
     pub async fn save(self, store: &dyn Store, segments: Bytes) -> Result<()> {

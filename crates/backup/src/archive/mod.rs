@@ -5,6 +5,7 @@
 
 mod files;
 mod moments;
+mod owner;
 mod replay;
 mod route;
 
@@ -18,6 +19,7 @@ use conclave_stream::{Delivery, Link, Order, Request, Segment, Slice, Start, Tim
 
 pub(crate) use self::files::{END, FOLDER, bases_among, prune};
 use self::files::{Shelf, Volume, slice_name};
+pub use self::owner::end_archive;
 pub(crate) use self::replay::roll_forward;
 pub use self::route::{Goal, Route};
 use crate::take::Job;
@@ -62,6 +64,17 @@ impl Archiver {
         Self { job, name, standing: Watched::default() }
     }
 
+    /// Takes its name for the path of its store, and goes by the one that the store has.
+    pub async fn claim_store(mut self) -> Result<Self> {
+        self.name = loop {
+            match owner::claim(&self.job, &self.name).await {
+                Ok(name) => break name,
+                Err(error) => self.ride_out(error).await?,
+            }
+        };
+        Ok(self)
+    }
+
     /// Copies the stream, through all troubles that can pass. It calls `back_up` whenever it lacks a base.
     pub async fn run<F: Future<Output = Result<Manifest>>>(
         &self,
@@ -70,7 +83,7 @@ impl Archiver {
         tokio::select! {
             biased;
             outcome = self.keep_copying() => outcome,
-            never = self.keep_a_base(back_up) => Ok(never),
+            outcome = self.keep_a_base(back_up) => outcome,
         }
     }
 
@@ -96,26 +109,33 @@ impl Archiver {
                 self.follow(link, &shelf).await
             }
             .await;
-            let trouble = Some(error.to_string());
-            if self.standing.update(|it| std::mem::replace(&mut it.trouble, trouble.clone()))
-                != trouble
-            {
-                tracing::warn!(%error, "the archive is held up");
+            if let Error::Broken(_) = error {
+                self.job.runtime.probe("archive: it began again after a break");
+                self.standing.update(|it| (it.since, it.has_base) = (None, false));
+                may_go_back = false;
             }
-            match error {
-                Error::OtherDatabase
+            self.ride_out(error).await?;
+        }
+    }
+
+    /// Rests for a moment, unless the `error` cannot pass.
+    async fn ride_out(&self, error: Error) -> Result<()> {
+        let trouble = Some(error.to_string());
+        if self.standing.update(|it| std::mem::replace(&mut it.trouble, trouble.clone())) != trouble
+        {
+            tracing::warn!(%error, "the archive is held up");
+        }
+        if matches!(
+            error,
+            Error::OtherDatabase
                 | Error::Occupied(_)
                 | Error::Refused(_)
-                | Error::UnknownFormat { .. } => return Err(error),
-                Error::Broken(_) => {
-                    self.job.runtime.probe("archive: it began again after a break");
-                    self.standing.update(|it| (it.since, it.has_base) = (None, false));
-                    may_go_back = false;
-                }
-                _ => {}
-            }
-            self.job.runtime.sleep(self.job.settings.archive_period).await;
+                | Error::UnknownFormat { .. }
+        ) {
+            return Err(error);
         }
+        self.job.runtime.sleep(self.job.settings.archive_period).await;
+        Ok(())
     }
 
     /// Returns the segment after which to go on.
@@ -234,7 +254,7 @@ impl Archiver {
     async fn keep_a_base<F: Future<Output = Result<Manifest>>>(
         &self,
         back_up: impl Fn() -> F,
-    ) -> Infallible {
+    ) -> Result<Infallible> {
         let (Job { runtime, store, settings, .. }, mut periods) = (&self.job, 1);
         loop {
             let since @ (stream, number) = self.standing.wait_for(|it| it.since).await;
@@ -255,6 +275,7 @@ impl Archiver {
                 Ok(has_base) => {
                     self.standing.update(|it| it.has_base = has_base && it.since == Some(since))
                 }
+                Err(error @ Error::OtherDatabase) => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, "the archive's backup has failed, and will be tried again")
                 }
@@ -300,10 +321,4 @@ async fn last_link(
         }
         segments => Ok(segments?.last().map(Segment::link)),
     }
-}
-
-/// Has the cluster keep nothing more for the archive with this name. Returns whether it knew of one.
-pub async fn end_archive(source: &dyn Source, name: String, settings: &Settings) -> Result<bool> {
-    let request = crate::Request::Stream(Request::Order(Order::Unsubscribe(name)));
-    crate::take::decode(&source.ask(request, settings.patience).await?)
 }

@@ -8,6 +8,9 @@ use super::files::{Shelf, Volume};
 use super::moments::{Moments, Span, spans_of};
 use crate::{Error, Manifest, Result, Series, Store};
 
+/// How often a route is planned anew because an archiver may have replaced its last volume meanwhile.
+const PLANS_MAX: usize = 4;
+
 /// The moment that is to be restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
@@ -40,6 +43,8 @@ pub struct Route {
     pub(crate) anchor: (Link, Link),
     /// None of them is empty.
     pub(super) volumes: Vec<Volume>,
+    /// The volume whose name says that the archive reaches so far, unless it is among those, and so will be read.
+    witness: Option<Volume>,
     pub(super) shelf: Arc<Shelf>,
 }
 
@@ -107,7 +112,7 @@ impl<'a> Reach<'a> {
     }
 
     /// Fails unless it has all of its stream that was ever archived.
-    fn require_whole(&self, end: Option<Volume>) -> Result<()> {
+    fn require_whole(&self, end: Option<Volume>, is_end_damaged: bool) -> Result<()> {
         let (Link { stream, number, .. }, _) = self.base.anchor().unwrap_or_default();
         let reached = self.volumes.last().map_or(number, |volume| volume.last);
         match end {
@@ -115,7 +120,7 @@ impl<'a> Reach<'a> {
             Some(end) if end.stream == stream && end.last > reached => {
                 Err(Error::Gap { stream, segment: reached + 1, reach: self.time })
             }
-            None if !self.volumes.is_empty() => Err(Error::Endless(self.time)),
+            None if is_end_damaged || !self.volumes.is_empty() => Err(Error::Endless(self.time)),
             _ => Ok(()),
         }
     }
@@ -156,6 +161,7 @@ impl<'a> Reach<'a> {
             }
         }
         self.volumes.truncate(if count > self.first_proven { count } else { 0 });
+        let last = self.volumes.last().copied();
         self.volumes.retain(|volume| !volume.is_empty() && volume.last > after.number);
         let cursors = self.base.cut.as_ref().map(|cut| cut.cursors.clone()).unwrap_or_default();
         Route {
@@ -165,6 +171,7 @@ impl<'a> Reach<'a> {
             since,
             cursors,
             anchor,
+            witness: last.filter(|it| self.volumes.last() != Some(it)),
             volumes: self.volumes,
             shelf: shelf.into(),
         }
@@ -174,11 +181,21 @@ impl<'a> Reach<'a> {
 impl Route {
     /// It begins at the backup with this `number`, or else at the latest from which the goal can be reached.
     pub async fn plan(store: &dyn Store, number: Option<u64>, goal: Goal) -> Result<Self> {
+        let mut plans = 1..PLANS_MAX;
+        loop {
+            let route = Self::by_names(store, number, goal).await?;
+            let Some(witness) = route.witness else { return Ok(route) };
+            match witness.authenticate(store).await {
+                Err(_) if plans.next().is_some() => {}
+                outcome => return outcome.map(|()| route),
+            }
+        }
+    }
+
+    async fn by_names(store: &dyn Store, number: Option<u64>, goal: Goal) -> Result<Self> {
         let end = if goal == Goal::Latest { Volume::at_end(store).await } else { Ok(None) };
-        let end = match end {
-            Err(Error::Damaged(_)) => None,
-            end => end?,
-        };
+        let is_end_damaged = matches!(end, Err(Error::Damaged(_)));
+        let end = if is_end_damaged { None } else { end? };
         let (series, shelf) = (Series::read(store).await?, Shelf::list_steadily(store).await?);
         let bases = series.backups().filter(|it| number.is_none_or(|number| it.number == number));
         let reaches = Vec::from_iter(bases.map(|base| Reach::of(base, &series, &shelf)));
@@ -189,7 +206,7 @@ impl Route {
             // A damaged backup may have led further.
             Manifest::open_number(store, number).await?;
             let furthest = Reach::furthest(reaches, store, &shelf).await?;
-            furthest.require_whole(end)?;
+            furthest.require_whole(end, is_end_damaged)?;
             if let Some(end) = end.filter(|_| number.is_none())
                 && furthest.is_cut_off_from(end, (&series, &shelf), store).await?
             {

@@ -16,8 +16,8 @@ use crate::location::{in_use, taken_over};
 
 pub(super) const LOCK_OBJECT: &str = "lock";
 
-const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
-const ABANDONED_AFTER: Duration = Duration::from_secs(30);
+pub(super) const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+pub(super) const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) struct Lease {
     holder: Holder,

@@ -2,6 +2,7 @@
 
 mod client;
 mod lease;
+mod readers;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +16,7 @@ use rusty_s3::actions::ListObjectsV2;
 
 use self::client::{Call, Client, unchanged};
 use self::lease::{LOCK_OBJECT, Lease};
+use self::readers::Presence;
 use crate::{Access, Store};
 
 /// How often a write is tried whose condition the late requests of earlier commands keep spoiling.
@@ -24,6 +26,7 @@ const REPLACEMENTS_MAX: u32 = 8;
 pub(crate) struct Bucket {
     client: Client,
     lease: Option<Lease>,
+    _presence: Option<Presence>,
 }
 
 impl Bucket {
@@ -35,12 +38,14 @@ impl Bucket {
     ) -> io::Result<Self> {
         let client = Client::from_environment(runtime, name, prefix)?;
         let lease = match access {
-            Access::Read | Access::Archive => None,
+            Access::Look | Access::Read | Access::Archive => None,
             Access::Change | Access::Create | Access::Base => {
                 Some(Lease::take(&client, access).await?)
             }
         };
-        Ok(Self { client, lease })
+        let _presence =
+            if access == Access::Read { Presence::announce(&client).await } else { None };
+        Ok(Self { client, lease, _presence })
     }
 
     /// All that has led to it was read before the lock went to anybody else.
@@ -102,6 +107,20 @@ impl Store for Bucket {
             true => self.replace(name, contents).boxed(),
             false => self.change(name, Call::Put(contents, None)).boxed(),
         }
+    }
+
+    fn put_if_absent(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        let put = self.change(name, Call::Put(contents, Some(unchanged(None))));
+        Box::pin(async move {
+            match put.await {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+                outcome => outcome,
+            }
+        })
+    }
+
+    fn has_readers(&self) -> BoxFuture<'_, io::Result<bool>> {
+        self.watch_readers().boxed()
     }
 
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {

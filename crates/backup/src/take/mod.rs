@@ -41,6 +41,15 @@ pub trait Source: Send + Sync {
     fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>>;
 }
 
+/// By the clock of one of its members.
+pub async fn time_of_day(
+    source: &dyn Source,
+    settings: &Settings,
+) -> Result<std::time::SystemTime> {
+    let answer = source.ask(Request::Survey { hold_limit: None }, settings.patience).await?;
+    decode(&answer).map(|survey: Survey| survey.taken)
+}
+
 /// Adds a backup of `source` to those in `store`. It may be dropped at any point: the next call keeps
 /// the runs that were copied, and the pages too if their redo can still be followed.
 pub async fn take(
@@ -191,7 +200,7 @@ impl Job {
         bytes >= self.settings.part_bytes || self.runtime.now() - since >= self.settings.save_period
     }
 
-    async fn survey(&self) -> Result<Survey> {
+    pub async fn survey(&self) -> Result<Survey> {
         decode(&self.insist(Request::Survey { hold_limit: None }).await?)
     }
 

@@ -1,6 +1,5 @@
 //! Copying the runs that the store lacks: most of them ahead of the pages, and the rest after the instant.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use super::{Job, Pace, decode};
 use crate::run::{BLOCK, Piece, Run, batches, of_file, read_all};
 use crate::service::PIN_LEASE;
-use crate::{Behind, Error, Request, Result, Series, Settings, Tally, outcome_of};
+use crate::{Behind, Error, Request, Result, Series, Tally, outcome_of};
 
 /// What the store lacks of some runs.
 type Gaps = Vec<(RunId, Range<u64>)>;
@@ -27,21 +26,6 @@ enum Cutting {
     WhenDue,
     /// They replace one piece, which earlier backups need at its full length.
     Never,
-}
-
-/// Of any so many backups in a row, one reads each block that they share.
-const TURNS_MAX: u64 = 32;
-
-/// What the backup with this `number` reads again of the `pieces` that it shares.
-fn share_of(number: u64, pieces: &[Piece], settings: &Settings) -> Vec<(Piece, Range<u64>)> {
-    let bytes: u64 = pieces.iter().map(|it| (it.blocks.end - it.blocks.start) * BLOCK).sum();
-    // With a power of two, no block misses its turn when the database grows or shrinks.
-    let turns = 1 << (bytes / settings.reread_bytes).clamp(1, TURNS_MAX).ilog2();
-    let of_piece = |piece: &Piece| {
-        let first = u64::from(crc32c::crc32c(piece.name().as_bytes())).wrapping_add(number) % turns;
-        piece.batches(settings.batch_pages).skip(first as usize).step_by(turns as usize)
-    };
-    pieces.iter().flat_map(of_piece).collect()
 }
 
 impl Job {
@@ -67,7 +51,7 @@ impl Job {
         }
     }
 
-    /// Reads the runs that this backup would share with earlier ones, or the part whose turn it is. If any of that
+    /// Reads the runs that this backup would share with earlier ones. If any of that
     /// has rotted, it reads each of them, and copies again what has.
     pub(super) async fn mend_shared_runs(&self) -> Result<()> {
         let files = self.store.list().await?;
@@ -79,13 +63,8 @@ impl Job {
         let series = Series::read(&*self.store).await?;
         // They may be why the last backup found no room.
         series.discard_runs(&*self.store, &runs).await?;
-        let listed =
-            BTreeSet::from_iter(series.backups().flat_map(|it| &it.runs).map(|run| run.id));
-        let (shared, left): (Vec<_>, _) =
-            pieces.iter().cloned().partition(|it| listed.contains(&it.run));
-        let mut due = share_of(series.next_number(), &shared, &self.settings);
-        // The unfinished backup that has left these may never have read them back.
-        due.extend(left.iter().flat_map(|piece| piece.batches(self.settings.batch_pages)));
+        let due =
+            Vec::from_iter(pieces.iter().flat_map(|it| it.batches(self.settings.batch_pages)));
         match read_all(&*self.store, due, |_| ()).await {
             Err(error) if error.may_be_rot() => {}
             outcome => return outcome,
@@ -195,29 +174,5 @@ impl Job {
 
     async fn read_piece(&self, piece: &Piece) -> Result<()> {
         read_all(&*self.store, piece.batches(self.settings.batch_pages), |_| ()).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_backup_reads_a_small_share_and_those_in_a_row_read_everything_once() {
-        let run = conclave_types::codec::decode(&[2, 3, 4]).unwrap();
-        let pieces =
-            Vec::from_iter(batches(0..1_000_000, 30_000).map(|blocks| Piece { run, blocks }));
-        let mut read = Vec::new();
-        for number in 7..7 + TURNS_MAX {
-            let share = share_of(
-                number,
-                &pieces,
-                &Settings { reread_bytes: Settings::SOME_REREAD_BYTES, ..Settings::default() },
-            );
-            assert!(share.iter().map(|(_, it)| it.end - it.start).sum::<u64>() < 40_000);
-            read.extend(share.into_iter().flat_map(|(_, blocks)| blocks));
-        }
-        read.sort_unstable();
-        assert!(read.into_iter().eq(0..1_000_000));
     }
 }

@@ -1,6 +1,8 @@
 //! An archive beside what happens only for a moment: a load's last step, another backup, a first start.
 
-use conclave_backup::{Goal, Series, Store};
+use std::sync::Arc;
+
+use conclave_backup::{Goal, MemoryStore, Route, Series, Store, Time, encrypt_if_empty, unlock};
 use conclave_runtime::Watched;
 use conclave_simulator::{World, simulate};
 
@@ -103,18 +105,110 @@ fn no_timer_gives_up_redo_that_an_absent_vote_disk_has() {
     });
 }
 
-/// Its files are just those of an archive whose cluster was lost at that time.
+#[test]
+fn nobody_without_the_key_can_make_an_archive_seem_to_reach_further() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let files = Archive::begin(cluster).await.files.files.lock().clone();
+        let raw = Arc::new(MemoryStore::default());
+        encrypt_if_empty(raw.clone(), [7; 32]).await.unwrap();
+        let store = unlock(raw.clone(), Some([7; 32])).await.unwrap();
+        for (name, file) in &files {
+            store.put(name.clone(), file.clone()).await.unwrap();
+        }
+        let reach = Route::plan(&*store, None, Goal::Latest).await.unwrap().time;
+        let parts = Vec::from_iter(files.keys().next_back().unwrap().split('-'));
+        let (last, later) = (parts[2].parse::<u64>().unwrap(), reach.0 + 60_000_000);
+        let forged = format!("{}-{:012}-{last:012}-{later}", parts[0], last + 1);
+        raw.put(forged, Default::default()).await.unwrap();
+        for goal in [Goal::At(Time(later)), Goal::Latest] {
+            assert!(Route::plan(&*store, None, goal).await.is_err(), "a forged name is believed");
+        }
+        Route::plan(&*store, None, Goal::At(reach)).await.unwrap();
+
+        raw.files.lock().retain(|name, _| !name.contains('/'));
+        raw.put("end-of-stream".into(), Default::default()).await.unwrap();
+        assert!(
+            Route::plan(&*store, None, Goal::Latest).await.is_err(),
+            "a forged end is believed"
+        );
+    });
+}
+
+/// So no restore can take the one and refuse the other.
+#[test]
+fn an_old_copy_of_an_archive_has_the_very_bytes_of_one_whose_cluster_was_lost() {
+    let [whole, old_copy] = [true, false].map(|is_lost| {
+        crate::backups::elsewhere(0, move |world| async move {
+            let cluster = &start(&world, 1, |_| {}).await;
+            let archive = Archive::begin(cluster).await;
+            let look = || archive.files.files.lock().clone();
+            if is_lost {
+                cluster.nodes().iter().chain(&cluster.disks()).for_each(|it| it.cut_power());
+                world.sleep(PATIENCE).await;
+                return look();
+            }
+            let copy = look();
+            run(cluster, 1, &increment(1)).await;
+            archive.catch_up().await;
+            assert!(look() != copy);
+            copy
+        })
+    });
+    assert!(whole == old_copy);
+}
+
 #[test]
 #[should_panic(expected = "an old copy passes for the latest")]
 fn known_issue_the_latest_moment_of_an_old_copy_of_an_archive_is_an_error() {
     simulate(0..1, async |world: World| {
         let cluster = &start(&world, 1, |_| {}).await;
         let archive = Archive::begin(cluster).await;
-        let copy =
-            conclave_backup::MemoryStore { files: archive.files.files.lock().clone().into() };
+        let copy = MemoryStore { files: archive.files.files.lock().clone().into() };
         run(cluster, 1, &increment(1)).await;
         archive.catch_up().await;
-        let plan = conclave_backup::Route::plan(&copy, None, Goal::Latest).await;
+        let plan = Route::plan(&copy, None, Goal::Latest).await;
         assert!(plan.is_err(), "an old copy passes for the latest");
+    });
+}
+
+#[test]
+fn an_archive_and_a_standby_have_the_values_that_a_change_of_type_works_out() {
+    simulate(0..2, async |world: World| {
+        let crate::switchovers::Sites { first, second, .. } =
+            &crate::switchovers::Sites::start(&world).await;
+        let archive = Archive::begin(first).await;
+        run(first, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
+        run(first, 1, "ALTER TABLE counts ALTER n TYPE int USING n + 7").await;
+        crate::standbys::demand_equality(first, second).await;
+        let (sum, due) = ("SELECT sum(n)::bigint FROM counts", [7 * drains::ROWS as i64]);
+        assert_eq!(crate::switchovers::query(second, 1, sum).await, due);
+        archive.catch_up().await;
+        assert_eq!(answer_at(&world, &archive, Goal::Latest, sum).await, due);
+    });
+}
+
+#[test]
+fn a_restore_goes_on_from_the_furthest_copy_of_its_bookmark() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let block = |rest: &[u8]| {
+            let rest = [rest, &vec![0; 4092 - rest.len()]].concat();
+            [&crc32c::crc32c(&rest).to_le_bytes()[..], &rest].concat()
+        };
+        let group = cluster.stack(1).unwrap().group;
+        group.create("db/restore", 4096, conclave_storage::Options::database()).await.unwrap();
+        let files = group.list().await.unwrap();
+        let copies =
+            files.iter().find(|it| it.name == "db/restore").unwrap().extents().next().unwrap();
+        // They name other backups only to be told apart. The second has begun to apply the archive.
+        let mut blocks = [block(&[1, 7, 0, 0, 0]), block(&[1, 8, 0, 9, 1, 5, 0, 0])];
+        blocks.rotate_left(world.seed() as usize % 2);
+        for (copy, block) in copies.iter().zip(blocks) {
+            let offset =
+                conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+            cluster.drive(copy.disk.0).poke(offset, &block);
+        }
+        assert_eq!(conclave_backup::Bookmark::find(&group).await.unwrap().unwrap().backup, Some(8));
     });
 }

@@ -120,7 +120,7 @@ fn the_runs_that_an_unfinished_backup_left_are_read_in_full() {
             _ = progress.wait_until(|it| it.done_pages > 0) => flip_a_bit(&files, "run-"),
             _ = take_into(&cluster, &files, &progress) => panic!("it was finished"),
         }
-        let settings = Settings { batch_pages: 1, reread_bytes: 1, ..Settings::default() };
+        let settings = Settings { batch_pages: 1, ..Settings::default() };
         let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
         let taken =
             conclave_backup::take(&runtime, source, files.clone(), &settings, &progress).await;
@@ -129,20 +129,15 @@ fn the_runs_that_an_unfinished_backup_left_are_read_in_full() {
 }
 
 #[test]
-fn rot_in_a_large_series_is_mended_in_its_turn_or_at_once_if_all_is_read() {
+fn rot_in_a_large_series_is_mended_by_the_next_backup() {
     simulate(0..2, |world| async move {
         let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
         let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());
         let first = take(&cluster, &files).await;
         flip_a_bit(&files, "run-");
-        let (reread_bytes, backups) = [(1, 32), (u64::MAX, 1)][world.seed() as usize % 2];
-        let settings = Settings { batch_pages: 1, reread_bytes, ..Settings::default() };
-        for _ in 0..backups {
-            let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
-            conclave_backup::take(&runtime, source, files.clone(), &settings, &progress)
-                .await
-                .unwrap();
-        }
+        let settings = Settings { batch_pages: 1, ..Settings::default() };
+        let source = Arc::new(Cluster::new(&runtime, &cluster.deployment));
+        conclave_backup::take(&runtime, source, files.clone(), &settings, &progress).await.unwrap();
         verify(&files, &first).await.unwrap();
     });
 }
@@ -419,5 +414,39 @@ fn a_manifest_that_was_unreadable_for_a_while_keeps_its_place_in_the_series() {
             verify(&files, &opened).await.unwrap();
         }
         series.keep_latest(&store, 1).await.unwrap();
+    });
+}
+
+/// A resync waits for the writes of runs that are under way, and the bookmark's write waits for the resync.
+#[test]
+fn a_restore_saves_its_bookmark_after_each_run_while_a_disk_comes_and_goes() {
+    simulate(0..6, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let manifest = take(&cluster, &files).await;
+        crate::backups::elsewhere(world.runtime().random(), |world| async move {
+            let (mut settings, store) =
+                (conclave_instance::Settings::varied(&world, 1024), files as Arc<dyn Store>);
+            (settings.backup.save_period, settings.backup.batch_pages) = (Duration::ZERO, 1);
+            settings.storage.extent_size = 64 << 10;
+            let layout =
+                conclave_instance::config::Layout { instances: 1, disks: 5, ..Default::default() };
+            let target = SimulatedCluster::blank(&world, layout, settings.clone());
+            let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());
+            let flap = async {
+                progress.wait_until(|it| it.run_blocks.done > 0).await;
+                for _ in 0..3 {
+                    target.disk(1).restart();
+                    world.sleep(world.random_duration(Duration::ZERO..SECOND / 4)).await;
+                }
+            };
+            let restoring = backup::restore(
+                &runtime,
+                &target.deployment,
+                &settings,
+                (&store, &manifest),
+                &progress,
+            );
+            tokio::join!(biased; world.within(PATIENCE, restoring), flap).0.unwrap();
+        });
     });
 }
