@@ -71,6 +71,8 @@ pub async fn create(
     );
     let level = observe(&primary.deployment).await?.view.map(|view| view.level);
     ensure!(level.is_none_or(|level| level >= Level::V0_4), Refusal::NotFinalized);
+    let settings = &mut settings.clone();
+    settings.cluster.first_level = level.unwrap_or(settings.cluster.first_level);
     let base = take_base(runtime, (primary, &name), store.clone(), &settings.backup, progress);
     let (manifest, bookmark) = base.await?;
     restore_as(

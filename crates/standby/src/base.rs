@@ -8,7 +8,7 @@ use conclave_runtime::{Runtime, Watched};
 use conclave_stream::{Kind, Link, Order, Request};
 
 use crate::pair::ask_stream;
-use crate::{Bookmark, Peer, Result, Settings, look, refused};
+use crate::{Bookmark, Peer, Result, Settings, for_now, look, refused};
 
 /// Has `primary` keep its stream for the standby with this `name`. Returns a backup in `store` from which that leads on,
 /// and the bookmark to restore with it. The backup of an earlier call is used again, so that its restore can go on.
@@ -26,9 +26,12 @@ pub async fn take_base(
     }
     let order = Order::Subscribe { reader: Kind::Standby.reader(name), start: Default::default() };
     let kept: Link = ask_stream(&*primary, Request::Order(order), own.request_patience).await?;
+    let asked = runtime.wall_clock();
+    let theirs = conclave_backup::time_of_day(&*primary, settings).await.map_err(for_now)?;
+    let lead = theirs.duration_since(asked).unwrap_or_default();
     let with_bookmark = |manifest: &Manifest| {
         let (cursors, start, proof) = manifest.place_in_stream()?;
-        let through = manifest.instant.min(runtime.wall_clock()).into();
+        let through = (manifest.instant - lead).min(runtime.wall_clock()).into();
         let mut bookmark = Bookmark::after(standing.timeline.id, start, through);
         bookmark.base = Some((cursors.clone(), proof));
         let is_kept = start.stream == kept.stream && start.number >= kept.number;

@@ -9,6 +9,7 @@ use conclave_backup::{Refusal, Source};
 use conclave_cluster::Role;
 use conclave_runtime::{Runtime, Watched};
 use conclave_stream::{Delivery, Kind, Link, Place, Request, Segment};
+use conclave_types::Level;
 use futures::future::{BoxFuture, OptionFuture};
 use serde::de::DeserializeOwned;
 
@@ -139,6 +140,22 @@ impl Pair {
         tokio::try_join!(biased; look(&**primary, settings), look(&**standby, settings))
     }
 
+    /// A standby that stored the rows of a later level could not go back to its earlier release.
+    pub(crate) async fn require_level(&self, refusal: fn(String) -> Error) -> Result<Level> {
+        let level_of = |peer| ask::<Level>(peer, Command::Level, self.settings.request_patience);
+        let answer = level_of(&*self.standby).await.ok();
+        let own = answer.unwrap_or(Level::V0_4);
+        if own < Level::CURRENT && level_of(&*self.primary).await.is_ok_and(|theirs| theirs > own) {
+            let name = self.standby.name();
+            // Silence may be a failure, and not an earlier release.
+            let error = if answer.is_some() { refusal } else { Error::ForNow };
+            return Err(error(format!(
+                "cluster {name} cannot follow the other until `conclave upgrade finalize` has been run there"
+            )));
+        }
+        Ok(own)
+    }
+
     /// The primary's timeline, if the standby follows that.
     pub(crate) async fn followed(&self) -> Result<u64> {
         let (primary, standby) = self.standings().await?;
@@ -233,7 +250,7 @@ impl Pair {
             return self.errand(followed, Errand::Slice(slice)).await;
         }
         if reading.after != after {
-            *reading = Reading { after, ..Reading::default() };
+            *reading = Reading { after, level: reading.level, ..Reading::default() };
         }
         let read = |after, place| {
             self.ask_primary::<Delivery>(Request::Read { reader: reader.clone(), after, place })
@@ -243,11 +260,15 @@ impl Pair {
             None => read(after, reading.place).await?,
         };
         let last = last_link(segments.clone()).unwrap_or(after);
+        if last != after && reading.level < Some(Level::CURRENT) {
+            reading.level = Some(self.require_level(Error::ForNow).await?);
+        }
         let delivering =
             self.errand::<Progress>(followed, Errand::Segments { after, segments, closed });
         let ahead = OptionFuture::from(closed.is_none().then(|| read(last, place)));
         let (now, ahead) = tokio::join!(biased; delivering, ahead);
-        *reading = Reading { after: last, place, ahead: ahead.and_then(Result::ok) };
+        *reading =
+            Reading { after: last, place, ahead: ahead.and_then(Result::ok), level: reading.level };
         let now = now?;
         if now != *progress {
             let (link, through) = (now.applied, now.through);
@@ -267,6 +288,8 @@ struct Reading {
     after: Link,
     place: Option<Place>,
     ahead: Option<Delivery>,
+    /// The standby's, when it was last asked.
+    level: Option<Level>,
 }
 
 /// The standby is the judge of any flaw.

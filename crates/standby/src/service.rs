@@ -10,7 +10,7 @@ use conclave_mesh::Channel;
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Break, Kind, Link, Stream, Time};
 use conclave_transaction::{Database, KeyRange, TreeId};
-use conclave_types::{Epoch, NodeId, codec};
+use conclave_types::{Epoch, Level, NodeId, codec};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,10 @@ const TURN_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long the archives and slots of a demoted cluster get to copy its last commits.
 const READERS_PATIENCE: Duration = Duration::from_secs(4);
+
+/// How long a switchover waits for the large commits under way, and for how long it then puts others off.
+const HOLD_PATIENCE: Duration = Duration::from_secs(1);
+const HOLD_LEASE: Duration = Duration::from_secs(3);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -55,6 +59,10 @@ pub(crate) enum Command {
     Trees,
     /// Answered with a [`digest::Digest`], unless the tree is gone.
     Digest(Question),
+    /// For a few seconds. Below level 5 it does nothing, and an earlier release hangs up.
+    HoldLargeCommits,
+    /// Answered with the cluster's level. An earlier release hangs up.
+    Level,
 }
 
 /// Each is answered with the [`Progress`], unless it says otherwise.
@@ -102,6 +110,7 @@ enum Call {
     FindTrees,
     /// To have seen this epoch, and to let the commits under way end.
     Seal(Epoch),
+    HoldLargeCommits,
 }
 
 /// One incarnation's handle on this layer. Cheap to clone.
@@ -198,6 +207,11 @@ impl Service {
             Command::Follow { successor, start, lives, reader } => {
                 codec::encode(&self.follow(successor, start, lives, reader).await?)
             }
+            Command::HoldLargeCommits if view.level < Level::V0_5 => Vec::new(),
+            Command::HoldLargeCommits => {
+                codec::encode(&call_all(self.membership(), Call::HoldLargeCommits).await?)
+            }
+            Command::Level => codec::encode(&view.level),
             Command::Trees => codec::encode(&digest::trees(database, &self.0.names).await?),
             Command::Digest(question) => codec::encode(&digest::answer(database, question).await?),
         })
@@ -394,6 +408,15 @@ impl Service {
                 });
             }
             Call::Resume(token) => drop(pauses.lock().remove(&token)),
+            Call::HoldLargeCommits => {
+                let waiting = self.runtime().timeout(HOLD_PATIENCE, database.hold_large_commits());
+                let hold = waiting.await.map_err(|_| for_now(BUSY))?;
+                let lapse = self.runtime().sleep(HOLD_LEASE);
+                self.runtime().spawn(async move {
+                    lapse.await;
+                    drop(hold);
+                });
+            }
             Call::FindTrees => drop(database.forest().trees().await.map_err(for_now)?),
             Call::Seal(epoch) => {
                 self.membership().view_after(Epoch(epoch.0 - 1)).await.map_err(for_now)?;

@@ -9,7 +9,7 @@ use conclave_runtime::{Bug, Runtime};
 use conclave_stream::{Kind, Link, Time};
 
 use crate::pair::{ask, insist};
-use crate::service::{Command, Errand};
+use crate::service::{BUSY, Command, Errand};
 use crate::{Error, Pair, Peer, Progress, Result, Settings, Standing, look, refused};
 
 /// Writes are stopped only once catching up has taken no longer than this.
@@ -39,6 +39,8 @@ impl Pair {
         let is_named = old.successor == Some(new.timeline.id);
         let stopped = match (old.role, new.role) {
             (Role::Primary, Role::Standby) if is_heir => {
+                let reversed = self.reversed();
+                self.insist(|| reversed.require_level(Error::Refused)).await?;
                 self.close_in(old.timeline.id).await?;
                 self.hand_over(old, new).await?
             }
@@ -62,12 +64,27 @@ impl Pair {
         Ok(stopped)
     }
 
+    async fn time_catching_up(&self, followed: u64) -> Result<Duration> {
+        let began = self.runtime.now();
+        self.catch_up(followed).await.map(|()| self.runtime.now() - began)
+    }
+
+    /// What commits during the last round is applied while nobody can write, so nothing large may.
     async fn close_in(&self, followed: u64) -> Result<()> {
         let (runtime, mut best, mut deadline) = (&self.runtime, Duration::MAX, None);
         loop {
-            let began = runtime.now();
-            self.catch_up(followed).await?;
-            let lag = runtime.now() - began;
+            let mut lag = self.time_catching_up(followed).await?;
+            if lag <= LAG_MAX {
+                let holding = ask::<()>(
+                    &*self.primary,
+                    Command::HoldLargeCommits,
+                    self.settings.request_patience,
+                );
+                lag = match holding.await {
+                    Err(Error::ForNow(why)) if why == BUSY => 2 * LAG_MAX,
+                    _ => self.time_catching_up(followed).await?,
+                };
+            }
             if lag <= LAG_MAX {
                 return Ok(());
             } else if lag < best {

@@ -178,6 +178,20 @@ impl Forest {
         }
     }
 
+    /// About how many pages can be had without growing their file. It stops counting once there are `enough`.
+    pub async fn count_free_pages(&self, enough: u64) -> Result<u64> {
+        let space = Space::of(self.borrow_page(SPACE_PAGE).await?.body());
+        // Fresh pages are taken several batches at a time.
+        let end = space.frontier + 16 * self.0.settings.batch_pages as u64;
+        let (mut count, mut next) = (self.pages().capacity().saturating_sub(end), space.top_trunk);
+        while let Some(page) = next.filter(|_| count < enough)
+            && let Some(trunk) = Trunk::read(self.borrow_page(page).await?.body())
+        {
+            (count, next) = (count + 1 + trunk.pages.len() as u64, trunk.below);
+        }
+        Ok(count)
+    }
+
     /// Those of `pages` that have had contents, and have lost them.
     pub async fn lost_among(&self, mut pages: Vec<PageId>) -> Result<Vec<PageId>> {
         if pages.is_empty() {

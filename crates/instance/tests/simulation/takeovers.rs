@@ -206,6 +206,49 @@ fn a_comparison_sees_a_patch_that_another_instance_has_just_listed() {
     });
 }
 
+#[test]
+fn ordinary_commits_that_fill_a_standby_leave_it_readable_and_fit_for_promotion() {
+    simulate(0..3, async |world: World| {
+        let first =
+            &crate::archive_rules::start(&world, 1, |it| *it = Settings::varied(&world, 4096))
+                .await;
+        run(first, 1, "CREATE TABLE old (turn int, filler bytea)").await;
+        let mut settings = Settings::varied(&world, 1024);
+        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let second = &SimulatedCluster::second(&world, layout, settings.clone());
+        create(first, second, settings).await;
+        demand_equality(first, second).await;
+        let fill = |it: conclave_instance::Stack| async move {
+            let size = it.group.status().await?.free_bytes() / 2 - (2 << 20);
+            it.group
+                .create("db/stream/ballast", size, it.group.options_for_records()?)
+                .await
+                .map(drop)
+        };
+        crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
+        let _relay = keep_relaying(first, second, false);
+        for turn in 1..=300 {
+            let sql = format!(
+                "INSERT INTO old SELECT {turn}, sha512((i + 1000 * {turn})::text::bytea) FROM generate_series(1, 200) i;
+                UPDATE counts SET n = {turn} WHERE id = 1"
+            );
+            run(first, 1, &sql).await;
+            world.sleep(SECOND / 5).await;
+        }
+        first.node(1).kill();
+        let look = "SELECT n FROM counts WHERE id = 1; SELECT count(*) / 200 FROM old";
+        let found = query(second, 1, look).await;
+        assert!(found[0] == found[1] && (5..290).contains(&found[0]), "{found:?}");
+        let pair = pair_of(&world.runtime(), first, second);
+        world
+            .within(20 * SECOND, promote(&pair.runtime, &*pair.standby, &pair.settings))
+            .await
+            .unwrap();
+    });
+}
+
 /// Its disks lack room for a load into an old table or a new one, or its cache for a change of the catalog.
 #[test]
 fn a_commit_that_does_not_fit_leaves_a_standby_that_can_be_read_and_promoted() {
@@ -249,5 +292,76 @@ fn a_commit_that_does_not_fit_leaves_a_standby_that_can_be_read_and_promoted() {
             .await
             .unwrap();
         assert_eq!(query(second, 1, "SELECT count(*) FROM old").await, [3000]);
+    });
+}
+
+#[test]
+fn a_large_commit_beside_a_switchover_is_never_applied_while_writes_are_stopped() {
+    simulate(0..3, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let mut writer = connect(first, 1).await.unwrap();
+        let load = "BEGIN; INSERT INTO notes SELECT generate_series(1, 100000)";
+        assert_eq!(ask(&mut writer, load).await.error, None);
+        demand_equality(first, second).await;
+        let slices = || world.probe_count("standby: a slice was staged");
+        let (batches, pair) = (world.probe_count("standby: segments were staged"), sites.pair());
+        let commit = async {
+            while world.probe_count("standby: segments were staged") <= batches + world.seed() % 2 {
+                world.sleep(SECOND / 20_000).await;
+            }
+            second.nodes().iter().for_each(Process::pause);
+            let resume = async {
+                world.sleep(SECOND / 3).await;
+                second.nodes().iter().for_each(Process::resume);
+            };
+            tokio::join!(biased; ask(&mut writer, "COMMIT"), resume).0
+        };
+        let at_demotion = async {
+            while world.probe_count("switchover: step demoted") == 0 {
+                world.sleep(SECOND / 20_000).await;
+            }
+            slices()
+        };
+        let (outcome, reply, before) =
+            tokio::join!(biased; pair.switch_over(), commit, at_demotion);
+        outcome.unwrap();
+        assert_eq!(slices(), before, "the load was applied while nobody could write");
+        assert_eq!(before > 0, reply.error.is_none(), "{:?}", reply.error);
+    });
+}
+
+#[test]
+fn a_standby_has_its_primarys_level_and_takes_no_rows_of_a_later_one() {
+    simulate(0..2, async |world: World| {
+        let level = conclave_types::Level::V0_4;
+        let first =
+            &crate::archive_rules::start(&world, 1, |it| it.cluster.first_level = level).await;
+        let (layout, settings) = (
+            Layout { instances: 1, disks: 3, ..Layout::default() },
+            Settings::varied(&world, 1024),
+        );
+        let second = &SimulatedCluster::second(&world, layout, settings.clone());
+        create(first, second, settings).await;
+        assert_eq!(second.stack(1).unwrap().membership.view().level, level);
+        let (runtime, _relay) = (world.runtime(), keep_relaying(first, second, false));
+        let finalize = async |it: &SimulatedCluster| {
+            let session = conclave_instance::admin::Session::attach(&runtime, &it.deployment, None);
+            session.await.unwrap().finalize(&it.deployment).await.unwrap();
+        };
+        demand_equality(first, second).await;
+        if world.seed().is_multiple_of(2) {
+            finalize(second).await;
+            let refusal = pair_of(&runtime, first, second).switch_over().await.unwrap_err();
+            assert!(refusal.to_string().contains("upgrade finalize"), "{refusal}");
+            finalize(first).await;
+        } else {
+            finalize(first).await;
+            run(first, 1, "UPDATE counts SET n = 1 WHERE id = 1").await;
+            world.sleep(10 * SECOND).await;
+            assert_eq!(query(second, 1, "SELECT n FROM counts WHERE id = 1").await, [0]);
+            finalize(second).await;
+        }
+        demand_equality(first, second).await;
+        switch_over(first, second).await;
     });
 }

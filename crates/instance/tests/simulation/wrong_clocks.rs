@@ -1,9 +1,14 @@
 //! Restores and promotions claim no commit that they lack, however the clocks jump.
 
-use conclave_backup::{Error, Goal, Route, Time};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_backup::{Error, Goal, Refusal, Request, Route, Source, Time};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
 use conclave_simulator::{World, simulate};
+use conclave_standby::{Order, Pair, Peer};
+use futures::future::BoxFuture;
 
 use crate::archive_events::answer_at;
 use crate::archive_rules::{run, start};
@@ -168,24 +173,56 @@ fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
     });
 }
 
+const CLOCK: &str = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
+
+async fn stamp_in_turn(world: World, skew: i64) {
+    let cluster = &start(&world, 2, |it| it.routing.forwarding = world.seed() % 2 == 1).await;
+    cluster.node(2).jump_wall_clock(skew);
+    let (mut times, row) = (Vec::new(), increment(1));
+    for lock in [&row, "SELECT FROM counts WHERE id = 1 FOR UPDATE", "LOCK counts"] {
+        for instance in [1, 2, 2, 1, 1, 2] {
+            let sql = format!("BEGIN; {lock}; SELECT {CLOCK}; {row}; COMMIT");
+            times.extend(query(cluster, instance, &sql).await);
+            let now = format!("SELECT {}", CLOCK.replace("clock_timestamp", "now"));
+            assert!(
+                query(cluster, instance, &now).await.last() >= times.last(),
+                "the clock has run back"
+            );
+        }
+    }
+    assert!(times.is_sorted_by(|a, b| a < b), "the clock has run back: {times:?}");
+}
+
 #[test]
-#[should_panic(expected = "the clock has run back")]
-fn known_issue_the_clock_rises_under_a_lock_whatever_the_machines_say() {
-    simulate(0..1, async |world: World| {
-        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
-        cluster.node(2).jump_wall_clock(-1);
-        let stamp = format!(
-            "{} RETURNING (extract(epoch FROM clock_timestamp()) * 1e6)::bigint",
-            increment(1)
-        );
-        let first = query(cluster, 1, &stamp).await;
-        assert!(first <= query(cluster, 2, &stamp).await, "the clock has run back");
+fn the_clock_rises_under_a_lock_although_the_machines_differ() {
+    simulate(0..8, async |world: World| {
+        let skew = [-1, 1, -4, 4][world.seed() as usize / 2 % 4];
+        stamp_in_turn(world, skew).await
     });
 }
 
 #[test]
-#[should_panic(expected = "the identifier has fallen")]
-fn known_issue_identifiers_rise_above_those_that_a_promotion_has_left_out() {
+#[should_panic(expected = "the clock has run back")]
+fn known_issue_the_clock_rises_under_a_lock_whatever_the_machines_say() {
+    simulate(0..1, |world| stamp_in_turn(world, -60));
+}
+
+#[test]
+fn a_clock_that_is_a_day_ahead_dates_no_rows_but_its_own() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
+        let stamp = format!("{} RETURNING {CLOCK}", increment(1));
+        cluster.node(2).jump_wall_clock(86_400);
+        query(cluster, 2, &stamp).await;
+        let beside = query(cluster, 1, &stamp).await[0];
+        cluster.node(2).jump_wall_clock(-86_400);
+        let latest = beside.max(query(cluster, 2, &stamp).await[0]);
+        assert!(Time(latest as u64) <= world.runtime().wall_clock().into());
+    });
+}
+
+#[test]
+fn identifiers_rise_above_those_that_a_promotion_has_left_out() {
     simulate(0..1, async |world: World| {
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
         crate::standbys::demand_equality(first, second).await;
@@ -201,4 +238,71 @@ fn known_issue_identifiers_rise_above_those_that_a_promotion_has_left_out() {
             "the identifier has fallen"
         );
     });
+}
+
+#[test]
+fn of_two_clocks_a_backup_goes_by_the_one_that_its_archive_goes_by() {
+    simulate(0..4, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let archive = Archive::begin(cluster).await;
+        cluster
+            .node(1 + world.seed() as u16 % 2)
+            .jump_wall_clock([3600, -3600][world.seed() as usize / 2 % 2]);
+        let taken = crate::backups::take_into(cluster, &archive.files, &Watched::default()).await;
+        let now = Time::from(world.runtime().wall_clock());
+        assert!(Time::from(taken.unwrap().instant).0.abs_diff(now.0) < 60_000_000);
+    });
+}
+
+#[test]
+fn a_slow_link_hides_no_lead_of_the_primarys_clocks() {
+    simulate(0..2, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start(&world).await;
+        let relay = world.process("relay");
+        for node in first.nodes() {
+            node.jump_wall_clock(1);
+        }
+        let pair = crate::standbys::pair_of(&relay.boot(), first, second);
+        relay.runtime().spawn(async move {
+            let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
+            let slow = std::sync::Arc::new(Far(pair.primary.clone(), pair.runtime.clone()));
+            drop(conclave_standby::follow(Pair { primary: slow, ..pair }, &state).await);
+        });
+        let mut record = Record::default();
+        for _ in 0..5 {
+            record.extend(first).await;
+        }
+        relay.kill();
+        let through = (1..=3).find_map(|id| second.stack(id)?.standby.progress()).unwrap().through;
+        let claimed = record.0.partition_point(|&time| time <= through) as i64;
+        assert!((20..=query(second, 1, SUM).await[0]).contains(&claimed), "it claims {claimed}");
+    });
+}
+
+/// What it reads of the stream takes a second to arrive.
+struct Far(std::sync::Arc<dyn Peer>, conclave_runtime::Runtime);
+
+impl Source for Far {
+    fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>> {
+        let is_read = matches!(request, Request::Stream(conclave_stream::Request::Read { .. }));
+        Box::pin(async move {
+            let answer = self.0.ask(request, patience).await;
+            self.1.sleep(u32::from(is_read) * SECOND).await;
+            answer
+        })
+    }
+}
+
+impl Peer for Far {
+    fn name(&self) -> String {
+        self.0.name()
+    }
+
+    fn order(
+        &self,
+        order: Order,
+        patience: Duration,
+    ) -> BoxFuture<'_, conclave_standby::Result<Bytes>> {
+        self.0.order(order, patience)
+    }
 }

@@ -42,9 +42,10 @@ struct Application<'a> {
 impl Follower {
     pub(super) async fn apply(
         &mut self,
-        segments: Vec<Segment>,
+        mut segments: Vec<Segment>,
         (place, slices): (Place, Reading),
     ) -> Result<()> {
+        self.keep_what_fits(&mut segments).await?;
         let Some(segment) = segments.last() else { return Ok(()) };
         let (last, closed) = (segment.link(), segment.closed());
         self.periods.present = segment.since();
@@ -212,13 +213,7 @@ impl Application<'_> {
         let disks = group.status().await.map_err(for_now)?;
         let slack = (disks.capacity_bytes() / 8).min(1 << 30);
         let needed = disks.headroom_bytes() + (5 * bytes).min(5 * bytes / 2 + slack);
-        match needed.checked_sub(disks.free_bytes()) {
-            None => Ok(()),
-            Some(lack) => Err(for_now(format_args!(
-                "the standby's disks lack {} MiB for a load of the primary; add a disk",
-                lack.div_ceil(1 << 20)
-            ))),
-        }
+        needed.checked_sub(disks.free_bytes()).map(super::room::lacking).map_or(Ok(()), Err)
     }
 
     async fn write_rows(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 mod batch;
 mod bookmark;
 mod inbox;
+mod room;
 mod through;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -14,6 +14,9 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// A delivery is some time old, so a lead that shows is really greater.
 const MARGIN: Duration = Duration::from_millis(250);
 
+/// A relay that is silent for longer has been held up, and not by its link.
+const JOURNEY_MAX: Duration = Duration::from_secs(2);
+
 /// Each is named by its first moment. See [`conclave_stream::Segment::since`].
 #[derive(Default)]
 pub(super) struct Periods {
@@ -24,6 +27,7 @@ pub(super) struct Periods {
     /// How far those were seen ahead of it, before and since they were `renewed`.
     leads: [Duration; 2],
     renewed: Instant,
+    last_delivery: Option<Instant>,
 }
 
 impl Follower {
@@ -36,7 +40,11 @@ impl Follower {
         if runtime.now() > periods.renewed + MEMORY {
             (periods.leads, periods.renewed) = ([periods.leads[1], Duration::ZERO], runtime.now());
         }
-        periods.leads[1] = periods.leads[1].max(closed.since(runtime.wall_clock().into()));
+        // The journey would hide a lead. But a relay asks for a delivery only once it has brought the last.
+        let journey = periods.last_delivery.replace(runtime.now()).map(|last| runtime.now() - last);
+        let asked =
+            runtime.wall_clock() - journey.filter(|&it| it < JOURNEY_MAX).unwrap_or_default();
+        periods.leads[1] = periods.leads[1].max(closed.since(asked.into()));
     }
 
     /// All has been applied up to where the stream was `closed`.
