@@ -94,7 +94,8 @@ impl StrandedRedo {
     async fn find_all(&self, pages: BTreeSet<PageId>) -> Result<Vec<Stranded>, Error> {
         let mut found = Vec::new();
         for name in self.group.names(STRANDED_PREFIX).await? {
-            self.read(&name, |it| found.extend(pages.contains(&it.page).then_some(it))).await?;
+            read(&self.group, &name, |it| found.extend(pages.contains(&it.page).then_some(it)))
+                .await?;
         }
         Ok(found)
     }
@@ -125,33 +126,6 @@ impl StrandedRedo {
                 self.group.extend(name, size + bytes).await?;
                 Ok((file, size))
             }
-        }
-    }
-
-    /// Visits what the whole records of a file hold. Returns false if damage may hide more.
-    async fn read(&self, name: &str, mut visit: impl FnMut(Stranded)) -> Result<bool, Error> {
-        let read = async {
-            let (mut records, mut is_whole) =
-                (self.group.open_file(name).await?.records(0, <[u8]>::len), true);
-            loop {
-                match records
-                    .next(|it| Some(codec::decode_prefix::<Vec<Stranded>>(it).ok()?.0))
-                    .await?
-                {
-                    Verdict::Sound(parcel) => parcel.into_iter().for_each(&mut visit),
-                    verdict => {
-                        is_whole &= matches!(verdict, Verdict::Unwritten);
-                        if !records.skip().await? {
-                            return Ok(is_whole);
-                        }
-                    }
-                }
-            }
-        };
-        match read.await {
-            // It is deleted only once nothing in it is needed.
-            Err(Error::NotFound(_)) => Ok(false),
-            outcome => outcome,
         }
     }
 
@@ -190,7 +164,7 @@ impl StrandedRedo {
             let last = last_versions.entry(it.page).or_default();
             *last = it.last_version.max(*last);
         };
-        if !self.read(name, note).await? {
+        if !read(&self.group, name, note).await? {
             return Ok(false);
         }
         for (page, last) in last_versions {
@@ -206,6 +180,35 @@ impl StrandedRedo {
     }
 }
 
+/// Visits what the whole records of a file hold. Returns false if damage may hide more.
+async fn read(
+    group: &DiskGroup,
+    name: &str,
+    mut visit: impl FnMut(Stranded),
+) -> Result<bool, Error> {
+    let read = async {
+        let (mut records, mut is_whole) =
+            (group.open_file(name).await?.records(0, <[u8]>::len), true);
+        loop {
+            match records.next(|it| Some(codec::decode_prefix::<Vec<Stranded>>(it).ok()?.0)).await?
+            {
+                Verdict::Sound(parcel) => parcel.into_iter().for_each(&mut visit),
+                verdict => {
+                    is_whole &= matches!(verdict, Verdict::Unwritten);
+                    if !records.skip().await? {
+                        return Ok(is_whole);
+                    }
+                }
+            }
+        }
+    };
+    match read.await {
+        // It is deleted only once nothing in it is needed.
+        Err(Error::NotFound(_)) => Ok(false),
+        outcome => outcome,
+    }
+}
+
 fn name_of(writer: Member) -> String {
     format!("{STRANDED_PREFIX}{}-{}", writer.node.0, writer.incarnation.0)
 }
@@ -214,4 +217,48 @@ fn writer_of(name: &str) -> Option<Member> {
     let (node, incarnation) = name.strip_prefix(STRANDED_PREFIX)?.split_once('-')?;
     let (node, incarnation) = (NodeId(node.parse().ok()?), Incarnation(incarnation.parse().ok()?));
     Some(Member { node, incarnation })
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_types::BLOCK_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn a_bad_block_costs_only_its_parcel() {
+        conclave_simulator::simulate(0..9, |world| async move {
+            let shape = conclave_cluster::testing::Shape::new(1, 3);
+            let cluster =
+                crate::testing::start(&world, shape, crate::testing::Setup::small(64), |_, _| ())
+                    .await;
+            let (group, bad) =
+                (cluster.next_life(1).await.layers.group().clone(), world.seed() % 9);
+            let options = Options::on_vote_disks(BlockFormat::WriteOnce { seed: 7 });
+            let file = group.create(STRANDED_PREFIX, 9 * BLOCK_SIZE as u64, options).await.unwrap();
+            let mut offset = 0;
+            for page in [1, 2, 3].map(PageId) {
+                let entries = vec![7; 2 * BLOCK_SIZE];
+                let stranded =
+                    Stranded { page, mark: Mark::default(), last_version: Version(1), entries };
+                offset = file.write_record(offset, &codec::encode(&vec![stranded])).await.unwrap();
+            }
+            let files = group.list().await.unwrap();
+            for copy in files
+                .iter()
+                .find(|it| it.name == STRANDED_PREFIX)
+                .unwrap()
+                .extents()
+                .next()
+                .unwrap()
+            {
+                let start =
+                    conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+                cluster.drive(copy.disk.0).corrupt(start + bad * BLOCK_SIZE as u64);
+            }
+            let mut found = Vec::new();
+            assert_eq!(read(&group, STRANDED_PREFIX, |it| found.push(it.page.0)).await, Ok(false));
+            assert!(found.into_iter().eq((1..=3).filter(|page| *page != bad / 3 + 1)));
+        });
+    }
 }

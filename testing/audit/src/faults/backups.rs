@@ -22,6 +22,9 @@ use crate::{Claim, MIB};
 /// Bytes a second at which a backup lasts through a failure.
 const SLOWLY: u64 = 4 * MIB;
 
+/// An archiver writes at least once in so long.
+const OUTAGE: Duration = Duration::from_secs(2);
+
 const SLOW_LINK: Duration = Duration::from_millis(40);
 
 /// The longest that any attempt at an instant holds commits.
@@ -164,6 +167,10 @@ pub fn back_up_incrementally(stage: &mut Stage) {
         if number == 3 {
             kill_soon(cluster.start_backup(&path, SLOWLY / 4));
             instances::kill(stage, &[stage.hub()]);
+        } else if number == 4 {
+            let doomed = cluster.start_backup(&path, SLOWLY / 64);
+            fail_the_store(&path, || ());
+            kill_soon(doomed);
         }
         let output = cluster.run([OsStr::new("backup"), path.as_os_str()], &[]);
         if !output.status.success() {
@@ -198,6 +205,16 @@ fn catch_up(stage: &Stage) {
     }
 }
 
+/// The store is gone for some seconds, as a file system that is not mounted. Every request to it fails `meanwhile`.
+fn fail_the_store(path: &Path, meanwhile: impl FnOnce()) {
+    let away = path.with_extension("away");
+    sleep_up_to(1000);
+    std::fs::rename(path, &away).expect("the store is there");
+    meanwhile();
+    std::thread::sleep(OUTAGE);
+    std::fs::rename(away, path).expect("nothing has taken its place");
+}
+
 fn recover(stage: &mut Stage) {
     stage.await_whole();
     std::thread::sleep(LINGER);
@@ -225,7 +242,9 @@ pub fn archive_through_wrong_clocks(stage: &mut Stage) {
     set(&[Process::Instance(stage.hub())], 86_400);
     note_moment(stage, &path);
     catch_up(stage);
-    [50, -3600, 0].into_iter().for_each(|seconds| set(&all, seconds));
+    set(&all, 50);
+    fail_the_store(&path, || set(&all, -3600));
+    set(&all, 0);
     catch_up(stage);
     note_moment(stage, &path);
     catch_up(stage);
@@ -249,7 +268,7 @@ pub fn archive_through_failures(stage: &mut Stage) {
     instances::kill_everything(stage, 1);
     stage.await_whole();
     std::thread::sleep(LINGER);
-    note_moment(stage, &path);
+    fail_the_store(&path, || note_moment(stage, &path));
     catch_up(stage);
     drop(second);
     cluster.succeed([OsStr::new("archive"), path.as_os_str(), "--forget".as_ref()]);
