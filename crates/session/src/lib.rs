@@ -504,7 +504,8 @@ impl Session {
     }
 
     fn new_script(&self, engine: &Engine) -> Box<Script> {
-        let (now, catalog) = (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
+        let (now, catalog) =
+            (timestamp_of(engine.database().clock().shown_time()), engine.latest_catalog());
         let mut work =
             Work::new(engine.database().begin(), catalog, self.configuration.clone(), now);
         let (pid, origin) = (self.identity.pid().0.cast_unsigned(), engine.database().me());
