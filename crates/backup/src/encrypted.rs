@@ -23,6 +23,8 @@ use futures::future::BoxFuture;
 use ring::hkdf::{HKDF_SHA256, Salt};
 use ring::rand::{SecureRandom, SystemRandom};
 
+use crate::manifest::MANIFEST;
+use crate::series::number_of_earlier;
 use crate::{Error, Result, Store};
 
 /// Random bytes, which whoever restores must have.
@@ -103,7 +105,8 @@ impl Encrypted {
         Ok(file.into())
     }
 
-    async fn open(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    /// It was written under the name `sealed_as`.
+    async fn open(&self, (name, sealed_as): (&str, &str), range: Range<u64>) -> io::Result<Bytes> {
         let damaged =
             || io::Error::new(io::ErrorKind::InvalidData, format!("{name} fails its checksum"));
         let read = async |range| match self.store.read(name.to_owned(), range).await {
@@ -122,7 +125,7 @@ impl Encrypted {
         let end = length.min(chunks.end * CHUNK_BYTES) + chunks.end * TAG_BYTES;
         let sealed = read(HEADER_BYTES + first * SEALED_BYTES..HEADER_BYTES + end).await?;
         let (stream, mut contents) =
-            (self.stream_of(name, &header), Vec::with_capacity(sealed.len()));
+            (self.stream_of(sealed_as, &header), Vec::with_capacity(sealed.len()));
         for (number, chunk) in (first as u32..=last).zip(sealed.chunks(SEALED_BYTES as usize)) {
             contents.extend(stream.decrypt(number, number == last, chunk).map_err(|_| damaged())?);
         }
@@ -161,7 +164,18 @@ impl Store for Encrypted {
     }
 
     fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
-        async move { self.open(&name, range).await }.boxed()
+        Box::pin(async move {
+            match self.open((&name, &name), range.clone()).await {
+                // A manifest that could not be read for a while has been set aside unread.
+                Err(error)
+                    if error.kind() == io::ErrorKind::InvalidData
+                        && number_of_earlier(&name).is_some() =>
+                {
+                    self.open((&name, MANIFEST), range).await
+                }
+                outcome => outcome,
+            }
+        })
     }
 
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
@@ -208,6 +222,14 @@ mod tests {
             }
         }
         assert!(!raw.files.lock()["file"].windows(8).any(|it| it == [1, 2, 3, 4, 5, 6, 7, 8]));
+    }
+
+    #[test]
+    fn a_manifest_that_was_set_aside_can_still_be_read() {
+        let (_, store) = encrypted();
+        now(store.put(MANIFEST.into(), "the books".into())).unwrap();
+        now(store.set_aside(MANIFEST.into(), 9, "manifest-2".into())).unwrap();
+        assert_eq!(now(store.read("manifest-2".into(), 0..9)).unwrap(), "the books");
     }
 
     #[test]

@@ -130,7 +130,8 @@ impl Dating {
         if self.has_periods {
             let agreeing = leads.iter().filter(|it| distance(it.0, lead) < SKEW_MAX).map(|it| it.1);
             let do_most_agree = 2 * agreeing.clone().count() > leads.len();
-            if do_most_agree {
+            // A member that is alone agrees with nobody.
+            if do_most_agree && leads.len() > 1 {
                 self.witnesses = agreeing.collect();
             }
             let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
@@ -235,6 +236,17 @@ mod tests {
             dating.end_tick();
             assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));
         }
+    }
+
+    #[test]
+    fn a_clock_that_was_alone_does_not_outvote_one_that_returns() {
+        let mut dating = Dating::default();
+        for leads in [&[0][..], &[0, 4_000_000]] {
+            let clocks =
+                Clocks { began: 1 << 30, ended: 1 << 30, leads: of_members(leads.to_vec()) };
+            dating.begin_tick(&clocks, Level::V0_5).unwrap();
+        }
+        assert_eq!(dating.period.since, Time::NEVER);
     }
 
     #[test]

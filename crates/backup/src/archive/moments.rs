@@ -26,6 +26,32 @@ pub(super) struct Span {
     is_excursion: bool,
 }
 
+/// Which `periods` lie between a step of the clocks and, soon after, one the other way or a disagreement.
+fn excursions_among(periods: &[&[Volume]]) -> Vec<bool> {
+    let bounds =
+        |index: usize| (periods[index][0].since, periods[index][periods[index].len() - 1].closed);
+    let is_dated = |index: &usize| bounds(*index).0 != Time::NEVER;
+    let goes_back =
+        |index: usize| (0..index).rfind(is_dated).map(|last| bounds(index).0 < bounds(last).1);
+    let mut excursions = vec![false; periods.len()];
+    for first in (1..periods.len()).filter(is_dated) {
+        let mut length = Duration::ZERO;
+        for next in first + 1..periods.len() {
+            length += bounds(next - 1).1.since(bounds(next - 1).0);
+            // Clocks that have only come to agree again need not have stepped.
+            let is_disputed = is_dated(&(first - 1)) || goes_back(first) == Some(true);
+            let is_undone =
+                if is_dated(&next) { goes_back(first) != goes_back(next) } else { is_disputed };
+            if length >= EXCURSION_MAX {
+                break;
+            } else if is_undone {
+                excursions[first..next].fill(true);
+            }
+        }
+    }
+    excursions
+}
+
 /// Those of the `volumes` that follow backup number `base`, in their order. Other streams have begun later, by the `restarts`.
 pub(super) fn spans_of(
     (base, instant): (u64, Time),
@@ -34,13 +60,11 @@ pub(super) fn spans_of(
 ) -> Vec<Span> {
     let periods = Vec::from_iter(volumes.chunk_by(|one, next| one.since == next.since));
     let end_of = |index: usize| periods[index][periods[index].len() - 1].closed;
-    let goes_back = |index: usize| periods[index][0].since < end_of(index - 1);
+    let excursions = excursions_among(&periods);
     let mut spans = Vec::<Span>::new();
     for (index, period) in periods.iter().enumerate() {
         let Volume { stream, since, .. } = period[0];
-        let is_excursion = (1..periods.len() - 1).contains(&index)
-            && goes_back(index) != goes_back(index + 1)
-            && end_of(index).since(since) < EXCURSION_MAX;
+        let is_excursion = excursions[index];
         let later = periods[index + 1..].iter().map(|it| it[0].since);
         let later = Vec::from_iter(later.chain(restarts.iter().copied()));
         let (mut from, mut adjoins) = (if index == 0 { since.max(instant) } else { since }, false);
@@ -114,6 +138,20 @@ mod tests {
         assert_eq!(given(&[(0, 11), (50, 52), (14, 15)], &[]), [10, 11, 14, 15]);
         assert_eq!(given(&[(0, 11), (16, 17), (14, 19)], &[]), [10, 11, 14, 15, 18, 19]);
         assert_eq!(given(&[(0, 11), (14, 19), (18, 21)], &[]), [10, 11, 18, 19, 20, 21]);
+    }
+
+    #[test]
+    fn an_error_that_is_undone_or_disputed_is_refused_in_all_its_periods() {
+        assert_eq!(given(&[(0, 11), (20, 22), (24, 30), (28, 29)], &[]), [10, 11, 28, 29]);
+        assert_eq!(
+            given(&[(0, 11), (u64::MAX, 12), (20, 22), (20, 30), (u64::MAX, 20), (28, 29)], &[]),
+            [10, 11, 28, 29]
+        );
+        assert_eq!(given(&[(0, 11), (20, 22), (u64::MAX, 40)], &[]), [10, 11]);
+        assert_eq!(
+            given(&[(0, 11), (u64::MAX, 12), (20, 21), (u64::MAX, 40)], &[]),
+            [10, 11, 20, 21]
+        );
     }
 
     #[test]
