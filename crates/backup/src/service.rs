@@ -139,6 +139,9 @@ pub trait LargeWork: Send + Sync {
     /// Whether there was one at some instant during the call, or `None` if that is not known.
     fn has_gap(&self) -> BoxFuture<'_, Option<bool>>;
 
+    /// Why that can never be known, if so.
+    fn lasting_obstacle(&self) -> BoxFuture<'_, Option<String>>;
+
     /// Tries to have there be none until the result is dropped. An administrator's work is left alone.
     fn close_gaps(&self) -> BoxFuture<'_, Box<dyn Send>>;
 }
@@ -289,6 +292,10 @@ impl Service {
         runs?;
         if has_gap == Some(true) {
             return Ok(Survey { has_gap: true, ..self.survey().await? });
+        } else if has_gap.is_none()
+            && let Some(why) = self.large_work.lasting_obstacle().await
+        {
+            return Err(Refusal::ForGood(why));
         }
         let still = self.still_logs(&view, hold_limit).await;
         let instant = self.pages.runtime().now();

@@ -118,6 +118,15 @@ impl LargeWork for Drafts {
         Box::pin(self.0.has_gap())
     }
 
+    fn lasting_obstacle(&self) -> BoxFuture<'_, Option<String>> {
+        Box::pin(async {
+            match self.0.current_catalog().await {
+                Err(conclave_plan::stop::Stop::Error(error)) => Some(error.message.clone()),
+                _ => None,
+            }
+        })
+    }
+
     fn close_gaps(&self) -> BoxFuture<'_, Box<dyn Send>> {
         Box::pin(async { Box::new(self.0.close_gaps().await) as _ })
     }

@@ -161,6 +161,17 @@ impl Shelf {
         Ok(store.read(name.to_owned(), 0..*length).await?)
     }
 
+    /// That of its own segment with the stream and number of `place`, if it has a sound one.
+    pub async fn link_at(&self, store: &dyn Store, place: Link) -> Result<Option<Link>> {
+        let has_it =
+            |it: &Volume| it.stream == place.stream && (it.first..=it.last).contains(&place.number);
+        let Some(volume) = self.filled().find(has_it) else { return Ok(None) };
+        match self.segments(store, volume).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            segments => Ok(Some(segments?[(place.number - volume.first) as usize].link())),
+        }
+    }
+
     /// They have passed their checksums, and are as many as its name says.
     pub async fn segments(&self, store: &dyn Store, volume: Volume) -> Result<Vec<Segment>> {
         let name = volume.name();

@@ -251,11 +251,25 @@ impl Archiver {
         saving.finish().await
     }
 
+    /// Not if `base` is of a history that has been given up. Once the archive shows that it is not, it is `proven`.
+    async fn may_lead_on_from(&self, base: &Manifest, proven: &mut Option<u64>) -> Result<bool> {
+        let (store, (_, proof)) = (&*self.job.store, base.anchor().unwrap_or_default());
+        if proof.number == 0 {
+            return Ok(true);
+        } else if let Some(link) = Shelf::list(store).await?.link_at(store, proof).await? {
+            *proven = (link == proof).then_some(base.id);
+            return Ok(link == proof);
+        }
+        let tip: Option<Link> = self.job.ask_stream(Request::Order(Order::Mark)).await?;
+        Ok(tip.is_some_and(|tip| tip.number > proof.number))
+    }
+
     async fn keep_a_base<F: Future<Output = Result<Manifest>>>(
         &self,
         back_up: impl Fn() -> F,
     ) -> Result<Infallible> {
         let (Job { runtime, store, settings, .. }, mut periods) = (&self.job, 1);
+        let mut proven = None;
         loop {
             let since @ (stream, number) = self.standing.wait_for(|it| it.since).await;
             let is_base = |it: &Manifest| {
@@ -263,7 +277,11 @@ impl Archiver {
                     .is_some_and(|(start, _)| start.stream == stream && start.number >= number)
             };
             let provide = async {
-                if Series::read(&**store).await?.backups().any(is_base) {
+                let series = Series::read(&**store).await?;
+                let base = series.backups().rfind(|it| is_base(it));
+                if let Some(base) = base
+                    && (proven == Some(base.id) || self.may_lead_on_from(base, &mut proven).await?)
+                {
                     return Ok(true);
                 }
                 self.standing.update(|it| it.has_base = false);

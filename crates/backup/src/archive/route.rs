@@ -58,7 +58,7 @@ struct Reach<'a> {
     time: Time,
     /// The same, without heeding a clock that most disagree with.
     agreed_time: Time,
- the first missing segment, if more lies beyond.
+    /// The stream and the first missing segment, if more lies beyond.
     gap: Option<(u64, u64)>,
 }
 
@@ -77,8 +77,17 @@ impl<'a> Reach<'a> {
         let spans = spans_of((base.number, instant), proven, &Vec::from_iter(restarts));
         let end = spans.last().map_or(instant, |span| *span.times.end());
         let lasts = [proven.last(), proven.iter().rfind(|volume| volume.since != Time::NEVER)];
-        let [time, agreed_time] = lasts.map(|last| last.filter(|it| it.closed > Time(0)).map_or(end, |it| it.closed.min(end)));
-        Self { base, volumes, first_proven, spans, time, agreed_time, gap: gap.map(|it| (after.stream, it)) }
+        let [time, agreed_time] = lasts
+            .map(|last| last.filter(|it| it.closed > Time(0)).map_or(end, |it| it.closed.min(end)));
+        Self {
+            base,
+            volumes,
+            first_proven,
+            spans,
+            time,
+            agreed_time,
+            gap: gap.map(|it| (after.stream, it)),
+        }
     }
 
     fn leads_on(&self) -> bool {
@@ -223,7 +232,10 @@ impl Route {
         let last_to_lead_on = reaches.iter().rposition(Reach::leads_on).unwrap_or(0);
         let moments = Moments {
             spans: reaches.iter().flat_map(|reach| reach.spans.clone()).collect(),
-            end: reaches[last_to_lead_on..].iter().map(|reach| reach.agreed_time).fold(Time(0), Time::max),
+            end: reaches[last_to_lead_on..]
+                .iter()
+                .map(|reach| reach.agreed_time)
+                .fold(Time(0), Time::max),
         };
         let instant = |reach: &Reach| Time::from(reach.base.instant);
         if let Some(span) = moments.span_of(time) {

@@ -476,9 +476,8 @@ impl Attempt {
                 runtime.probe("backup: it waited for large work that had its place");
                 search.note_gap(runtime.now(), settings).map(|()| None)
             }
-            Err(Refusal::ForNow(why)) if runtime.now() - since > settings.patience => {
-                Err(Error::Unavailable(why))
-            }
+            Err(refusal @ Refusal::ForGood(_)) => Err(refusal.into()),
+            Err(refusal) if runtime.now() - since > settings.patience => Err(refusal.into()),
             Err(_) => Ok(None),
         }
     }

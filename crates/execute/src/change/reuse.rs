@@ -66,6 +66,7 @@ impl<'a> Recipe<'a> {
         let Some(load) = work.tape.loads.iter().find(fits).cloned() else { return Ok(None) };
         work.tape.draws.skip_to(&load.positions);
         work.attempt.drawn = load.drawn.clone();
+        work.note_change(&self.statement.0.table)?;
         executor.engine.runtime().probe("sql: kept a bulk load for a later run");
         Ok(Some(load))
     }

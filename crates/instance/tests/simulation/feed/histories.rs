@@ -177,3 +177,27 @@ fn identifiers_rise_above_those_of_a_copy_whose_clocks_were_decades_ahead() {
         assert!(lost < query(first, 1, IDENTIFIER).await, "the identifier has fallen");
     });
 }
+
+#[test]
+fn an_archive_builds_on_no_backup_of_a_lost_history() {
+    simulate(0..4, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let archive = crate::archives::Archive::begin(cluster).await;
+        let lost = in_a_lost_history(cluster, async {
+            run(cluster, 1, &increment(1)).await;
+            crate::backups::take_into(cluster, &archive.files, &Default::default()).await.unwrap()
+        });
+        let (lost, count) = (lost.await, [0, 20][world.seed() as usize / 2 % 2]);
+        for _ in 0..count {
+            run(cluster, 1, &increment(2)).await;
+            world.sleep(SECOND / 2).await;
+        }
+        let keeping = archive.keep();
+        world.sleep(30 * SECOND).await;
+        drop(keeping);
+        archive.catch_up().await;
+        assert!(archive.base().await > lost.number, "it builds on the lost backup");
+        let (sum, goal) = ("SELECT sum(n)::bigint FROM counts", conclave_backup::Goal::Latest);
+        assert_eq!(crate::archive_events::answer_at(&world, &archive, goal, sum).await, [count]);
+    });
+}
