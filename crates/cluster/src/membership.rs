@@ -147,7 +147,7 @@ impl Membership {
         self.agent().has_answers.load(Ordering::Relaxed) && !self.is_evicted()
     }
 
-    /// Whether a member, or a disk that is online, has fallen silent and is still waited for.
+    /// Whether a member, or a disk that is online, is still waited for although it is silent, or its device fails.
     pub fn misses_a_peer_or_a_disk(&self) -> bool {
         self.agent().know(|knowledge| knowledge.misses_a_peer_or_a_disk())
     }

@@ -52,27 +52,25 @@ pub enum Verdict {
 /// Other instances' proposals leave some of this one's threads to small transactions.
 pub(crate) struct ProposalQueue {
     free: Semaphore,
-    admitted: AtomicU64,
+    /// Those that were given up in the end have made room, but no progress.
+    decided: AtomicU64,
     report_interval: Duration,
 }
 
 impl ProposalQueue {
     pub fn new(runtime: &Runtime, report_interval: Duration) -> Self {
         let free = Semaphore::new(runtime.parallelism().div_ceil(2).max(2));
-        Self { free, admitted: AtomicU64::new(0), report_interval }
+        Self { free, decided: AtomicU64::new(0), report_interval }
     }
 
     /// Gives up on a queue that is long but moves. Its origin must hear of that, or it would take the
     /// silence for a failure, and the outcome for unknown. One that stands still is a failure.
     async fn enter(&self, runtime: &Runtime) -> Option<SemaphorePermit<'_>> {
-        let (mut permit, before) = (pin!(self.free.acquire()), self.admitted.load(Relaxed));
+        let (mut permit, before) = (pin!(self.free.acquire()), self.decided.load(Relaxed));
         loop {
             match runtime.timeout(self.report_interval, &mut permit).await {
-                Ok(permit) => {
-                    self.admitted.fetch_add(1, Relaxed);
-                    return permit.ok();
-                }
-                Err(_) if self.admitted.load(Relaxed) > before => return None,
+                Ok(permit) => return permit.ok(),
+                Err(_) if self.decided.load(Relaxed) > before => return None,
                 Err(_) => {}
             }
         }
@@ -125,7 +123,6 @@ impl Router {
             Ok(Err(Error::Conflict)) => Ok(Verdict::Refuted),
             Ok(Err(Error::TooLarge)) => Ok(Verdict::Declined),
             Ok(refusal) => refusal,
-            Err(_) if database.meters().growth.is_too_fast() => Ok(Verdict::Queued),
             Err(_) => Err(Error::Unavailable),
         };
         Some(codec::encode(&refusal))
@@ -151,7 +148,11 @@ impl Router {
             };
             match attempt.await {
                 Err(Error::Conflict) if transaction.may_assume() => transaction.restart().await?,
-                outcome => return outcome.map(|()| Verdict::Stands),
+                outcome => {
+                    let is_decided = outcome != Err(Error::Unavailable);
+                    self.proposals.decided.fetch_add(is_decided.into(), Relaxed);
+                    return outcome.map(|()| Verdict::Stands);
+                }
             }
         }
     }

@@ -106,6 +106,8 @@ struct DiskWatch {
     /// When a server that the record named last answered.
     trusted_at: Instant,
     changed_at: Instant,
+    /// How often its device has failed, and when that last rose.
+    device_errors: (u64, Option<Instant>),
     /// Its connection was reset, and no new one has brought an answer yet.
     is_reconnecting: bool,
     /// When the slots were last asked for, and whose connections were then open.
@@ -258,6 +260,8 @@ impl Knowledge {
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, self.held_up_at, settings);
         watch.is_reconnecting = false;
+        let (count, (known, rose_at)) = (header.counters.device_errors, watch.device_errors);
+        watch.device_errors = (count, if count > known { Some(self.now) } else { rose_at });
         watch.note_poll(header, exchange.asked);
         let named = self.record.as_ref().and_then(|record| record.view.disks.get(&header.disk));
         if named.is_some_and(|disk| disk.boot == header.boot) {
@@ -473,6 +477,7 @@ impl DiskWatch {
             met_at: now,
             trusted_at: now,
             changed_at: now,
+            device_errors: (u64::MAX, None),
             is_reconnecting: false,
             connected: None,
         }

@@ -152,8 +152,10 @@ impl Knowledge {
         let others = record.seated().filter(|seat| seat.token != self.token);
         let peers = others.map(|it| self.peer_contact(record, it.token, &self.lives[&it.token]));
         let online = self.disks.iter().filter(|(id, _)| record.view.is_online(**id));
-        let disks = online.map(|(_, watch)| self.disk_contact(watch));
+        let disks = online.clone().map(|(_, watch)| self.disk_contact(watch));
+        let mut errors = online.filter_map(|(_, watch)| watch.device_errors.1);
         peers.chain(disks).any(|contact| contact.is_lost(&self.settings))
+            || errors.any(|at| self.now - at < self.settings.disk_timeout)
     }
 
     pub fn misses_a_mirror_set(&self) -> bool {

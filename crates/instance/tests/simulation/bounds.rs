@@ -380,3 +380,29 @@ fn a_report_on_several_threads_outlasts_a_failure_that_does_not_block_it() {
         assert!(ended > repaired, "it was too short to tell: {ended:?}");
     });
 }
+
+/// P32. The disks answer every write at once, with an error, and the flushes fall behind for good.
+#[test]
+fn batches_and_large_work_are_answered_when_the_file_system_is_full() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let never_flush = |it: &mut conclave_instance::Settings| {
+            (it.transaction, it.compaction.tick) = (Default::default(), 3600 * SECOND);
+        };
+        let cluster = start_with(&world, 2, never_flush).await;
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let mut client = connect(&cluster, 3 - hub).await.unwrap();
+        ask(&mut client, "CREATE TABLE uploads (id int PRIMARY KEY, memo text)").await;
+        cluster.stack(hub).unwrap().database.meters().growth.set_too_fast(true);
+        let (is_large, pages) = (world.seed() % 2 == 1, cluster.stack(hub).unwrap().pages);
+        (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::Full));
+        // As if no checkpoint had ended for long.
+        let _room = Vec::from_iter(std::iter::from_fn(|| pages.try_reserve(4096)));
+        let rows = if is_large { 20_000 } else { 600 };
+        let insert =
+            format!("INSERT INTO uploads SELECT i, md5(i::text) FROM generate_series(1, {rows}) i");
+        let reply = world.within(BOUND + SECOND, ask(&mut client, &insert)).await;
+        assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
+    });
+}

@@ -133,3 +133,33 @@ fn instances_that_are_all_silent_are_not_said_to_serve() {
         assert!(status.instances.iter().all(|it| it.state == InstanceState::Unknown));
     });
 }
+
+#[test]
+fn jobs_that_stand_still_are_named_with_their_waits_but_not_a_wait_for_a_lock() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let [mut holder, mut payer] =
+            [connect(&cluster, 1).await.unwrap(), connect(&cluster, 1).await.unwrap()];
+        let standstills = async || {
+            world.sleep(9 * SECOND / 2).await;
+            let all = cluster.status().await.instances.into_iter().flat_map(|it| it.standstills);
+            Vec::from_iter(all.map(|it| it.job.to_string()))
+        };
+        ask(&mut holder, "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE").await;
+        let release = async {
+            assert_eq!(standstills().await, [""; 0]);
+            ask(&mut holder, "COMMIT").await;
+        };
+        let payment = increment(1);
+        tokio::join!(biased; ask(&mut payer, &payment), release);
+
+        (1..=4).for_each(|id| cluster.drive(id).fail(conclave_simulator::DeviceFailure::Frozen));
+        let pages = cluster.stack(1).unwrap().pages;
+        world.runtime().spawn(async move { drop(pages.checkpoint().await) });
+        let (_, jobs) = tokio::join!(biased; ask(&mut payer, &payment), standstills());
+        assert!(
+            ["request", "checkpoint"].iter().all(|it| jobs.iter().any(|job| job == it)),
+            "{jobs:?}"
+        );
+    });
+}
