@@ -105,7 +105,7 @@ pub use event::{Event, Observation};
 pub use file::format;
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
-pub use locks::{Claim, Delay, Offer, Precedence};
+pub use locks::{Claim, Delay, Offer, Precedence, WaitLimits};
 pub use page::{Apply, BODY_SIZE, Body, DATA_FILE, Mode, PageCopy, PageId, Prefetch, Version};
 pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;

@@ -29,6 +29,7 @@ impl Session {
         stop: Stop,
         began: Instant,
     ) -> (SqlError, bool) {
+        let stop = script.blame_interruption(stop, self.identity.canceller.reason());
         let error = match (stop, script.new_steps()) {
             // Its replay had been interrupted before.
             (Stop::Abort(Abort::Interrupted(_)), [Step::Fail(first), ..])

@@ -106,6 +106,7 @@ pub use change_log::{ChangePart, ChangeSpiller, SpilledChanges};
 pub use clutter::{Clutter, ClutterMeter};
 pub use cold::unless_tombstone;
 pub use commit::{Commit, Committer, Confirmation, Validated};
+pub use conclave_pages::WaitLimits;
 pub use conclave_runs::{Prefixer, Purpose, RunMeta};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};

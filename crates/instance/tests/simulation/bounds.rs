@@ -406,3 +406,34 @@ fn batches_and_large_work_are_answered_when_the_file_system_is_full() {
         assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
     });
 }
+
+/// By the seed it is a first request or a call, of the hub's own client or another's, and whole or in a block.
+#[test]
+fn a_statement_that_waits_for_a_silent_instances_page_heeds_its_timeout() {
+    simulate(0..8, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 3).await;
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let [is_call, is_own, is_in_block] = [1, 2, 4].map(|bit| world.seed() & bit != 0);
+        let (victim, third) = (hub % 3 + 1, (hub + 1) % 3 + 1);
+        let mut client = connect(&cluster, if is_own { hub } else { third }).await.unwrap();
+        ask(&mut client, "SELECT n FROM counts WHERE id = 1").await;
+        ask(&mut client, "SET statement_timeout = 200").await;
+        let earlier = if is_call { 5 } else { 0 };
+        for _ in 0..earlier {
+            assert_eq!(ask(&mut client, &increment(1)).await.error, None);
+        }
+        let take = format!("DO $$ BEGIN {}; END $$", increment(1));
+        assert_eq!(ask(&mut connect(&cluster, victim).await.unwrap(), &take).await.error, None);
+        cluster.node(victim).pause();
+        let request = format!("{}{}", if is_in_block { "BEGIN; " } else { "" }, increment(1));
+        assert_eq!(
+            code(&world.within(SECOND / 3, ask(&mut client, &request)).await),
+            Some("57014")
+        );
+        ask(&mut client, "ROLLBACK; SET statement_timeout = 0").await;
+        let count = ask(&mut client, "SELECT n FROM counts WHERE id = 1").await;
+        assert_eq!(count.results, [[[earlier + 1]]]);
+    });
+}

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
+use conclave_runtime::Instant;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -27,6 +28,8 @@ use crate::page::{Mode, PageId};
 const HOLD_PER_USE: Duration = Duration::from_micros(10);
 const HOLD_FOR_USES_MAX: Duration = Duration::from_secs(4);
 
+const LOOK_AT_LIMITS: Duration = Duration::from_millis(25);
+
 /// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
 /// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
 pub struct Claim {
@@ -39,6 +42,32 @@ pub struct Claim {
     /// The pages that may have one of its interests.
     kept: Vec<PageId>,
     last_delay: Delay,
+    limits: WaitLimits,
+    has_given_up: bool,
+}
+
+/// When a claim's owner would rather fail than go on waiting for the stragglers of a wave.
+#[derive(Default)]
+pub struct WaitLimits {
+    pub until: Option<Instant>,
+    /// For any one fetch.
+    pub longest: Option<Duration>,
+    pub is_cancelled: Option<Box<dyn Fn() -> bool + Send + Sync>>,
+}
+
+impl WaitLimits {
+    /// When to look again during a fetch that `started` then, unless it is to be given up.
+    fn next_look(&self, started: Instant, now: Instant, deadline: Instant) -> Option<Instant> {
+        let ends = self.until.into_iter().chain(self.longest.map(|it| started + it));
+        let end = ends.fold(deadline, Instant::min);
+        match &self.is_cancelled {
+            _ if now >= end => None,
+            Some(is_cancelled) => {
+                (!is_cancelled()).then(|| end.min(now + LOOK_AT_LIMITS + (now - started) / 8))
+            }
+            None => Some(end),
+        }
+    }
 }
 
 /// What a wave was waiting for: that which kept the last of its pages to come.
@@ -103,7 +132,7 @@ impl Locks {
 
     pub fn claim(self: &Arc<Self>, age: Age) -> Claim {
         let locks = self.clone();
-        let (kept, last_delay) = Default::default();
+        let (kept, last_delay, limits, has_given_up) = Default::default();
         Claim {
             locks,
             age,
@@ -112,6 +141,8 @@ impl Locks {
             is_for_upkeep: false,
             kept,
             last_delay,
+            limits,
+            has_given_up,
         }
     }
 
@@ -178,6 +209,17 @@ impl Claim {
         self.last_delay
     }
 
+    /// They last until they are set again. A fetch that meets one fails as if it were blocked.
+    #[inline]
+    pub fn limit_waits(&mut self, limits: WaitLimits) {
+        (self.limits, self.has_given_up) = (limits, false);
+    }
+
+    /// Whether one has.
+    pub fn has_given_up(&self) -> bool {
+        self.has_given_up
+    }
+
     /// Lets go of every page. The claim keeps its age and can be used again.
     pub fn release(&mut self) {
         let Some(claimant) = &self.claimant else { return };
@@ -228,8 +270,16 @@ impl Claim {
             drop(place.take());
             claimant.wave.lock().is_stalled = true;
             self.remove_interests(&claimant, Removal::Satisfied);
-            let stragglers = runtime.timeout_at(deadline, claimant.end_of_wave()).await;
-            stragglers.ok().filter(|_| runtime.now() < deadline).ok_or(Error::Unavailable)??;
+            let stragglers = loop {
+                let Some(look) = self.limits.next_look(started, runtime.now(), deadline) else {
+                    self.has_given_up = runtime.now() < deadline;
+                    break None;
+                };
+                if let Ok(result) = runtime.timeout_at(look, claimant.end_of_wave()).await {
+                    break Some(result);
+                }
+            };
+            stragglers.filter(|_| runtime.now() < deadline).ok_or(Error::Unavailable)??;
             claimant.wave.lock().patience = 2 * patience;
         }
     }

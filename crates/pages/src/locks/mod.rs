@@ -29,7 +29,7 @@ use tokio::sync::Semaphore;
 use self::borrow::Loans;
 pub use self::borrow::Offer;
 use self::claim::Claims;
-pub use self::claim::{Claim, Delay};
+pub use self::claim::{Claim, Delay, WaitLimits};
 use self::directory::{Directory, Outbox};
 pub(crate) use self::disk_work::{DiskWork, Job, Loaded, Source};
 use self::holder::Holder;

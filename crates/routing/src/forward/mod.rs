@@ -66,6 +66,7 @@ pub struct Forwarded {
     pub(crate) role: u32,
     pub request: Bytes,
     pub arrived_at: Instant,
+    timeout: Option<Duration>,
     /// That of its group. Only one request of a group is ever under way.
     pub(crate) age: Option<Age>,
     /// If there is one, the handler must only word it.
@@ -78,13 +79,30 @@ impl Forwarded {
     #[inline]
     fn new(
         (origin, number): (Member, u64),
-        (kind, Terms { role, .. }): (Kind, Terms),
+        (kind, Terms { role, timeout, .. }): (Kind, Terms),
         request: &[u8],
         (arrived_at, stopwatch): (Instant, Stopwatch),
     ) -> Self {
         let (id, request) =
             (RequestId { origin, number, call: 0 }, Bytes::copy_from_slice(request));
-        Self { origin, id, kind, role, request, arrived_at, age: None, refusal: None, stopwatch }
+        Self {
+            origin,
+            id,
+            kind,
+            role,
+            request,
+            arrived_at,
+            timeout,
+            age: None,
+            refusal: None,
+            stopwatch,
+        }
+    }
+
+    /// Its timeout is for each statement, so only a single wait can be known to exceed it.
+    #[inline]
+    pub fn wait_limits(&self) -> conclave_transaction::WaitLimits {
+        conclave_transaction::WaitLimits { longest: self.timeout, ..Default::default() }
     }
 
     /// For a request that has had no effect, or is still open.

@@ -102,6 +102,8 @@ impl Runner {
             Ok(_) if script.work.has_grown() => {}
             Ok(_) => self.script = Some(script),
             Err(stop) => {
+                // The timeout of a later call has not begun with the chain's.
+                let stop = if position == 1 { script.blame_interruption(stop, None) } else { stop };
                 drop(script);
                 let runtime = self.stage.grounds[open.ground].engine.runtime();
                 let last_word =
@@ -160,6 +162,7 @@ impl Runner {
         work.locks.principal = open.occasion.locker;
         (work.request.is_chained, work.request.patience) = (true, PATIENCE);
         work.transaction.time_with(forwarded.stopwatch.clone());
+        work.transaction.limit_waits(forwarded.wait_limits());
         work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
         work.strategy.is_brief = call.is_predicted;
 

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use conclave_execute::executor::{Interrupts, Origin};
+use conclave_execute::executor::{Interrupts, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
 use conclave_execute::{Engine, Identity};
 use conclave_plan::configuration::Isolation;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::AccessSet;
-use conclave_value::fuel;
+use conclave_transaction::{AccessSet, WaitLimits};
+use conclave_value::{SqlError, SqlState, fuel};
 
 use super::{Ended, Phase, Script, Site};
 use crate::step::{Step, Surroundings};
@@ -27,6 +27,7 @@ impl Script {
         if self.first > 0 {
             self.heed_leading_timeouts(origin.identity);
         }
+        self.limit_waits(engine, origin.identity);
         self.work.request.is_interactive = !self.will_end();
         if self.work.request.is_interactive {
             engine.runtime().hurry();
@@ -81,6 +82,35 @@ impl Script {
             self.work.locks.release_all();
             self.start_over(engine);
             access_set.clear();
+        }
+    }
+
+    /// Lets a timeout or a cancel end a wait for a failed member's pages. That loses the whole transaction.
+    fn limit_waits(&mut self, engine: &Engine, identity: &Identity) {
+        let mut limits = WaitLimits::default();
+        if !self.has_savepoints {
+            let (canceller, timeout) =
+                (identity.canceller.clone(), self.work.attempt.configuration.statement_timeout);
+            limits.is_cancelled = Some(Box::new(move || canceller.reason().is_some()));
+            limits.longest =
+                timeout.filter(|_| !self.new_steps().iter().any(|it| it.setting().is_some()));
+            if self.work.request.is_one_statement {
+                limits.until = self.deadlines(engine.runtime()).statement;
+            }
+        }
+        self.work.transaction.limit_waits(limits);
+    }
+
+    /// Words the loss of a transaction that has given up such a wait, for this `reason` or else for its timeout.
+    pub(crate) fn blame_interruption(&self, stop: Stop, reason: Option<SqlError>) -> Stop {
+        match stop {
+            Stop::Abort(Abort::Lost(error))
+                if error.state == SqlState::CANNOT_CONNECT_NOW
+                    && self.work.transaction.has_given_up_a_wait() =>
+            {
+                Stop::Abort(Abort::Lost(reason.unwrap_or_else(timed_out)))
+            }
+            stop => stop,
         }
     }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use super::Transaction;
 use crate::access_set::Touch;
 use crate::findings::TOUCHES_MAX;
-use crate::{AccessSet, Manifest, Result};
+use crate::{AccessSet, Manifest, Result, WaitLimits};
 
 impl Transaction {
     /// Reads, in one wave, what the runs have for the rows that the transaction is expected to touch.
@@ -77,6 +77,17 @@ impl Transaction {
                 Ok(outcome?)
             }
         }
+    }
+
+    /// Has a wait for leaves that a failure holds up end early, as [`crate::Error::Unavailable`].
+    #[inline]
+    pub fn limit_waits(&mut self, limits: WaitLimits) {
+        self.claim.limit_waits(limits);
+    }
+
+    /// Whether one has ended so since then.
+    pub fn has_given_up_a_wait(&self) -> bool {
+        self.claim.has_given_up()
     }
 
     /// Lets go of the leaves that were fetched, or are being, when the work is to run elsewhere.
