@@ -42,6 +42,8 @@ impl Default for DeviceSpeed {
 pub enum DeviceFailure {
     /// Writes fail for lack of space, as in a sparse file on a full file system.
     Full,
+    /// The same, but blocks that hold data can still be overwritten.
+    NoNewBlocks,
     /// Reads fail.
     Reads,
     /// Writes, zeroing and flushes fail. A failed flush may lose what it should have stored.
@@ -139,6 +141,11 @@ impl State {
         let error = match (device.failure, &action) {
             (Some(DeviceFailure::Full), Action::Write { .. }) => {
                 Some(ErrorKind::StorageFull.into())
+            }
+            (Some(DeviceFailure::NoNewBlocks), Action::Write { offset, data, .. }) => {
+                let mut blocks = blocks_of(*offset, data.len() as u64);
+                let needs_room = blocks.any(|it| device.medium.used(it..it + 1).next().is_none());
+                needs_room.then(|| ErrorKind::StorageFull.into())
             }
             (_, Action::Read(blocks))
                 if device.medium.bad_sectors.range(blocks.clone()).next().is_some() =>

@@ -333,7 +333,7 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
 fn lasting_troubles(status: &Status) -> Vec<String> {
     let failing = status.disks.iter().filter(|disk| disk.counters.device_errors > 0).map(|disk| {
         let (id, errors) = (disk.id, disk.counters.device_errors);
-        format!("Disk {id}'s device has failed {errors} times. See its log, and replace it.")
+        format!("Disk {id}'s device has failed {errors} times. See its log. If its file system is full, make room, and otherwise replace it.")
     });
     let fullness = |disk: &DiskStatus| {
         let usable = disk.capacity_bytes.saturating_sub(disk.headroom_bytes).max(1);

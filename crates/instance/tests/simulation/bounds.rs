@@ -395,15 +395,18 @@ fn batches_and_large_work_are_answered_when_the_file_system_is_full() {
         let mut client = connect(&cluster, 3 - hub).await.unwrap();
         ask(&mut client, "CREATE TABLE uploads (id int PRIMARY KEY, memo text)").await;
         cluster.stack(hub).unwrap().database.meters().growth.set_too_fast(true);
-        let (is_large, pages) = (world.seed() % 2 == 1, cluster.stack(hub).unwrap().pages);
-        (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::Full));
-        // As if no checkpoint had ended for long.
-        let _room = Vec::from_iter(std::iter::from_fn(|| pages.try_reserve(4096)));
-        let rows = if is_large { 20_000 } else { 600 };
-        let insert =
-            format!("INSERT INTO uploads SELECT i, md5(i::text) FROM generate_series(1, {rows}) i");
-        let reply = world.within(BOUND + SECOND, ask(&mut client, &insert)).await;
-        assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
+        (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::NoNewBlocks));
+        let rows = [600, 20_000][world.seed() as usize % 2];
+        for first in (0..2000).map(|it| it * rows) {
+            let insert = format!(
+                "INSERT INTO uploads SELECT {first} + i, md5(i::text) FROM generate_series(1, {rows}) i"
+            );
+            if let Some(code) = code(&world.within(BOUND + SECOND, ask(&mut client, &insert)).await)
+            {
+                return assert!(matches!(code, "57P03" | "08007"), "{code}");
+            }
+        }
+        panic!("it never ran out of room");
     });
 }
 

@@ -279,6 +279,7 @@ impl Checkpointer {
     ) {
         self.meet(roster, round, Stage::Begun).await;
         if self.context.runtime.buggify("pages: leave all writes to the close of a round") {
+            let _waiting = self.context.checkpoint.wait(Awaited::Turn);
             return self.meet(roster, round, Stage::Paced).await;
         }
         self.write_at_pace(horizon, batches).await;
