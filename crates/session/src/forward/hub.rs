@@ -157,6 +157,7 @@ pub(super) async fn run_request(
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch.clone());
+    script.work.transaction.limit_waits(forwarded.wait_limits());
     let mut access_set = AccessSet::default();
     if name.is_none()
         && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.attempt.catalog.version)
@@ -169,7 +170,7 @@ pub(super) async fn run_request(
     };
     let was_blocked =
         || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
-    let reply = match outcome {
+    let reply = match outcome.map_err(|stop| script.blame_interruption(stop, None)) {
         Ok((Ending::Committed, _)) => return None,
         // Rows are limited as they are made, but an error may be of any length.
         Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {

@@ -92,9 +92,9 @@ impl Script {
             let (canceller, timeout) =
                 (identity.canceller.clone(), self.work.attempt.configuration.statement_timeout);
             limits.is_cancelled = Some(Box::new(move || canceller.reason().is_some()));
-            limits.longest =
-                timeout.filter(|_| !self.new_steps().iter().any(|it| it.setting().is_some()));
-            if self.work.request.is_one_statement {
+            limits.longest = timeout.filter(|_| !self.new_steps().iter().any(may_be_a_setting));
+            // A replay of earlier steps is not charged to it.
+            if self.work.request.is_one_statement && self.first == 0 {
                 limits.until = self.deadlines(engine.runtime()).statement;
             }
         }
@@ -214,4 +214,9 @@ impl Script {
         let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
         self.work.transaction.expect_trees(&trees);
     }
+}
+
+fn may_be_a_setting(step: &Step) -> bool {
+    matches!(step, Step::Execute(run) if run.prepared.statement.planned().is_none())
+        && step.control().is_none()
 }

@@ -323,10 +323,8 @@ fn known_issue_a_write_undone_with_a_change_of_schema_waits_for_no_later_lock() 
     pay_beside_a_lock_after(UNDONE_WRITE);
 }
 
-/// Nothing interrupts a wait for a page, on a worker or in a session.
 #[test]
-#[should_panic(expected = "it has outlasted its timeout")]
-fn known_issue_a_call_that_waits_for_a_paused_instance_heeds_its_timeout() {
+fn a_call_that_waits_for_a_paused_instance_heeds_its_timeout() {
     simulate(0..1, async |world| {
         let (cluster, mut client, mut other) = pair(&world).await;
         client.run(&format!("{SCHEMA}; SET statement_timeout = 200")).await;
