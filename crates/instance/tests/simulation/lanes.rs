@@ -323,9 +323,8 @@ fn known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing() 
 }
 
 #[test]
-#[should_panic(expected = "the reader still waits")]
-fn known_issue_a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
-    simulate(0..1, async |world| read_behind_a_late_instance(&world, Victim::Hub, INSERT).await);
+fn a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
+    simulate(0..3, async |world| read_behind_a_late_instance(&world, Victim::Hub, INSERT).await);
 }
 
 #[test]

@@ -149,11 +149,12 @@ impl Judge {
         }
     }
 
-    /// The routes that follow `last`, and any survey that is due. The hub must have heard itself.
+    /// The routes that follow `last`, and any survey that is due. The hub must have heard itself. It gives
+    /// way to any member whose way to the disks is far `quicker`.
     pub fn close_interval(
         &mut self,
         last: &Routes,
-        view: &View,
+        (view, quicker): (&View, Option<Member>),
         runtime: &Runtime,
         settings: &Settings,
     ) -> (Routes, Option<Survey>) {
@@ -161,7 +162,8 @@ impl Judge {
         self.members.retain(|&member, _| view.contains(member));
         let mut loads =
             self.members.iter().map(|(&member, it)| (member, it.standing.load)).collect();
-        let heir = better_hub(hub.member, &loads).or_else(|| heir_on_a_whim(runtime, view));
+        let heir =
+            quicker.or(better_hub(hub.member, &loads)).or_else(|| heir_on_a_whim(runtime, view));
         if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
             runtime.probe("placement: the hub handed its role on");
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };

@@ -315,8 +315,13 @@ impl Placement {
             self.forest
                 .set_bystander(self.leaves.is_none() && self.sends_writes_away(&routes, &trees));
             let earlier = std::mem::replace(&mut total, Load::total(&database));
+            let mut load = total.since(earlier);
+            if self.far_quicker_member().is_some() {
+                // Its full cache would get it the hub's role back.
+                load.pages_cached = 0;
+            }
             let standing = Standing {
-                load: total.since(earlier),
+                load,
                 stands_in_for: self.play_standby(&routes),
                 is_leaving: self.is_leaving.load(Relaxed),
                 is_recovering: self.forest.pages().statistics().is_recovering,
@@ -354,6 +359,10 @@ impl Placement {
 
     pub fn sheds_clients(&self) -> bool {
         self.sheds_clients.load(Relaxed)
+    }
+
+    fn far_quicker_member(&self) -> Option<Member> {
+        self.membership.view().on_duty().rfind(|&it| self.membership.is_outpaced_by(it))
     }
 
     fn is_sent_work(&self, routes: &Routes) -> bool {
@@ -411,10 +420,16 @@ impl Placement {
     }
 
     fn announce(self: &Arc<Self>, own: (Report, Samples), last: &Routes) {
+        // The pages in use would leave a busy hub only as fast as its log is written. That is evicted instead.
+        let quicker = self.far_quicker_member().filter(|_| !self.membership.is_pivotal());
         let mut judge = self.judge.lock();
         judge.hear(self.me, own, last);
-        let (mut routes, survey) =
-            judge.close_interval(last, &self.membership.view(), &self.runtime, &self.settings);
+        let (mut routes, survey) = judge.close_interval(
+            last,
+            (&self.membership.view(), quicker),
+            &self.runtime,
+            &self.settings,
+        );
         drop(judge);
         self.adopt(self.me, routes.clone());
         let durable = self.forest.pages().durable_position();
