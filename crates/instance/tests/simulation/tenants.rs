@@ -317,8 +317,7 @@ fn a_silent_home_holds_up_no_others_with_logs_of_half_the_size() {
 
 /// No checkpoint ends while a member is silent, so no log is cut.
 #[test]
-#[should_panic(expected = "other homes' tenants waited")]
-fn known_issue_a_silent_home_holds_up_no_others_whose_logs_are_small() {
+fn a_silent_home_holds_up_no_others_whose_logs_are_small() {
     simulate(0..6, |world| a_home_of_ranges_fails(world, Failure::Pause, LOG_BYTES / 4));
 }
 

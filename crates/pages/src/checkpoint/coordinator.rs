@@ -125,6 +125,12 @@ pub(super) fn capacity_when_due(used: u64) -> u64 {
     (used.saturating_sub(1) as f64 / Policy::BEGIN_AT) as u64
 }
 
+/// The capacity at which rounds end while so many bytes of a log's `real` one are `free`.
+pub(super) fn capacity_that_leaves(free: u64, real: u64) -> u64 {
+    let used_at_end = Policy::BEGIN_AT + Policy::END_AT * (1.0 - Policy::BEGIN_AT);
+    (real.saturating_sub(free) as f64 / used_at_end) as u64
+}
+
 fn total(logs: &[Usage]) -> f64 {
     logs.iter().map(|log| log.used as f64).sum()
 }

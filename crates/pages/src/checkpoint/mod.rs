@@ -16,6 +16,7 @@
 mod coordinator;
 mod inbox;
 mod setbacks;
+mod slack;
 mod unfollowed;
 
 use std::sync::Arc;
@@ -193,6 +194,7 @@ impl Checkpointer {
 
     async fn report_usage(&self, roster: &Roster) -> Result<(), Error> {
         let (mut reported, mut count) = (None, unfollowed::Count::default());
+        let (mut slack, tick) = (slack::Slack::default(), self.context.settings.checkpoint_tick);
         loop {
             let shortened = self.shortened_capacity(&mut count, roster.members.len()).await;
             let (finished, covered) = self.finished.get();
@@ -201,10 +203,11 @@ impl Checkpointer {
                 self.writer.file().group().give_up_laggards();
             }
             let is_awaited = self.awaited.load(Ordering::SeqCst) > finished.0;
+            let usable = slack.usable((log.used, log.capacity), tick);
             let usage = Usage {
                 finished,
                 used: log.used,
-                capacity: log.capacity.min(shortened.unwrap_or(u64::MAX)),
+                capacity: usable.min(shortened.unwrap_or(u64::MAX)),
                 has_news: self.redo.end() > covered,
                 is_urgent: is_awaited || log.waiting || self.setbacks.lock().keeps_newcomers_out(),
             };
@@ -212,7 +215,7 @@ impl Checkpointer {
                 let report = Message::ToCheckpointer(ToCheckpointer::Usage(usage));
                 self.post.send(roster, roster.coordinator(), report);
             }
-            self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
+            self.context.runtime.sleep(tick).await;
         }
     }
 
