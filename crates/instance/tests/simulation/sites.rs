@@ -385,3 +385,16 @@ fn known_issue_a_cut_between_one_site_and_the_third_stalls_nobody() {
         }
     });
 }
+
+/// So the third site's vote must stay online although a whole site has lost it.
+#[test]
+fn a_site_may_lose_the_third_first_and_then_the_other() {
+    simulate(0..4, |world| async move {
+        let cluster = start_stretched(&world).await;
+        await_that_any_site_can_be_lost(&cluster).await;
+        world.partition(&site(&cluster, 1), &site(&cluster, 3));
+        world.sleep((1 + 3 * world.seed() as u32 % 12) * SECOND).await;
+        lose(&cluster, 1, Loss::CutOff);
+        world.within(10 * SECOND, time_a_commit(&cluster, 2)).await;
+    });
+}
