@@ -228,12 +228,12 @@ fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_seat() {
     });
 }
 
-/// The disks are so slow that the recovery takes over 15 s. In even seeds the dead member is back at once, and in
+/// The disks are so slow that the recovery takes over 25 s. In even seeds the dead member is back at once, and in
 /// odd ones a survivor's link has a long queue for as long as it rebuilds pages.
 #[test]
 fn a_recovery_that_gets_on_is_not_begun_again_however_long_it_takes() {
     const BEGAN: &str = "pages: a long recovery began";
-    const PAGES: u64 = 192;
+    const PAGES: u64 = 384;
     simulate(0..4, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let mut setup = Setup::small(1000);
@@ -258,7 +258,7 @@ fn a_recovery_that_gets_on_is_not_begun_again_however_long_it_takes() {
             assert_eq!(world.probe_count(BEGAN), 3, "it was begun again");
             world.sleep(SECOND / 10).await;
         }
-        assert!(world.elapsed() - began > 15 * SECOND, "{:?}", world.elapsed() - began);
+        assert!(world.elapsed() - began > 25 * SECOND, "{:?}", world.elapsed() - began);
         drop(lives);
         rig.run_clients();
         rig.heal_and_verify().await;
