@@ -9,6 +9,11 @@ Letting it go is the planted bug `ShipWhileWriting`, so the wait stays.
 **The late instance was the hub** (all six such seeds). Only a hub that runs most of a real load loses its seat for a queue before the vote disks. This one had too little work.
 
 *Tried:* to treat every hub so. The reader no longer waited, and the instance's other `lanes`, `stalls` and `bounds` tests passed. But the hub of an idle cluster would then be evicted for late heartbeats and blocks,
-or a pause of 0.6 s. That evicts a healthy instance to shorten a wait, so it was undone. Handing the hub's role on, with no eviction, was not tried.
+or a pause of 0.6 s. That evicts a healthy instance to shorten a wait, so it was undone.
 
-**Tests.** `lanes::known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing` and `known_issue_a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up`.
+*Mended:* a hub that is not busy now hands its role to a member whose way to the disks is quick, and then sends its work there like any late instance. That passes in 19 seeds of 19. The hot trees must be learnt again.
+
+**What is left has no mend that keeps the other promises.** A reader may not pass a commit that may yet become durable, nor may a page overtake its own write. Both take the late instance's round trip,
+unless it is fenced, and late heartbeats must evict nobody.
+
+**Tests.** `lanes::known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing` and `a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up`.
