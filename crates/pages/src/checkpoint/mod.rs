@@ -55,7 +55,7 @@ const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
 /// A round that is late may have so many times the usual batches in flight. Neighbours share a pair of disks.
 const BREADTH: usize = 4;
 
-/// Beyond this part of a log, no round waits for a disk that is far slower than its mirror.
+/// Beyond this part of what a log may use, no round waits for a disk that is far slower than its mirror.
 const NEARLY_FULL: f64 = 0.75;
 
 /// A round that has begun here, and has not ended.
@@ -199,11 +199,11 @@ impl Checkpointer {
             let shortened = self.shortened_capacity(&mut count, roster.members.len()).await;
             let (finished, covered) = self.finished.get();
             let log = self.redo.usage();
-            if log.waiting || log.used as f64 >= NEARLY_FULL * log.capacity as f64 {
+            let usable = slack.usable((log.used, log.capacity), tick);
+            if log.waiting || log.used as f64 >= NEARLY_FULL * usable as f64 {
                 self.writer.file().group().give_up_laggards();
             }
             let is_awaited = self.awaited.load(Ordering::SeqCst) > finished.0;
-            let usable = slack.usable((log.used, log.capacity), tick);
             let usage = Usage {
                 finished,
                 used: log.used,
