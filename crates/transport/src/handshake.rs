@@ -39,7 +39,7 @@ pub(crate) type Pass = [u8; PASS_BYTES];
 type Rest = [u8; PASS_BYTES];
 
 /// For each stage of a handshake, unless the caller has shown a pass.
-const STRANGERS_DEADLINE: Duration = Duration::from_secs(10);
+pub(crate) const STRANGERS_DEADLINE: Duration = Duration::from_secs(10);
 
 /// With TLS the second stage has two round trips, which may be five seconds late.
 /// Callers that must act sooner add a timeout of their own.
@@ -376,6 +376,38 @@ mod tests {
                 let outcome = accept(&runtime, &ours, callee, Purpose::Mesh).await;
                 assert!(matches!(outcome, Err(Error::TimedOut)));
                 assert_eq!((runtime.now() - began).as_secs_f64().round(), f64::from(seconds));
+            }
+        });
+    }
+
+    #[test]
+    fn strangers_and_their_overheard_greetings_get_fifty_handshakes_a_second_and_members_any_number()
+     {
+        conclave_simulator::simulate(0..1, |world| async move {
+            let runtime = &world.process("host").boot();
+            let listener = &runtime.listen("host:1").unwrap();
+            let credentials = |secret| Credentials::new(ClusterId(7), [secret; 32]);
+            let (ours, other) = (&credentials(1), &credentials(2));
+            let fresh = |greeter| greeting(runtime, greeter, Purpose::Mesh).0;
+            let (overheard, lobby) = (fresh(ours), &crate::Lobby::default());
+            for (greeter, expected) in
+                [(Some(other), 40..53), (None, 40..53), (Some(ours), 200..201)]
+            {
+                let mut pairs = Vec::new();
+                for _ in 0..200 {
+                    let mut caller = runtime.connect(listener.address()).await.unwrap();
+                    caller.write_all(&greeter.map_or(overheard.clone(), fresh)).await.unwrap();
+                    pairs.push((caller, listener.accept().await.unwrap()));
+                }
+                let greet = |(_caller, (stream, peer)): (_, (_, String))| async move {
+                    let greeted = lobby.seat(&peer, |mut seat| async move {
+                        seat.greet(runtime, ours, stream, &[Purpose::Mesh]).await
+                    });
+                    matches!(runtime.timeout(Duration::from_secs(1), greeted).await, Ok(Ok(_)))
+                };
+                let outcomes = futures::future::join_all(pairs.into_iter().map(greet)).await;
+                let count = outcomes.into_iter().filter(|&it| it).count();
+                assert!(expected.contains(&count), "{count} handshakes went on");
             }
         });
     }

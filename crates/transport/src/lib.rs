@@ -8,7 +8,8 @@
 //! 2. Both ends agree on what the connection is for, and have a level in common that neither knows the
 //!    cluster to have left. The cluster's level says which messages may be sent.
 //! 3. A stranger costs a fixed few bytes and a bounded time: the handshake has no length fields,
-//!    and has a deadline. In a [`Lobby`], no number of strangers keeps a member out, from any host.
+//!    and has a deadline. In a [`Lobby`], no number of strangers keeps a member out, from any host,
+//!    and all together get fifty handshakes a second.
 //! 4. A frame arrives whole and in order, or the connection fails. Its length is checked against
 //!    the reader's limit before any memory is set aside for it.
 //!

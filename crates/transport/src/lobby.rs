@@ -1,7 +1,7 @@
 //! Where callers wait until they have proved who they are.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +9,21 @@ use conclave_runtime::{Instant, Runtime, Stream};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::handshake::Pass;
+use crate::handshake::{Pass, STRANGERS_DEADLINE};
 use crate::{Connection, Credentials, Error, Incoming, Purpose};
 
 const PLACES: usize = 1024;
+const STEPS: usize = 3;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two handshakes of strangers. With TLS each costs a signature, and heartbeats may need the same thread.
+const STRANGERS_INTERVAL: Duration = Duration::from_millis(20);
+const PASSES_REMEMBERED: usize = 4096;
 
 /// Bounds a listener's unfinished handshakes. A newcomer always gets a place, so strangers cannot
 /// keep a member out by taking them all. If none is free, the host that holds the most loses its
 /// oldest, so a flood from one host pushes out only itself. A caller whose greeting has a pass no
-/// longer counts with its host, and outlasts every stranger. Cheap to clone.
+/// longer counts with its host, and outlasts every stranger. The others go on from their greetings one at
+/// a time, and slowly. Cheap to clone.
 #[derive(Clone)]
 pub struct Lobby(Arc<Mutex<Places>>);
 
@@ -27,9 +32,11 @@ struct Places {
     capacity: usize,
     last_number: u64,
     taken: usize,
-    /// By party, and then from the oldest. Dropping a sender dismisses its caller.
-    callers: BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>,
+    /// By party and step, and then from the oldest. Dropping a sender dismisses its caller.
+    callers: BTreeMap<Party, [BTreeMap<u64, oneshot::Sender<()>>; STEPS]>,
     next_complaint_at: Instant,
+    next_stranger_at: Arc<tokio::sync::Mutex<Instant>>,
+    shown_passes: BTreeSet<Pass>,
 }
 
 /// The callers that push each other out.
@@ -44,6 +51,12 @@ enum Party {
 pub struct Seat {
     lobby: Lobby,
     party: Party,
+    ticket: Ticket,
+}
+
+#[derive(Clone, Copy)]
+struct Ticket {
+    step: usize,
     number: u64,
 }
 
@@ -77,7 +90,7 @@ impl Lobby {
         self.seat(peer, keeping).await
     }
 
-    /// The same for a handshake between cluster processes. It must keep the seat until it ends.
+    /// The same for a handshake that can earn a better place. It must keep the seat until it ends.
     pub async fn seat<T, F: Future<Output = Result<T, Error>>>(
         &self,
         peer: &str,
@@ -85,10 +98,10 @@ impl Lobby {
     ) -> Result<T, Error> {
         let party = Party::Host(peer.rsplit_once(':').map_or(peer, |(host, _)| host).to_owned());
         let (dismiss, dismissed) = oneshot::channel();
-        let number = self.0.lock().enter(party.clone(), dismiss);
+        let ticket = self.0.lock().enter(party.clone(), 0, dismiss);
         tokio::select! {
             biased;
-            outcome = handshake(Seat { lobby: self.clone(), party, number }) => outcome,
+            outcome = handshake(Seat { lobby: self.clone(), party, ticket }) => outcome,
             _ = dismissed => Err(Error::Closed),
         }
     }
@@ -115,12 +128,33 @@ impl Seat {
     ) -> Result<Incoming, Error> {
         let incoming = Incoming::greet(runtime, credentials, stream, served).await?;
         if let Some(pass) = incoming.pass(credentials) {
-            let mut places = self.lobby.0.lock();
-            let dismiss = places.leave(&self.party, self.number).ok_or(Error::Closed)?;
-            self.party = Party::Pass(pass);
-            self.number = places.enter(self.party.clone(), dismiss);
+            self.move_to(Party::Pass(pass), 0)?;
+            if self.lobby.0.lock().is_new(pass) {
+                return Ok(incoming);
+            }
         }
+        let next_at = self.lobby.0.lock().next_stranger_at.clone();
+        let turn = async {
+            let mut next_at = next_at.lock().await;
+            runtime.sleep_until(*next_at).await;
+            *next_at = runtime.now() + STRANGERS_INTERVAL;
+        };
+        runtime.timeout(STRANGERS_DEADLINE, turn).await.map_err(|_| Error::TimedOut)?;
         Ok(incoming)
+    }
+
+    /// For a caller that has taken one more of a few steps. Of its host's callers, those at the most crowded step are
+    /// pushed out first.
+    pub fn advance(&mut self) -> Result<(), Error> {
+        self.move_to(self.party.clone(), self.ticket.step + 1)
+    }
+
+    fn move_to(&mut self, party: Party, step: usize) -> Result<(), Error> {
+        let mut places = self.lobby.0.lock();
+        let dismiss = places.leave(&self.party, self.ticket).ok_or(Error::Closed)?;
+        self.ticket = places.enter(party.clone(), step, dismiss);
+        self.party = party;
+        Ok(())
     }
 
     /// Authenticates both ends of a stream that a listener accepted.
@@ -137,41 +171,51 @@ impl Seat {
 }
 
 impl Places {
-    fn enter(&mut self, party: Party, dismiss: oneshot::Sender<()>) -> u64 {
+    fn enter(&mut self, party: Party, step: usize, dismiss: oneshot::Sender<()>) -> Ticket {
         if self.taken >= self.capacity {
             self.dismiss_one();
         }
         self.taken += 1;
         self.last_number += 1;
-        self.callers.entry(party).or_default().insert(self.last_number, dismiss);
-        self.last_number
+        self.callers.entry(party).or_default()[step].insert(self.last_number, dismiss);
+        Ticket { step, number: self.last_number }
     }
 
-    /// The oldest caller of the party that has the most, and a stranger before a member.
+    /// The oldest caller at the most crowded step of the party that has the most, and a stranger before a member.
     fn dismiss_one(&mut self) {
-        let ranked = self.callers.iter().filter_map(|(party, callers)| {
+        let ranked = self.callers.iter().filter_map(|(party, steps)| {
             let is_stranger = matches!(party, Party::Host(_));
-            Some((callers.len(), is_stranger, Reverse(*callers.keys().next()?), party))
+            let step = (0..STEPS).rev().max_by_key(|&step| steps[step].len())?;
+            let count: usize = steps.iter().map(BTreeMap::len).sum();
+            Some((count, is_stranger, Reverse(*steps[step].keys().next()?), step, party))
         });
-        if let Some((_, _, Reverse(oldest), party)) = ranked.max() {
-            self.leave(&party.clone(), oldest);
+        if let Some((_, _, Reverse(number), step, party)) = ranked.max() {
+            self.leave(&party.clone(), Ticket { step, number });
         }
     }
 
-    fn leave(&mut self, party: &Party, number: u64) -> Option<oneshot::Sender<()>> {
-        let callers = self.callers.get_mut(party)?;
-        let dismiss = callers.remove(&number)?;
+    fn leave(&mut self, party: &Party, ticket: Ticket) -> Option<oneshot::Sender<()>> {
+        let steps = self.callers.get_mut(party)?;
+        let dismiss = steps[ticket.step].remove(&ticket.number)?;
         self.taken -= 1;
-        if callers.is_empty() {
+        if steps.iter().all(BTreeMap::is_empty) {
             self.callers.remove(party);
         }
         Some(dismiss)
+    }
+
+    /// One that is shown again has been overheard.
+    fn is_new(&mut self, pass: Pass) -> bool {
+        if self.shown_passes.len() == PASSES_REMEMBERED {
+            self.shown_passes.clear();
+        }
+        self.shown_passes.insert(pass)
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.lobby.0.lock().leave(&self.party, self.number);
+        self.lobby.0.lock().leave(&self.party, self.ticket);
     }
 }
 
@@ -187,7 +231,7 @@ mod tests {
         let hosts = ["member"].into_iter().chain(["flood"; 2 * PLACES]);
         let enter = |host: &str| {
             let (dismiss, dismissed) = oneshot::channel();
-            places.enter(Party::Host(host.into()), dismiss);
+            places.enter(Party::Host(host.into()), 0, dismiss);
             dismissed
         };
         let mut callers: Vec<_> = hosts.map(enter).collect();

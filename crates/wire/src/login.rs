@@ -3,6 +3,7 @@
 use bytes::{BufMut, Bytes};
 use conclave_runtime::{Runtime, Stream};
 use conclave_session::{Client, Login, Session, TransactionStatus, User};
+use conclave_transport::Seat;
 use conclave_value::{SqlError, SqlState, client_text};
 
 use crate::decode::{Body, violation};
@@ -32,7 +33,7 @@ pub(crate) async fn log_in(
     runtime: &Runtime,
     registration: &mut Registration,
     stream: Stream,
-    peer: &str,
+    (peer, mut seat): (&str, Seat),
 ) -> Result<(Socket, Session), End> {
     let shared = registration.shared.clone();
     let mut socket = Socket::new(runtime.clone(), shared.clone(), crate::tls::Link::Plain(stream));
@@ -67,7 +68,10 @@ pub(crate) async fn log_in(
                     .with_hint("Connect with sslmode=require, or a stricter mode.")
                     .into());
             }
-            _ => break start_session(&mut socket, registration, peer, version, body).await,
+            _ => {
+                break start_session(&mut socket, registration, (peer, &mut seat), version, body)
+                    .await;
+            }
         }
     };
     if let Err(end) = &outcome {
@@ -89,7 +93,7 @@ fn cancel(shared: &Shared, mut body: Body) -> Result<(), End> {
 async fn start_session(
     socket: &mut Socket,
     registration: &mut Registration,
-    peer: &str,
+    (peer, seat): (&str, &mut Seat),
     version: u32,
     body: Body,
 ) -> Result<Session, End> {
@@ -118,9 +122,10 @@ async fn start_session(
     let database = take("database").unwrap_or_else(|| name.clone());
     let replication = take("replication");
 
+    seat.advance().map_err(|_| End::Closed)?;
     let is_administrator = name == registration.shared.administrator;
     let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;
-    authenticate(socket, &registration.shared, peer, &name, verifier).await?;
+    authenticate(socket, &registration.shared, (peer, seat), &name, verifier).await?;
     assert!(login.is_some() || is_administrator, "a password has matched a decoy");
     let engine = registration.shared.standing().0.ok_or_else(not_serving)?;
     let admission = engine.admit(&database, login.as_ref().map(|login| login.oid)).await?;
@@ -199,7 +204,7 @@ async fn find_verifier(
 async fn authenticate(
     socket: &mut Socket,
     shared: &Shared,
-    peer: &str,
+    (peer, seat): (&str, &mut Seat),
     user: &str,
     verifier: Verifier,
 ) -> Result<(), End> {
@@ -215,6 +220,7 @@ async fn authenticate(
     );
     let exchange = exchange.ok_or_else(|| violation("malformed SCRAM message"))?;
 
+    seat.advance().map_err(|_| End::Closed)?;
     let proof = ask(socket, SASL_CHALLENGE, &exchange.challenge).await?;
     let refusal = || {
         shared.audit.wrong_password(socket.runtime.now(), user, peer);

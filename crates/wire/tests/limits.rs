@@ -363,17 +363,31 @@ fn parse_beside_the_texts_of(roles: [&'static str; 2]) {
     });
 }
 
+#[test]
+fn a_flood_from_a_clients_own_host_does_not_keep_it_out() {
+    log_in_beside_a_flood(false);
+}
+
 /// Before its password a client has nothing to show that a stranger could not.
 #[test]
 #[should_panic(expected = "the flood has pushed it out")]
-fn known_issue_a_flood_from_a_clients_own_host_does_not_keep_it_out() {
-    simulate(0..1, |world| async move {
+fn known_issue_a_flood_of_logins_from_a_clients_own_host_does_not_keep_it_out() {
+    log_in_beside_a_flood(true);
+}
+
+fn log_in_beside_a_flood(goes_as_far: bool) {
+    simulate(0..1, move |world| async move {
         let (_server, runtime) = start(&world).await;
+        let startup = message(b"", b"\0\x03\0\0user\0root\0\0");
         let mut client = runtime.connect(ADDRESS).await.unwrap();
-        ask(&mut client, &message(b"", b"\0\x03\0\0user\0root\0\0"), b'R').await.unwrap();
+        ask(&mut client, &startup, b'R').await.unwrap();
         let mut flood = Vec::new();
         for _ in 0..10 {
-            flood.push(runtime.connect(ADDRESS).await.unwrap());
+            let mut stranger = runtime.connect(ADDRESS).await.unwrap();
+            if goes_as_far {
+                ask(&mut stranger, &startup, b'R').await.unwrap();
+            }
+            flood.push(stranger);
         }
         let closed = runtime.timeout(STALL / 2, expect(&mut client, b'R')).await;
         assert!(closed.is_err(), "the flood has pushed it out");
