@@ -15,8 +15,9 @@ use std::sync::Arc;
 
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, error, fail};
-use conclave_transaction::{Cursor, Direction, Error, Intent, Transaction, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, Rows, Transaction, TreeId};
 use conclave_types::{Level, codec};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -39,7 +40,7 @@ const BATCH_ROWS: usize = 256;
 const BATCH_BYTES: u64 = 32 << 10;
 
 /// Some of one transaction's.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Notifications {
     pub pid: u32,
     /// Channels and payloads.
@@ -83,17 +84,33 @@ pub async fn end_of_queue(engine: &Engine) -> Flow<u64> {
     Ok(end)
 }
 
-/// The first rows from `start` up to `end`, each with its position, and the position after them. Rows that have been
-/// trimmed are passed over, unless they may have had something for the `channels`.
+/// The first rows from `start` up to `end`, each with its position, and the position after them. It reads so many `batches`
+/// side by side. Rows that have been trimmed are passed over, unless they may have had something for the `channels`.
 pub async fn read(
     engine: &Engine,
     channels: &BTreeMap<String, u64>,
-    mut start: u64,
-    end: u64,
+    (start, end): (u64, u64),
+    batches: u64,
 ) -> Flow<(Vec<(u64, Notifications)>, u64)> {
-    let (mut transaction, mut all) = (engine.database().begin(), Vec::new());
-    let [low, high] = [start, end.min(start + BATCH_BYTES)].map(key_at);
-    let rows = loop {
+    let lows = (0..batches).map(|it| start + it * BATCH_BYTES).take_while(|&low| low < end);
+    let reads = lows.map(|low| read_batch(engine, low, end.min(low + BATCH_BYTES)));
+    let (mut all, mut next) = (Vec::new(), start);
+    for (key, value) in try_join_all(Vec::from_iter(reads)).await?.iter().flat_map(Rows::iter) {
+        if key != key_at(next) {
+            break;
+        }
+        all.push((next, decode(value)?));
+        next += ROW_OVERHEAD + value.len() as u64;
+    }
+    if all.is_empty() {
+        next = Box::pin(skip_trimmed(engine, channels, start)).await?;
+    }
+    Ok((all, next))
+}
+
+async fn read_batch(engine: &Engine, low: u64, high: u64) -> Flow<Rows> {
+    let (mut transaction, [low, high]) = (engine.database().begin(), [low, high].map(key_at));
+    loop {
         let mut cursor =
             Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
         let outcome = match transaction.scan(&mut cursor, BATCH_ROWS).await {
@@ -103,17 +120,9 @@ pub async fn read(
         match outcome {
             // A read that counts as long ends so every time, until it is restarted on a snapshot.
             Err(Error::Conflict) => transaction.restart().await?,
-            outcome => break outcome?,
+            outcome => return Ok(outcome?),
         }
-    };
-    if rows.get(0).is_none_or(|(key, _)| key != key_at(start)) {
-        return Ok((all, Box::pin(skip_trimmed(engine, channels, start)).await?));
     }
-    for (_, value) in rows.iter() {
-        all.push((start, decode(value)?));
-        start += ROW_OVERHEAD + value.len() as u64;
-    }
-    Ok((all, start))
 }
 
 /// Returns the position of the oldest row.

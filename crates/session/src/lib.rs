@@ -33,6 +33,7 @@ mod names;
 mod read_committed;
 mod remote;
 mod respond;
+mod scout;
 mod script;
 mod server;
 mod step;
@@ -97,6 +98,7 @@ pub struct Session {
     has_more_to_hear: bool,
     /// Where that ended when it last looked.
     queue_end: u64,
+    scout: Option<scout::Scout>,
     /// That of the last engine, for the time without one.
     clock: Option<Runtime>,
 
@@ -181,6 +183,7 @@ impl Session {
             heard: 0,
             has_more_to_hear: false,
             queue_end: 0,
+            scout: None,
             clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
@@ -343,6 +346,8 @@ impl Session {
         if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
             // Its own come before the end of its request, as in PostgreSQL.
             Box::pin(self.hear_in_request(engine, client)).await;
+        } else if self.listening_period().is_none() {
+            self.scout = None;
         }
         self.report_changes(client);
         client.ready(self.status());

@@ -8,6 +8,7 @@ use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
 use conclave_value::{Encoding, SqlError};
 
+use crate::scout::Scout;
 use crate::{Session, State};
 
 /// A failure may block the queue's pages. The client must not wait for that.
@@ -55,12 +56,22 @@ impl Session {
 
     async fn read_queue(&mut self, engine: &Engine, client: &mut dyn Client) -> Flow<()> {
         let channels = &self.configuration.channels;
-        let (Some(&first), State::Idle) = (channels.values().min(), &self.state) else {
+        let Some(start) = channels.values().min().map(|&first| self.heard.max(first)) else {
             return Ok(());
         };
-        let (start, end) = (self.heard.max(first), notify::end_of_queue(engine).await?);
+        let scout = Scout::sent(&mut self.scout, engine, channels, start);
+        if !matches!(self.state, State::Idle) {
+            return Ok(());
+        }
+        let end = notify::end_of_queue(engine).await?;
         if start < end {
-            let (rows, next) = notify::read(engine, channels, start, end).await?;
+            let (rows, next) = match scout.first_finds() {
+                Some(finds) => finds,
+                None => match notify::read(engine, channels, (start, end), 1).await {
+                    Err(stop) => scout.first_finds().ok_or(stop)?,
+                    Ok(read) => read,
+                },
+            };
             for (position, row) in &rows {
                 for (channel, payload) in row
                     .sent
@@ -77,6 +88,9 @@ impl Session {
             }
             let next = if engine.runtime().planted(Bug::ListenerSkipsBacklog) { end } else { next };
             (self.heard, self.has_more_to_hear, self.queue_end) = (next, next < end, end);
+        }
+        if !self.has_more_to_hear {
+            scout.rest();
         }
         Ok(())
     }

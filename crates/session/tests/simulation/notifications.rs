@@ -167,9 +167,27 @@ fn a_flood_on_another_channel_closes_no_listener() {
 }
 
 #[test]
-#[should_panic(expected = "54000")]
-fn known_issue_a_flood_on_thousands_of_other_channels_closes_no_listener() {
+fn a_flood_on_thousands_of_other_channels_closes_no_listener() {
     listen_beside_a_flood_on("'other' || n");
+}
+
+#[test]
+fn a_listener_in_a_transaction_hears_all_that_came_amid_a_flood() {
+    simulate(0..2, async |world| {
+        let settings = Settings { transaction_memory_bytes: 128 << 20, ..Settings::small() };
+        let cluster = start_with(&world, 2, settings).await;
+        let (mut sender, mut listener) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        listener.run("LISTEN jobs").await;
+        listener.run("BEGIN; UNLISTEN jobs").await;
+        for round in 0..130 {
+            let flood =
+                "SELECT pg_notify('other', rpad(n::text, 7000)) FROM generate_series(1, 20) n";
+            sender.run(&format!("NOTIFY jobs, '{round}'; {flood}")).await;
+        }
+        listener.run("ROLLBACK").await;
+        hear_all(&world, &mut listener, 130).await;
+        assert_eq!(listener.inbox.heard, Vec::from_iter((0..130).map(|it| it.to_string())));
+    });
 }
 
 fn listen_beside_a_flood_on(channels: &'static str) {

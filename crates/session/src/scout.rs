@@ -1,0 +1,156 @@
+//! Follows the queue of notifications for a listener that is in a transaction, or slow.
+//!
+//! All channels share that queue, and it is trimmed. A scout keeps what is for its listener, so that no traffic on other
+//! channels can cost it any. It only stands in for reads of the queue: without one, the listener finds out what it has lost.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::Engine;
+use conclave_execute::notify::{self, Notifications};
+use conclave_plan::memory::Charge;
+use conclave_plan::stop::Flow;
+use conclave_runtime::Task;
+use parking_lot::Mutex;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// It leaves so short a way to the listener.
+const NEAR_BYTES: u64 = 256 << 10;
+/// Enough to read faster than anybody can commit.
+const BATCHES_AT_ONCE: u64 = 16;
+/// With more than this for its listener it gives up, until that has heard some.
+const KEPT_BYTES_MAX: usize = 1 << 20;
+const ROWS_HANDED_OVER: usize = 16;
+
+/// With the positions from which they are listened to.
+type Channels = Arc<BTreeMap<String, u64>>;
+
+pub(crate) struct Scout {
+    engine: Engine,
+    finds: Arc<Mutex<Finds>>,
+    _task: Task<()>,
+}
+
+/// All that the queue has for the `channels` from one position until another.
+#[derive(Default)]
+struct Finds {
+    channels: Channels,
+    from: u64,
+    until: u64,
+    rows: VecDeque<(u64, Notifications)>,
+    memory: Charge,
+    /// The listener has been at the end of the queue since the last look.
+    was_abreast: bool,
+    has_given_up: bool,
+}
+
+fn size_of_row(row: &Notifications) -> usize {
+    let texts = row.sent.iter().map(|it| size_of_val(it) + it.0.len() + it.1.len());
+    size_of::<(u64, Notifications)>() + texts.sum::<usize>()
+}
+
+impl Scout {
+    /// Has the scout, which may be new, look for the `channels` from `start` on.
+    pub fn sent<'a>(
+        scout: &'a mut Option<Self>,
+        engine: &Engine,
+        channels: &Channels,
+        start: u64,
+    ) -> &'a Self {
+        let earlier = scout.take_if(|it| !it.engine.is(engine));
+        let scout = scout.get_or_insert_with(|| {
+            let finds = earlier.map(|it| it.finds).unwrap_or_default();
+            let _task = engine.runtime().spawn_owned(keep_looking(engine.clone(), finds.clone()));
+            Self { engine: engine.clone(), finds, _task }
+        });
+        scout.finds.lock().narrow(engine, channels, start);
+        scout
+    }
+
+    /// Like [`notify::read`], if it has been further than the listener.
+    pub fn first_finds(&self) -> Option<(Vec<(u64, Notifications)>, u64)> {
+        let Finds { from, until, rows, .. } = &*self.finds.lock();
+        let next = rows.get(ROWS_HANDED_OVER).map_or(*until, |it| it.0);
+        (from < until).then(|| (rows.iter().take(ROWS_HANDED_OVER).cloned().collect(), next))
+    }
+
+    pub fn rest(&self) {
+        self.finds.lock().was_abreast = true;
+    }
+}
+
+impl Finds {
+    fn narrow(&mut self, engine: &Engine, channels: &Channels, start: u64) {
+        let is_covered = |(channel, &since): (&String, &u64)| {
+            since >= self.until || self.channels.get(channel).is_some_and(|&it| it <= since)
+        };
+        let are_covered = Arc::ptr_eq(channels, &self.channels) || channels.iter().all(is_covered);
+        if start < self.from || !are_covered {
+            *self = Self::default();
+        }
+        self.has_given_up &= start == self.from;
+        (self.channels, self.from, self.until) = (channels.clone(), start, self.until.max(start));
+        let heard = std::iter::from_fn(|| self.rows.pop_front_if(|it| it.0 < start));
+        let bytes: usize = heard.map(|it| size_of_row(&it.1)).sum();
+        _ = self.memory.resize(self.memory.used() - bytes, engine);
+        self.rows.shrink_to(4 * self.rows.len());
+    }
+
+    fn give_up(&mut self) {
+        (self.until, self.has_given_up) = (self.from, true);
+        (self.rows, self.memory) = Default::default();
+    }
+
+    /// Returns false, and leaves them, if it has no room.
+    fn add(&mut self, engine: &Engine, (mut rows, next): (Vec<(u64, Notifications)>, u64)) -> bool {
+        rows.retain_mut(|(position, row)| {
+            row.sent.retain(|(channel, _)| self.channels.contains_key(channel));
+            row.sent.shrink_to_fit();
+            *position >= self.until && !row.sent.is_empty()
+        });
+        let before = self.memory.used();
+        let bytes = before + rows.iter().map(|it| size_of_row(&it.1)).sum::<usize>();
+        if bytes > KEPT_BYTES_MAX {
+            self.give_up();
+            return false;
+        } else if self.memory.resize(bytes, engine).is_err() {
+            _ = self.memory.resize(before, engine);
+            return false;
+        }
+        self.rows.extend(rows);
+        self.until = self.until.max(next);
+        true
+    }
+}
+
+async fn keep_looking(engine: Engine, finds: Arc<Mutex<Finds>>) {
+    loop {
+        engine.runtime().sleep(INTERVAL).await;
+        let was_abreast = std::mem::take(&mut finds.lock().was_abreast);
+        if !was_abreast && !finds.lock().has_given_up {
+            // The listener meets any error that lasts.
+            _ = Box::pin(catch_up(&engine, &finds)).await;
+        }
+    }
+}
+
+async fn catch_up(engine: &Engine, finds: &Mutex<Finds>) -> Flow<()> {
+    let mut end = 0;
+    loop {
+        let place = |finds: &Finds| (finds.channels.clone(), finds.until);
+        let (channels, start) = place(&finds.lock());
+        if end < start + NEAR_BYTES {
+            end = notify::end_of_queue(engine).await?;
+        }
+        if end < start + NEAR_BYTES {
+            return Ok(());
+        }
+        let read = notify::read(engine, &channels, (start, end), BATCHES_AT_ONCE).await?;
+        engine.runtime().probe("sql: a scout read notifications ahead of its listener");
+        let mut finds = finds.lock();
+        if finds.channels != channels || finds.until < start || !finds.add(engine, read) {
+            return Ok(());
+        }
+    }
+}
