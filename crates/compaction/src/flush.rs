@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Compactor;
+use crate::admission::Admission;
 use crate::readers::Lineup;
 use crate::report::{Advice, Agenda, Reporter};
 
@@ -35,7 +36,7 @@ const DRAFT_PACE: u64 = 128 << 20;
 /// Each has up to three slices in memory.
 const FLUSHES_MAX: usize = 2;
 
-/// Bytes a second. Until its flush ends, an oversized tree costs more than that.
+/// The least bytes a second. Until its flush ends, an oversized tree costs more than that.
 const OVERSIZED_PACE: u64 = 48 << 20;
 
 /// With its wait for the slices before it to be published.
@@ -62,6 +63,20 @@ impl Take {
     }
 }
 
+/// Those of the flushes of trees that have grown, and of oversized ones.
+struct Paces([Pace; 2]);
+
+impl Paces {
+    fn of(&self, take: Take) -> Pace {
+        self.0[usize::from(take == Take::AllAndLeaves)].clone()
+    }
+
+    fn set(&self, bytes_per_second: u64) {
+        self.0[0].set(bytes_per_second);
+        self.0[1].set(bytes_per_second.max(OVERSIZED_PACE));
+    }
+}
+
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
     tree: TreeId,
@@ -82,7 +97,8 @@ impl Compactor {
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_crowding(agenda.clone()));
-        let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
+        let paces = Paces([Pace::UNLIMITED; 2].map(Pace::new));
+        let (mut admission, mut reporter) = (Admission::default(), Reporter::default());
         let mut lineup = Lineup::default();
         let mut busy = BTreeMap::<TreeId, Task<()>>::new();
         loop {
@@ -105,11 +121,20 @@ impl Compactor {
                     hub.filter(|_| !is_home),
                 )
             };
-            let outlook = is_home.then(|| {
-                self.start_what_is_due(&agenda, &mut busy, &pace, |tree| home_of(tree).is_none());
-                agenda.lock().close_tick(database, &self.settings)
-            });
-            let advice = self.exchange(reports, outlook.unwrap_or_default(), hub, &agenda).await;
+            let mut outlook = is_home
+                .then(|| {
+                    self.start_what_is_due(&agenda, &mut busy, &paces, |tree| {
+                        home_of(tree).is_none()
+                    });
+                    agenda.lock().close_tick(database, &self.settings)
+                })
+                .unwrap_or_default();
+            let room = self.room_in_cache(&agenda.lock(), |tree| busy.contains_key(&tree));
+            if self.review_admission(&mut admission, room) {
+                outlook.is_behind = true;
+                paces.set(Pace::UNLIMITED);
+            }
+            let advice = self.exchange(reports, outlook, hub, &agenda).await;
             advice.as_ref().inspect(|it| reporter.note_bequest(&it.of_all.bequest, home_of));
             let Advice { of_all, memories } = advice.unwrap_or_default();
             self.choose_proxies(&memories);
@@ -123,7 +148,7 @@ impl Compactor {
         &self,
         shared: &Arc<Mutex<Agenda>>,
         busy: &mut BTreeMap<TreeId, Task<()>>,
-        pace: &Pace,
+        paces: &Paces,
         is_own: impl Fn(TreeId) -> bool,
     ) {
         let (manifests, mut agenda) = (self.database().known_manifests(), shared.lock());
@@ -137,7 +162,7 @@ impl Compactor {
         if busy.len() < FLUSHES_MAX
             && let Some((tree, take)) = self.next_flush(&mut agenda, may, busy.is_empty())
         {
-            let flush = self.clone().flush_or_rest(tree, take, pace.clone(), shared.clone());
+            let flush = self.clone().flush_or_rest(tree, take, paces.of(take), shared.clone());
             busy.insert(tree, self.runtime().spawn_owned(flush));
         }
         let has_room = busy.len() <= FLUSHES_MAX && !self.room.get().is_full;
@@ -146,7 +171,7 @@ impl Compactor {
             let retrieval = self.clone().retrieve_or_rest(tree, retrieval, shared.clone());
             busy.insert(tree, self.runtime().spawn_owned(retrieval));
         }
-        pace.set(agenda.budget.pace(&self.settings));
+        paces.set(agenda.budget.pace(&self.settings));
     }
 
     fn next_flush(
@@ -188,7 +213,7 @@ impl Compactor {
         } else {
             Vec::new()
         };
-        let pace = if take == Take::AllAndLeaves { Pace::new(OVERSIZED_PACE) } else { pace };
+        let _counted = self.counters.under_way.clone();
         let mut ranges = self.router.own_ranges(tree);
         if ranges.is_empty() {
             // Tests have it be a rival.
@@ -383,6 +408,7 @@ impl Compactor {
             walk.step = forest.mark_copied((tree, &key), mark, copy).await?;
             self.runtime().probe("flush: a leaf was marked");
             job.advance(1);
+            self.counters.passed_leaves.fetch_add(1, Relaxed);
             if entries.memory_bytes() >= slice_bytes {
                 break;
             }
@@ -457,6 +483,7 @@ impl Compactor {
             is_whole &= is_trimmed;
             slice.job.advance(1);
             self.runtime().probe("flush: a leaf was trimmed");
+            self.counters.passed_leaves.fetch_add(1, Relaxed);
             if slice.take == Take::AllAndLeaves {
                 forest.offer_if_small(slice.tree, &key);
             }

@@ -8,6 +8,7 @@
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
 //! | `crowding` | the same | which tree gives up its leaves before all of them outgrow the cache |
+//! | `admission` | the same | how much new work to let in, so that the flushes keep up |
 //! | `scatter` | the same | which trees cost checkpoints a leaf for every few writes |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
@@ -31,12 +32,14 @@
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
-//!    While flushes are behind, large commits are slowed. Small ones are only if they miss a full cache, where flushes go first.
+//!    While flushes are behind, large commits are slowed. Where the cache is about to overflow, all new work is held to their pace, and
+//!    they go first in a full one.
 //! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
 #![recursion_limit = "256"] // Proving that a flush is `Send` goes through every layer below.
 
+mod admission;
 mod budget;
 mod check;
 mod compact;
@@ -99,6 +102,8 @@ pub struct Settings {
     pub debt_horizon: Duration,
     /// A compaction writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
+    /// So many commits a second are let in, however far flushes are behind.
+    pub least_admitted: f64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,
     /// What runs may use for filters and blocks, however full the cache is.
@@ -124,6 +129,7 @@ impl Default for Settings {
             compactions_max: 2,
             debt_horizon: Duration::from_secs(20),
             least_pace: 12 << 20,
+            least_admitted: 2000.0,
             delete_delay: Duration::from_secs(1),
             least_memory: 8 << 20,
             tick: Duration::from_millis(100),
@@ -179,6 +185,10 @@ pub struct Statistics {
 struct Counters {
     flushes: AtomicU64,
     flushed_bytes: AtomicU64,
+    /// A flush passes each twice.
+    passed_leaves: AtomicU64,
+    /// Each flush that is making room in the cache has a clone.
+    under_way: Arc<()>,
     retrievals: AtomicU64,
     compactions: AtomicU64,
     compacted_bytes: AtomicU64,

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
+use crate::crowding::Census;
 use crate::memory::Memories;
 use crate::retrieve::Retrievals;
 use crate::usage::Usage;
@@ -57,6 +58,8 @@ pub(crate) struct Agenda {
     pub budget: Budget,
     pub retrievals: Retrievals,
     pub usage: Usage,
+    /// There is none while the cache is far from full.
+    pub census: Option<Census>,
     memories: Memories,
     /// Those of the other members, and how many ticks ago they came.
     outlooks: BTreeMap<Member, (Outlook, u32)>,

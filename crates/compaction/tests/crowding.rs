@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use conclave_compaction::{Compactor, Gate, Prefixers, Settings};
-use conclave_routing::Router;
+use conclave_routing::{Router, Terms};
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::{self, Cluster, Setup, create_tree, drain};
@@ -25,7 +25,9 @@ const ACCOUNTS: u64 = 16_000;
 /// The accounts lie in runs, as after a load. A payment counts itself in one of them, and adds a transfer at a random key.
 struct Ledger {
     world: World,
-    _cluster: Cluster<(Database, Compactor)>,
+    _cluster: Cluster<(Router, Compactor)>,
+    /// Payments wait at its door, if there is one.
+    router: Option<Router>,
     database: Database,
     accounts: TreeId,
     transfers: TreeId,
@@ -36,14 +38,15 @@ struct Ledger {
 
 impl Ledger {
     async fn start(world: &World) -> Self {
+        let settings = Settings { slice_bytes: 256 << 10, ..Settings::default() };
+        Self { router: None, ..Self::start_with(world, settings).await }
+    }
+
+    async fn start_with(world: &World, settings: Settings) -> Self {
         world.configure(|settings| settings.buggify = false);
         // The proportions of an instance.
-        let settings = Settings {
-            delta_bytes: CACHE_BYTES / 8,
-            promoted_bytes: CACHE_BYTES / 2,
-            slice_bytes: 256 << 10,
-            ..Settings::default()
-        };
+        let settings =
+            Settings { delta_bytes: CACHE_BYTES / 8, promoted_bytes: CACHE_BYTES / 2, ..settings };
         let run_writing = Arc::new(tokio::sync::Mutex::new(()));
         let turn = run_writing.clone();
         let prefixers: Prefixers = Arc::new(move |_| {
@@ -57,7 +60,7 @@ impl Ledger {
             let gate: Gate = Arc::new(|_, _| Box::pin(async { Ok(true) }));
             let router = Router::small(&database);
             let compactor = Compactor::start(&router, prefixers.clone(), gate, settings.clone());
-            async { (database, compactor) }
+            async { (router, compactor) }
         };
         let of_database =
             conclave_transaction::Settings { growth_sampling: 1, ..Default::default() };
@@ -70,7 +73,8 @@ impl Ledger {
             ..Default::default()
         };
         let cluster = testing::start_on(world, (1, setup), (trees, of_database), open).await;
-        let (database, compactor) = cluster.next_life(1).await.layers;
+        let (router, compactor) = cluster.next_life(1).await.layers;
+        let (database, router) = (router.database().clone(), Some(router));
         let (accounts, transfers) = (create_tree(&database).await, create_tree(&database).await);
         for keys in Vec::from_iter(0..ACCOUNTS).chunks(20) {
             let mut writer = database.begin();
@@ -88,13 +92,26 @@ impl Ledger {
         }
         world.configure(|settings| settings.device.service = Duration::from_micros(200));
         let (world, payments) = (world.clone(), AtomicU64::default());
-        Self { world, _cluster: cluster, database, accounts, transfers, payments, run_writing }
+        Self {
+            world,
+            _cluster: cluster,
+            router,
+            database,
+            accounts,
+            transfers,
+            payments,
+            run_writing,
+        }
     }
 
     async fn pay(&self, busy_accounts: u64) {
         let account = self.world.random_in(0..busy_accounts).to_be_bytes();
         let reference = self.world.random_in(0..1 << 62).to_be_bytes();
         let mut payment = self.database.begin();
+        let terms = Terms { calls: 1, is_new: true, ..Terms::default() };
+        while let Some(router) = self.router.as_ref().filter(|it| it.is_behind())
+            && router.give_way(&mut payment, terms).await.is_err()
+        {}
         committed!(payment, {
             let row = payment.get(self.accounts, &account, Intent::Write).await?;
             let row = [row.expect("the account exists")[0] + 1; ROW_BYTES];
@@ -164,4 +181,39 @@ fn flushes_catch_up_although_a_thousand_clients_are_missing_the_cache() {
     simulate(0..2, flushes_fall_behind_many_clients)
         .assert_reached(&["pages: a miss left the last frames to a flush"]);
     catch_bug(Bug::FlushHasNoPrecedence, 0..1, flushes_fall_behind_many_clients);
+}
+
+/// Four runs can be written in a second, which hold about 2,000 transfers.
+async fn more_is_offered_than_flushes_can_carry(world: World) {
+    const BUSY_ACCOUNTS: u64 = 1000;
+    let settings = Settings { slice_bytes: 64 << 10, least_admitted: 100.0, ..Settings::default() };
+    let ledger = Ledger::start_with(&world, settings).await;
+    ledger.router.as_ref().unwrap().serve_forwarded(|_| unreachable!("there is one instance"));
+    let slow_writing = async {
+        loop {
+            let _stall = ledger.run_writing.lock().await;
+            world.sleep(SECOND / 2).await;
+        }
+    };
+    // The payments a second, and the pages read for every hundred.
+    let offer = async |rate: u64, count: u64| {
+        let began = world.elapsed();
+        let misses = ledger.work((rate / 4, SECOND / 4), BUSY_ACCOUNTS, count).await;
+        (count * 1000 / (world.elapsed() - began).as_millis() as u64, 100 * misses / count)
+    };
+    let phases = async {
+        let usual = offer(1500, 15_000).await;
+        offer(4000, 30_000).await;
+        [usual, offer(4000, 30_000).await, offer(1500, 15_000).await]
+    };
+    let phases = tokio::select! { biased; it = phases => it, it = slow_writing => it };
+    assert!(phases.iter().all(|it| it.0 >= phases[0].0 * 9 / 10 && it.1 < 10), "{phases:?}");
+    ledger.verify().await;
+}
+
+#[test]
+fn what_flushes_cannot_carry_waits_and_does_not_outgrow_the_cache() {
+    simulate(0..2, more_is_offered_than_flushes_can_carry)
+        .assert_reached(&["flush: work was held to its pace"]);
+    catch_bug(Bug::AdmissionIgnoresFlushes, 0..1, more_is_offered_than_flushes_can_carry);
 }

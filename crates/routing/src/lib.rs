@@ -30,7 +30,7 @@
 //! 5. **Nothing commits for an instance whose failure has been recovered from.** The hub looks at its
 //!    view under the commit's latches, and every recovery waits for the hub to have that view.
 //! 6. **An overloaded hub gives each role an equal share of its calls.** Its queue is bounded in bytes and in
-//!    time, and what that refuses is never begun. (`forward::queue`)
+//!    time, and what that refuses is never begun. New work can be held to a rate, and then waits there too. (`forward::queue`)
 //! 7. **The calls of a chain take effect in order, and none is run again once a later one has committed.** Their
 //!    records are in one log, and each holds the answers since the one before. (`forward::chain`)
 

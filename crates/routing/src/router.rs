@@ -184,9 +184,19 @@ impl Router {
         self.forwarder.inbox.is_long()
     }
 
+    /// Begins no more than so many calls a second here. The others wait in the queue, or are refused by it.
+    pub fn admit_at_most(&self, calls_per_second: Option<f64>) {
+        self.forwarder.inbox.limit(calls_per_second);
+    }
+
+    /// How many calls have passed the queue so far.
+    pub fn admitted_calls(&self) -> u64 {
+        self.forwarder.inbox.taken_calls()
+    }
+
     /// Whether a request of another role is waiting for a worker.
     pub fn has_rival_of(&self, request: &Forwarded) -> bool {
-        self.forwarder.inbox.has_other_role_than(request.role)
+        self.forwarder.inbox.has_other_role_than(request.terms.role)
     }
 
     /// Waits in line with forwarded work. A transaction that others are waiting for does not.

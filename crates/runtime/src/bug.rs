@@ -167,6 +167,8 @@ bugs! {
     TrimIgnoresValues,
     /// A flush's misses wait behind those of all clients.
     FlushHasNoPrecedence,
+    /// Work is let in however far the flushes are behind.
+    AdmissionIgnoresFlushes,
     /// Trees keep their leaves until look-ups have missed many.
     CrowdingIsIgnored,
     /// A run's last extent keeps what an earlier file had there.

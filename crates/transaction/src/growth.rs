@@ -1,5 +1,7 @@
 //! How the commits of this instance make each tree grow, from which it is decided what to flush.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use conclave_runtime::Watched;
 use conclave_tree::{Leaf, TreeId};
 use conclave_types::HashMap;
@@ -28,6 +30,7 @@ pub struct Growth {
 #[derive(Default)]
 pub struct GrowthMeter {
     trees: Mutex<HashMap<TreeId, Growth>>,
+    of_small_commits: AtomicU64,
     /// Whether flushes have fallen behind.
     is_too_fast: Watched<bool>,
 }
@@ -77,11 +80,18 @@ impl Growth {
 }
 
 impl GrowthMeter {
-    pub(crate) fn add(&self, growth: &[(TreeId, Growth)]) {
+    pub(crate) fn add(&self, growth: &[(TreeId, Growth)], is_small: bool) {
         if !growth.is_empty() {
             let mut trees = self.trees.lock();
             growth.iter().for_each(|&(tree, more)| *trees.entry(tree).or_default() += more);
+            let bytes = growth.iter().filter(|_| is_small).map(|it| it.1.added + it.1.promoted);
+            self.of_small_commits.fetch_add(bytes.sum(), Relaxed);
         }
+    }
+
+    /// All that has come into leaves so far by the commits that never wait for flushes.
+    pub fn of_small_commits(&self) -> u64 {
+        self.of_small_commits.load(Relaxed)
     }
 
     /// How trees have grown since the last call, estimated from a sample of the commits.

@@ -152,7 +152,7 @@ impl Forest {
     pub async fn fetch_for_walk(&self, tree: TreeId, low: &[u8], high: &[u8]) -> Result<usize> {
         let stretch =
             Stretch { tree, level: 0, low, high: Some(high), direction: Direction::Forward };
-        let pages = self.likely_pages(stretch, self.0.settings.batch_pages.div_ceil(4));
+        let pages = self.likely_pages(stretch, self.0.settings.batch_pages);
         let wave = Vec::from_iter(pages.into_iter().flatten().map(|page| (page, Mode::Exclusive)));
         self.claim().acquire(&wave).await?;
         Ok(wave.len().max(1))

@@ -2,13 +2,14 @@
 //!
 //! Only a worker with a seat takes requests, so the seats bound how many run at once, and all the rest wait in the fair
 //! queue. Local transactions that have a task of their own would crowd the workers out. So while the queue is long,
-//! they wait in it too.
+//! or its door is narrow, they wait in it too.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
@@ -19,11 +20,14 @@ use super::{Forwarded, GROUP_CALLS};
 
 /// A queue that is no longer than this may be passed.
 pub(super) const SHORT_QUEUE: usize = 64;
+/// How often a narrow door is looked at, if no worker comes by.
+const DOOR_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Inbox {
     runtime: Runtime,
     state: Shared,
     is_long: AtomicBool,
+    is_narrow: Watched<bool>,
     /// Gives a seat to a worker that has yet to be started.
     pub(super) vacancy: Notify,
 }
@@ -36,6 +40,7 @@ struct State {
     /// These were taken by a worker that has since had to wait. They go first.
     returned: VecDeque<Forwarded>,
     width: Width,
+    taken_calls: u64,
     seated: usize,
     /// A worker has been given a seat, and has yet to take requests.
     is_one_called: bool,
@@ -59,13 +64,66 @@ pub(super) enum Seat {
     GivenUp,
 }
 
+impl State {
+    fn has_next(&self) -> bool {
+        !self.returned.is_empty() || self.queue.has_next()
+    }
+}
+
 impl Inbox {
     pub fn new(runtime: &Runtime) -> Self {
-        let (queue, returned, idle, is_long, vacancy) = Default::default();
+        let (queue, returned, idle, is_long, is_narrow, vacancy) = Default::default();
         let width = Width::new(runtime.parallelism());
-        let state =
-            State { queue, returned, width, seated: 0, is_one_called: false, idle, spare: 0 };
-        Self { runtime: runtime.clone(), state: Shared(Mutex::new(state)), is_long, vacancy }
+        let state = State {
+            queue,
+            returned,
+            width,
+            taken_calls: 0,
+            seated: 0,
+            is_one_called: false,
+            idle,
+            spare: 0,
+        };
+        Self {
+            runtime: runtime.clone(),
+            state: Shared(Mutex::new(state)),
+            is_long,
+            is_narrow,
+            vacancy,
+        }
+    }
+
+    pub fn limit(&self, calls_per_second: Option<f64>) {
+        if calls_per_second.is_some() || self.is_narrow.get() {
+            self.is_narrow.set(calls_per_second.is_some());
+            let mut state = self.state.0.lock();
+            state.queue.door.limit(calls_per_second, self.runtime.now());
+            self.review(state);
+        }
+    }
+
+    /// For a request that has computed for so long.
+    pub(super) fn charge(&self, terms: Terms, time: Duration) {
+        let calls = terms.surcharge(time);
+        if calls > 0 {
+            self.state.0.lock().queue.charge(terms, calls);
+        }
+    }
+
+    pub fn taken_calls(&self) -> u64 {
+        self.state.0.lock().taken_calls
+    }
+
+    /// Calls a worker whenever a narrow door has opened again.
+    pub(super) async fn keep_door(&self) {
+        loop {
+            self.is_narrow.wait_until(|&is_narrow| is_narrow).await;
+            self.runtime.sleep(DOOR_INTERVAL).await;
+            let mut state = self.state.0.lock();
+            state.queue.door.pass_time(self.runtime.now());
+            state.queue.expire(self.runtime.now());
+            self.review(state);
+        }
     }
 
     /// Returns the length of the queue.
@@ -91,10 +149,11 @@ impl Inbox {
     /// Returns the length of the queue.
     fn review(&self, mut state: MutexGuard<State>) -> usize {
         let length = state.queue.len() + state.returned.len();
-        if self.is_long() != (length > SHORT_QUEUE) {
-            self.is_long.store(length > SHORT_QUEUE, Relaxed);
+        let is_long = length > SHORT_QUEUE || state.queue.door.is_narrow();
+        if self.is_long() != is_long {
+            self.is_long.store(is_long, Relaxed);
         }
-        if length > 0 && !state.is_one_called && state.seated < state.width.get() {
+        if state.has_next() && !state.is_one_called && state.seated < state.width.get() {
             (state.seated, state.is_one_called) = (state.seated + 1, true);
             let worker = state.idle.pop();
             state.spare = state.spare.min(state.idle.len());
@@ -143,7 +202,8 @@ impl Inbox {
         let mut state = self.state.0.lock();
         state.is_one_called &= seat != Seat::JustGiven;
         state.seated += usize::from(seat == Seat::GivenUp);
-        if state.seated > state.width.get() || state.queue.len() + state.returned.len() == 0 {
+        state.queue.door.pass_time(now);
+        if state.seated > state.width.get() || !state.has_next() {
             let (call, called) = oneshot::channel();
             state.seated -= 1;
             state.idle.push(call);
@@ -169,6 +229,7 @@ impl Inbox {
                 Entry::Place(place) => places.push((place, verdict.err())),
             }
         }
+        state.taken_calls += u64::from(calls) - count as u64;
         state.width.count(calls, conflicts);
         self.review(state);
         for refusal in

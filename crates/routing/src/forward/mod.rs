@@ -7,6 +7,7 @@
 
 mod blame;
 mod chain;
+mod door;
 pub(crate) mod inbox;
 mod note;
 mod pressure;
@@ -63,10 +64,9 @@ pub struct Forwarded {
     pub origin: Member,
     pub id: RequestId,
     pub(crate) kind: Kind,
-    pub(crate) role: u32,
+    pub(crate) terms: Terms,
     pub request: Bytes,
     pub arrived_at: Instant,
-    timeout: Option<Duration>,
     /// That of its group. Only one request of a group is ever under way.
     pub(crate) age: Option<Age>,
     /// If there is one, the handler must only word it.
@@ -79,30 +79,19 @@ impl Forwarded {
     #[inline]
     fn new(
         (origin, number): (Member, u64),
-        (kind, Terms { role, timeout, .. }): (Kind, Terms),
+        (kind, terms): (Kind, Terms),
         request: &[u8],
         (arrived_at, stopwatch): (Instant, Stopwatch),
     ) -> Self {
         let (id, request) =
             (RequestId { origin, number, call: 0 }, Bytes::copy_from_slice(request));
-        Self {
-            origin,
-            id,
-            kind,
-            role,
-            request,
-            arrived_at,
-            timeout,
-            age: None,
-            refusal: None,
-            stopwatch,
-        }
+        Self { origin, id, kind, terms, request, arrived_at, age: None, refusal: None, stopwatch }
     }
 
     /// Its timeout is for each statement, so only a single wait can be known to exceed it.
     #[inline]
     pub fn wait_limits(&self) -> conclave_transaction::WaitLimits {
-        conclave_transaction::WaitLimits { longest: self.timeout, ..Default::default() }
+        conclave_transaction::WaitLimits { longest: self.terms.timeout, ..Default::default() }
     }
 
     /// For a request that has had no effect, or is still open.

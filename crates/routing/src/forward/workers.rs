@@ -22,6 +22,8 @@ use crate::Router;
 pub const GROUP_CALLS: usize = 16;
 /// A worker ends once it has been idle for between one and two times this.
 const IDLE_LIMIT: Duration = Duration::from_secs(1);
+/// A poll that takes longer has probably lost its processor, which is not its role's fault.
+const LONGEST_POLL: Duration = Duration::from_millis(5);
 /// See [`Bug::SlowHub`].
 const SLOW_CALL: Duration = Duration::from_millis(5);
 
@@ -68,6 +70,8 @@ impl Router {
     pub fn start_workers<W: Worker>(&self, new: impl Fn() -> W + Send + 'static) {
         self.forwarder.serve();
         let (router, runtime) = (self.clone(), self.database().runtime().clone());
+        let forwarder = self.forwarder.clone();
+        runtime.spawn(async move { forwarder.inbox.keep_door().await });
         self.database().runtime().spawn(async move {
             let (inbox, mut review) = (&router.forwarder.inbox, runtime.sleep(IDLE_LIMIT));
             loop {
@@ -141,8 +145,11 @@ impl<W: Worker> Shift<W> {
             Some(request.reply(&router.database().runtime().spawn_owned(taking).await.ok()??))
         });
         let mut work = request.stopwatch.time(work);
+        let (runtime, mut time) = (router.database().runtime(), Duration::ZERO);
         let watched = poll_fn(|context| {
+            let began = runtime.now();
             let polled = request.id.blamed_for(|| work.poll_unpin(context));
+            time += (runtime.now() - began).min(LONGEST_POLL);
             if polled.is_pending() {
                 router.replies.owe_all(ended);
                 if !pauses.0.load(Relaxed) && std::mem::replace(seat, Seat::GivenUp) == Seat::Kept {
@@ -157,7 +164,9 @@ impl<W: Worker> Shift<W> {
             }
             polled
         });
-        match watched.await {
+        let chain = watched.await;
+        router.forwarder.inbox.charge(request.terms, time);
+        match chain {
             Some(chain) if chain.commits.is_empty() && chain.reads.is_empty() => {
                 router.end_chain(chain)
             }

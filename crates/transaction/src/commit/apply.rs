@@ -77,7 +77,8 @@ impl Committer<'_> {
             note: &request.note,
         };
         let end = latched.apply_as(&commit, &mut edits, supplies, logged);
-        end.inspect(|_| shared.meters.growth.add(&growth)).map_err(Obstacle::Supplies)
+        let is_small = proposal.writes.memory_bytes() <= LARGE_COMMIT_BYTES;
+        end.inspect(|_| shared.meters.growth.add(&growth, is_small)).map_err(Obstacle::Supplies)
     }
 
     /// The manifest does not have the runs that this very commit lists. Every leaf above those has been
