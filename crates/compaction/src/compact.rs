@@ -75,6 +75,7 @@ impl Compactor {
                         depth: levels.unspared_depth(),
                         merges: levels.due_compactions().len().clamp(1, sharers),
                         owed_bytes: self.owed_bytes((tree, &levels), room) / sharers as u64,
+                        are_clients_waiting: self.router.pressure().is_some() && !room.is_tight,
                     };
                     job.pace
                         .set(pressure.pace((job.bytes, job.takes_flushed_runs), &self.settings));

@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use crate::Compactor;
 use crate::admission::Admission;
 use crate::readers::Lineup;
-use crate::report::{Advice, Agenda, Reporter};
+use crate::report::{Advice, Agenda, Outlook, Reporter};
 
 /// About a tenth of a millisecond of work, after which payments get a turn.
 const ROWS_PER_TURN: usize = 1024;
@@ -32,6 +32,8 @@ pub(crate) const LEAF_BYTES: usize = 2048;
 const DEFEATS_MAX: usize = 32;
 /// Its bytes a second.
 const DRAFT_PACE: u64 = 128 << 20;
+
+const TICKS_PER_LOOK_AT_THE_MAP: u32 = 2;
 
 /// Each has up to three slices in memory.
 const FLUSHES_MAX: usize = 2;
@@ -121,14 +123,11 @@ impl Compactor {
                     hub.filter(|_| !is_home),
                 )
             };
-            let mut outlook = is_home
-                .then(|| {
-                    self.start_what_is_due(&agenda, &mut busy, &paces, |tree| {
-                        home_of(tree).is_none()
-                    });
-                    agenda.lock().close_tick(database, &self.settings)
-                })
-                .unwrap_or_default();
+            let mut outlook = Outlook::default();
+            if is_home {
+                self.start_what_is_due(&agenda, &mut busy, &paces, |tree| home_of(tree).is_none());
+                outlook = agenda.lock().close_tick(database, &self.settings);
+            }
             let room = self.room_in_cache(&agenda.lock(), |tree| busy.contains_key(&tree));
             if self.review_admission(&mut admission, room) {
                 outlook.is_behind = true;
@@ -213,19 +212,22 @@ impl Compactor {
         } else {
             Vec::new()
         };
-        let _counted = self.counters.under_way.clone();
-        let mut ranges = self.router.own_ranges(tree);
-        if ranges.is_empty() {
+        let mut own = self.router.own_ranges(tree);
+        let outcome = loop {
             // Tests have it be a rival.
-            ranges.push(KeyRange::all());
-        }
-        ranges.iter_mut().for_each(|range| range.advance_to(&start, Direction::Forward));
-        if take != Take::Tombstones && self.was_last_flushed_elsewhere(tree, &ranges) {
-            // New marks would stop its trim, and the runs would then have those rows twice.
-            self.runtime().probe("flush: it waited for another member's trim");
-            self.runtime().sleep(self.settings.retry_pause).await;
-        }
-        match self.flush_at((tree, ranges), take, pace).await {
+            let mut ranges = if own.is_empty() { vec![KeyRange::all()] } else { own.clone() };
+            ranges.iter_mut().for_each(|range| range.advance_to(&start, Direction::Forward));
+            own = tokio::select! {
+                biased;
+                outcome = self.flush_in_turn((tree, ranges), take, pace.clone()) => break outcome,
+                left = self.loss_of_ranges(tree, &own) => left,
+            };
+            self.runtime().probe("flush: its keys went to another home");
+            if own.is_empty() {
+                return;
+            }
+        };
+        match outcome {
             Ok(()) if take == Take::AllAndLeaves => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
                 agenda.lock().usage.note_flushed(tree);
@@ -242,11 +244,37 @@ impl Compactor {
         }
     }
 
+    /// Waits until some of these keys are at home elsewhere, and returns those that are at home here. A flush that went
+    /// on would take the new home's leaves back one by one, which passes for a fight. That home flushes them again.
+    async fn loss_of_ranges(&self, tree: TreeId, ranges: &[KeyRange]) -> Vec<KeyRange> {
+        loop {
+            self.runtime().sleep(self.settings.tick * TICKS_PER_LOOK_AT_THE_MAP).await;
+            let own = self.router.own_ranges(tree);
+            if !ranges.iter().all(|keys| is_within(keys, &own)) {
+                return own;
+            }
+        }
+    }
+
+    async fn flush_in_turn(
+        &self,
+        (tree, ranges): (TreeId, Vec<KeyRange>),
+        take: Take,
+        pace: Pace,
+    ) -> Result<()> {
+        if take != Take::Tombstones && self.was_last_flushed_elsewhere(tree, &ranges) {
+            // New marks would stop its trim, and the runs would then have those rows twice.
+            self.runtime().probe("flush: it waited for another member's trim");
+            self.runtime().sleep(self.settings.retry_pause).await;
+        }
+        let _counted = self.counters.under_way.clone();
+        self.flush_at((tree, ranges), take, pace).await
+    }
+
     fn was_last_flushed_elsewhere(&self, tree: TreeId, ranges: &[KeyRange]) -> bool {
         let Some(manifest) = self.database().known_manifests().remove(&tree) else { return false };
         let flushed = manifest.levels.runs().take_while(|(rank, _)| rank.is_flushed());
-        let is_within = |keys| ranges.iter().any(|range| range.joined_with(keys) == *range);
-        let last = flushed.map(|(_, run)| run.meta()).find(|meta| is_within(&meta.keys));
+        let last = flushed.map(|(_, run)| run.meta()).find(|meta| is_within(&meta.keys, ranges));
         last.is_some_and(|meta| meta.id.maker != self.database().me())
     }
 
@@ -491,6 +519,10 @@ impl Compactor {
         self.runtime().probe("flush: trimmed");
         Ok(is_whole)
     }
+}
+
+fn is_within(keys: &KeyRange, ranges: &[KeyRange]) -> bool {
+    ranges.iter().any(|range| range.joined_with(keys) == *range)
 }
 
 impl Slice {

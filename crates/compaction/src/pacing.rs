@@ -29,6 +29,8 @@ pub(crate) struct Pressure {
     pub merges: usize,
     /// What this member is to merge within `Settings::debt_horizon`, whatever arrives.
     pub owed_bytes: u64,
+    /// And the disks have room. What is owed can be most of a ledger, and is then paid off slowly.
+    pub are_clients_waiting: bool,
 }
 
 impl Arrivals {
@@ -57,7 +59,10 @@ impl Pressure {
                 (share as f64 * PACE_PER_GROWTH_AND_LAYER) as u64
             }
         };
-        let owed = self.owed_bytes + bytes.min(BYTES_WITHIN_HORIZON);
+        let owed = match self.are_clients_waiting {
+            true => (self.owed_bytes + bytes).min(BYTES_WITHIN_HORIZON),
+            false => self.owed_bytes + bytes.min(BYTES_WITHIN_HORIZON),
+        };
         let pace = keeping_up.max(within_horizon(owed, settings)).max(settings.least_pace);
         pace.saturating_mul(2u64.saturating_pow(self.depth.saturating_sub(DEPTH_OF_HASTE) as u32))
     }
@@ -72,6 +77,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn expired_rows_are_merged_flat_out_only_while_no_client_waits() {
+        let pace = |are_clients_waiting| {
+            let (growth, owed_bytes) = (4_000_000, 40_000_000_000);
+            let pressure =
+                Pressure { growth, depth: 8, merges: 2, owed_bytes, are_clients_waiting };
+            pressure.pace((0, false), &Settings::default()) / 1_000_000
+        };
+        assert_eq!([false, true].map(pace), [2000, 53]);
+    }
+
+    #[test]
     fn the_pace_follows_a_trees_growth_and_depth_and_not_its_size() {
         let (settings, mut arrivals, mut size) =
             (Settings::default(), Arrivals::default(), 1 << 40);
@@ -81,7 +97,8 @@ mod tests {
                 arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
             }
             let growth = arrivals.per_second(TreeId::ROOT, &settings);
-            Pressure { growth, depth, merges: 2, owed_bytes: 0 }.pace((0, false), &settings)
+            Pressure { growth, depth, merges: 2, owed_bytes: 0, are_clients_waiting: false }
+                .pace((0, false), &settings)
                 / 1_000_000
         };
         let cases = [(0, 5), (1_000_000, 5), (1_000_000, 10), (0, 5)];

@@ -851,3 +851,29 @@ fn rows_that_another_member_has_yet_to_trim_are_not_flushed_again() {
     })
     .assert_reached(&["flush: it waited for another member's trim"]);
 }
+
+#[test]
+fn a_flush_takes_no_leaves_back_from_their_new_home() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (second, delta_bytes) = (Duration::from_secs(1), 40 << 10);
+        let settings = Settings { delta_bytes, trim_delay: 5 * second, ..Settings::off() };
+        let (_cluster, nodes, tree) = start(&world, settings).await;
+        world.sleep(2 * second).await;
+        let hub = || &nodes[usize::from(nodes[0].database.hub_to_be().node.0) - 1].database;
+        let old = hub();
+        fill(old, tree, 200, |_| vec![7; 200]).await;
+        world.until(10 * second, || world.probe_count("flush: published") > 0).await;
+        old.membership().drain().await.unwrap();
+        world.sleep(second).await;
+        let mut writer = hub().begin();
+        let keys = Vec::from_iter((0..200_u16).step_by(8).map(u16::to_be_bytes));
+        committed!(writer, { keys.iter().try_for_each(|key| writer.put(tree, key, &[8; 200]))? })
+            .unwrap();
+        let transfers = || old.forest().pages().statistics().transfers_in;
+        let before = transfers();
+        world.sleep(10 * second).await;
+        assert!(transfers() - before < 5, "it took {} pages", transfers() - before);
+    })
+    .assert_reached(&["flush: its keys went to another home"]);
+}
