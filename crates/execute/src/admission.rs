@@ -5,10 +5,11 @@ use std::sync::Arc;
 use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
 use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
+use conclave_runtime::Task;
 use conclave_types::Level;
 use conclave_value::SqlError;
 
-use crate::Engine;
+use crate::{Canceller, Engine};
 
 /// Where a session is, and how it begins.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +36,21 @@ impl Engine {
         let is_apart =
             is_for_maintenance && self.database().membership().view().level >= Level::V0_5;
         Ok(Admission { database: database.into(), is_for_maintenance, is_apart, defaults })
+    }
+
+    /// For a session of the maintenance database that is not apart. Later ones will be, and would not heed its locks.
+    pub fn end_once_others_are_apart(&self, session: &Canceller) -> Task<Option<bool>> {
+        let (membership, session) = (self.database().membership().clone(), session.clone());
+        let reason = || {
+            error!(ADMIN_SHUTDOWN, "terminating connection because the cluster's upgrade is final")
+        };
+        self.runtime().spawn_owned(async move {
+            let mut view = membership.view();
+            while view.level < Level::V0_5 {
+                view = membership.view_after(view.epoch).await.ok()?;
+            }
+            Some(session.terminate_with(reason))
+        })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

@@ -47,6 +47,9 @@ pub struct Notifications {
     pub sent: Vec<(String, String)>,
 }
 
+/// Rows, each with its position, and the position after them.
+pub type Stretch = (Vec<(u64, Notifications)>, u64);
+
 fn key_at(position: u64) -> Vec<u8> {
     [&[PREFIX][..], &position.to_be_bytes()].concat()
 }
@@ -84,14 +87,14 @@ pub async fn end_of_queue(engine: &Engine) -> Flow<u64> {
     Ok(end)
 }
 
-/// The first rows from `start` up to `end`, each with its position, and the position after them. It reads so many `batches`
+/// The first rows from `start` up to `end`. It reads so many `batches`
 /// side by side. Rows that have been trimmed are passed over, unless they may have had something for the `channels`.
 pub async fn read(
     engine: &Engine,
     channels: &BTreeMap<String, u64>,
     (start, end): (u64, u64),
     batches: u64,
-) -> Flow<(Vec<(u64, Notifications)>, u64)> {
+) -> Flow<Stretch> {
     let lows = (0..batches).map(|it| start + it * BATCH_BYTES).take_while(|&low| low < end);
     let reads = lows.map(|low| read_batch(engine, low, end.min(low + BATCH_BYTES)));
     let (mut all, mut next) = (Vec::new(), start);

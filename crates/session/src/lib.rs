@@ -96,9 +96,10 @@ pub struct Session {
     /// How far it has got in the queue of notifications.
     heard: u64,
     has_more_to_hear: bool,
-    /// Where that ended when it last looked.
-    queue_end: u64,
+    /// A failure has kept it from what was there before its transaction.
+    has_unheard_backlog: bool,
     scout: Option<scout::Scout>,
+    _level_watch: Option<conclave_runtime::Task<Option<bool>>>,
     /// That of the last engine, for the time without one.
     clock: Option<Runtime>,
 
@@ -182,8 +183,9 @@ impl Session {
             was_blocked: false,
             heard: 0,
             has_more_to_hear: false,
-            queue_end: 0,
+            has_unheard_backlog: false,
             scout: None,
+            _level_watch: None,
             clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
@@ -224,6 +226,8 @@ impl Session {
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
             self.clock = Some(engine.runtime().clone());
             engine.watch(&self.identity.deadline);
+            self._level_watch = (self.configuration.is_for_maintenance && !self.identity.is_apart)
+                .then(|| engine.end_once_others_are_apart(&self.identity.canceller));
         }
         self.identity.pid()
     }
@@ -461,11 +465,12 @@ impl Session {
             let closes = closes
                 || segment.last().is_some_and(Step::commits_at_once)
                 || (is_idle && segment.iter().all(Step::only_prepares));
-            if let Some(engine) = engine.filter(|_| is_idle && self.listening_period().is_some())
-                && (!closes
-                    || segment.iter().any(|it| it.stops_listening() || it.begins_transaction()))
-            {
-                Box::pin(self.hear_backlog(engine, client)).await?;
+            if let Some(engine) = engine.filter(|_| self.listening_period().is_some()) {
+                let will_stop = segment.iter().any(Step::stops_listening);
+                let may_stop = will_stop || !closes || segment.iter().any(Step::begins_transaction);
+                if (is_idle && may_stop) || (will_stop && self.has_unheard_backlog) {
+                    Box::pin(self.hear_backlog(engine, client, will_stop)).await?;
+                }
             }
             let segment = rest.by_ref().take(length);
             let mut progress = match (engine, &self.state) {

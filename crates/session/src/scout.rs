@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_execute::Engine;
-use conclave_execute::notify::{self, Notifications};
+use conclave_execute::notify::{self, Notifications, Stretch};
 use conclave_plan::memory::Charge;
 use conclave_plan::stop::Flow;
 use conclave_runtime::Task;
@@ -21,7 +21,8 @@ const NEAR_BYTES: u64 = 256 << 10;
 const BATCHES_AT_ONCE: u64 = 16;
 /// With more than this for its listener it gives up, until that has heard some.
 const KEPT_BYTES_MAX: usize = 1 << 20;
-const ROWS_HANDED_OVER: usize = 16;
+/// Even the shortest notifications of so many are no more than that.
+const BATCHES_FOR_A_STUCK_LISTENER: u64 = 2;
 
 /// With the positions from which they are listened to.
 type Channels = Arc<BTreeMap<String, u64>>;
@@ -32,6 +33,17 @@ pub(crate) struct Scout {
     _task: Task<()>,
 }
 
+/// How it has fared since the scout's last look.
+#[derive(Default)]
+pub(crate) enum Listener {
+    #[default]
+    Away,
+    /// It has been at the end of the queue.
+    Abreast,
+    /// Reading takes longer than its client may wait.
+    Stuck,
+}
+
 /// All that the queue has for the `channels` from one position until another.
 #[derive(Default)]
 struct Finds {
@@ -40,8 +52,7 @@ struct Finds {
     until: u64,
     rows: VecDeque<(u64, Notifications)>,
     memory: Charge,
-    /// The listener has been at the end of the queue since the last look.
-    was_abreast: bool,
+    listener: Listener,
     has_given_up: bool,
 }
 
@@ -69,14 +80,13 @@ impl Scout {
     }
 
     /// Like [`notify::read`], if it has been further than the listener.
-    pub fn first_finds(&self) -> Option<(Vec<(u64, Notifications)>, u64)> {
+    pub fn finds(&self) -> Option<Stretch> {
         let Finds { from, until, rows, .. } = &*self.finds.lock();
-        let next = rows.get(ROWS_HANDED_OVER).map_or(*until, |it| it.0);
-        (from < until).then(|| (rows.iter().take(ROWS_HANDED_OVER).cloned().collect(), next))
+        (from < until).then(|| (rows.iter().cloned().collect(), *until))
     }
 
-    pub fn rest(&self) {
-        self.finds.lock().was_abreast = true;
+    pub fn tell(&self, listener: Listener) {
+        self.finds.lock().listener = listener;
     }
 }
 
@@ -103,7 +113,7 @@ impl Finds {
     }
 
     /// Returns false, and leaves them, if it has no room.
-    fn add(&mut self, engine: &Engine, (mut rows, next): (Vec<(u64, Notifications)>, u64)) -> bool {
+    fn add(&mut self, engine: &Engine, (mut rows, next): Stretch) -> bool {
         rows.retain_mut(|(position, row)| {
             row.sent.retain(|(channel, _)| self.channels.contains_key(channel));
             row.sent.shrink_to_fit();
@@ -127,26 +137,29 @@ impl Finds {
 async fn keep_looking(engine: Engine, finds: Arc<Mutex<Finds>>) {
     loop {
         engine.runtime().sleep(INTERVAL).await;
-        let was_abreast = std::mem::take(&mut finds.lock().was_abreast);
-        if !was_abreast && !finds.lock().has_given_up {
-            // The listener meets any error that lasts.
-            _ = Box::pin(catch_up(&engine, &finds)).await;
-        }
+        let listener = std::mem::take(&mut finds.lock().listener);
+        let manner = match listener {
+            Listener::Stuck => (1, BATCHES_FOR_A_STUCK_LISTENER),
+            Listener::Away if !finds.lock().has_given_up => (NEAR_BYTES, BATCHES_AT_ONCE),
+            _ => continue,
+        };
+        // The listener meets any error that lasts.
+        _ = Box::pin(catch_up(&engine, &finds, manner)).await;
     }
 }
 
-async fn catch_up(engine: &Engine, finds: &Mutex<Finds>) -> Flow<()> {
+async fn catch_up(engine: &Engine, finds: &Mutex<Finds>, (near, batches): (u64, u64)) -> Flow<()> {
     let mut end = 0;
     loop {
         let place = |finds: &Finds| (finds.channels.clone(), finds.until);
         let (channels, start) = place(&finds.lock());
-        if end < start + NEAR_BYTES {
+        if end < start + near {
             end = notify::end_of_queue(engine).await?;
         }
-        if end < start + NEAR_BYTES {
+        if end < start + near {
             return Ok(());
         }
-        let read = notify::read(engine, &channels, (start, end), BATCHES_AT_ONCE).await?;
+        let read = notify::read(engine, &channels, (start, end), batches).await?;
         engine.runtime().probe("sql: a scout read notifications ahead of its listener");
         let mut finds = finds.lock();
         if finds.channels != channels || finds.until < start || !finds.add(engine, read) {

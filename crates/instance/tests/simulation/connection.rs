@@ -88,8 +88,8 @@ impl Connection {
             in_transaction: false,
         };
         let options = format!(
-            "user\0{}\0database\0conclave\0statement_timeout\0{statement_timeout_millis}\0\0",
-            deployment.config.user
+            "user\0{}\0database\0{}\0statement_timeout\0{statement_timeout_millis}\0\0",
+            deployment.config.user, deployment.config.database
         );
         connection.output.put_u32(8 + options.len() as u32);
         connection.output.put_u32(VERSION_3_0);

@@ -12,6 +12,7 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, Level, NodeId, codec};
 
+use crate::connection::Connection;
 use crate::drains::{Clients, ask, code, connect, start_on};
 use crate::run::{PATIENCE, SECOND};
 
@@ -316,5 +317,24 @@ fn no_chain_has_an_argument_that_the_old_release_could_not_decode() {
             assert_eq!(count() > before, level == OLD);
             assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
         }
+    });
+}
+
+#[test]
+fn no_session_of_the_maintenance_database_keeps_a_lock_that_later_ones_do_not_see() {
+    simulate(0..2, |world| async move {
+        let cluster = start_on(&world, (2, 6), |it| it.cluster.first_level = Level::V0_4).await;
+        let (runtime, mut deployment) = (world.runtime(), cluster.deployment.clone());
+        deployment.config.database = "postgres".into();
+        let open = async |instance| Connection::open(&runtime, &deployment, instance, 0).await;
+        let (mut ledger, mut old) = (connect(&cluster, 1).await.unwrap(), open(1).await.unwrap());
+        assert_eq!(ask(&mut old, "SELECT pg_advisory_lock(1)").await.error, None);
+        assert_eq!(finalize(&cluster).await, Ok(NEW));
+        world.sleep(SECOND).await;
+        let mut new = open(2).await.unwrap();
+        assert_eq!(ask(&mut new, "SELECT pg_advisory_lock(1)").await.error, None);
+        let holders =
+            ask(&mut ledger, "SELECT pid FROM pg_locks WHERE locktype = 'advisory'").await;
+        assert_eq!(holders.results[0].len(), 1);
     });
 }

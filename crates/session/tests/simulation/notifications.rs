@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use conclave_session::Engine;
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{LinkQuality, World, simulate};
 use conclave_transaction::Settings;
 use conclave_transaction::testing::Cluster;
 
@@ -237,5 +237,33 @@ fn a_block_that_stops_listening_drops_nothing_from_before_it() {
             listener.run(text).await;
         }
         assert_eq!(listener.inbox.heard.len(), 99);
+    });
+}
+
+#[test]
+fn slow_disks_keep_nothing_from_a_listener_that_is_idle_or_leaves() {
+    simulate(0..2, async |world| {
+        let (cluster, mut sender, mut idle) = pair(&world).await;
+        let [mut leaving, mut in_block] = [connect(&cluster, 2).await, connect(&cluster, 2).await];
+        for listener in [&mut idle, &mut leaving, &mut in_block] {
+            listener.run("LISTEN jobs").await;
+        }
+        let delay = Duration::from_millis(150)..Duration::from_millis(151);
+        for node in cluster.nodes() {
+            for disk in cluster.disks() {
+                world.set_link_quality(
+                    &disk,
+                    &node,
+                    LinkQuality { delay: delay.clone(), loss: 0.0 },
+                );
+            }
+        }
+        sender.run("NOTIFY jobs, 'a'").await;
+        leaving.run("UNLISTEN jobs").await;
+        for statement in ["BEGIN", "UNLISTEN jobs", "COMMIT"] {
+            in_block.run(statement).await;
+        }
+        hear_all(&world, &mut idle, 1).await;
+        assert_eq!([idle, leaving, in_block].map(|it| it.inbox.heard), [["a"]; 3]);
     });
 }
