@@ -20,6 +20,7 @@ mod random;
 mod reports;
 mod routines;
 mod security;
+mod strangers;
 mod written;
 
 use conclave_testbed::{Options, Testbed};

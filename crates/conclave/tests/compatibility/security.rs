@@ -449,6 +449,45 @@ fn a_role_cannot_take_the_threads_with_calls_that_never_pause() {
     assert!(withstand("long calls", |peer, _, _| peer.attempt(&[query(sql)])) < 512);
 }
 
+/// Both roles keep the hub's queue full. A dear call costs it over ten times as much as a cheap one.
+#[test]
+fn a_roles_dear_calls_get_no_more_than_its_share_of_the_hubs_time() {
+    const CONNECTIONS: usize = 64;
+    let options = Options { instances: 1, threads: Some(1), ..small() };
+    let cluster = Testbed::start(PROGRAM, options);
+    succeed(
+        &mut Peer::log_in(&cluster, 1),
+        "create user bank password 'secret'; create table t (k int primary key, v text);
+         insert into t select generate_series(0, 999); grant all on t to bank",
+    );
+    let answered = [0; 2].map(AtomicUsize::new);
+    let call = |thread: usize, is_over: &AtomicBool| {
+        let (mut peer, bytes, calls) = match thread % 2 {
+            0 => (Peer::log_in(&cluster, 1), "1", 32),
+            _ => (log_in_as_bank(&cluster, 1), "400000", 1),
+        };
+        let update = format!("update t set v = md5(repeat('x', $1)) where k = {thread}");
+        peer.exchange(&[parse("s", &update, &[]), sync()]);
+        let call = [bind("", "s", &[Some(bytes.as_bytes())], false), execute("", 0), sync()];
+        while !is_over.load(Relaxed) {
+            peer.send(&call.concat().repeat(calls));
+            let settled = (0..calls).filter(|_| !peer.until(b'Z', &[]).is_error()).count();
+            answered[thread % 2].fetch_add(settled, Relaxed);
+        }
+    };
+    during(CONNECTIONS, call, || {
+        let counts_at = |dear| {
+            let counts = || answered.each_ref().map(|it| it.load(Relaxed));
+            cluster.await_until("calls are answered", || Some(counts()).filter(|it| it[1] >= dear))
+        };
+        let before = counts_at(300);
+        let after = counts_at(before[1] + 1000);
+        let [cheap, dear] = [0, 1].map(|role| after[role] - before[role]);
+        eprintln!("{cheap} cheap calls beside {dear} dear ones");
+        assert!(cheap > 3 * dear);
+    });
+}
+
 fn open_large_portal(peer: &mut Peer, round: usize) {
     let portal = bind(&format!("p{round}"), "", &[Some(&[b'x'; 100_000])], false);
     peer.attempt(&[query("begin")]);
