@@ -220,7 +220,7 @@ impl Compactor {
             own = tokio::select! {
                 biased;
                 outcome = self.flush_in_turn((tree, ranges), take, pace.clone()) => break outcome,
-                left = self.loss_of_ranges(tree, &own) => left,
+                left = self.loss_of_ranges(tree, &own), if take != Take::Tombstones => left,
             };
             self.runtime().probe("flush: its keys went to another home");
             if own.is_empty() {
@@ -245,12 +245,13 @@ impl Compactor {
     }
 
     /// Waits until some of these keys are at home elsewhere, and returns those that are at home here. A flush that went
-    /// on would take the new home's leaves back one by one, which passes for a fight. That home flushes them again.
+    /// on would take the new home's leaves back one by one, which passes for a fight. That home flushes them again,
+    /// which tight disks cannot afford.
     async fn loss_of_ranges(&self, tree: TreeId, ranges: &[KeyRange]) -> Vec<KeyRange> {
         loop {
             self.runtime().sleep(self.settings.tick * TICKS_PER_LOOK_AT_THE_MAP).await;
             let own = self.router.own_ranges(tree);
-            if !ranges.iter().all(|keys| is_within(keys, &own)) {
+            if !ranges.iter().all(|keys| is_within(keys, &own)) && !self.room.get().is_tight {
                 return own;
             }
         }

@@ -54,3 +54,27 @@ impl Pace {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With one step for each turn it would take 1.5 s.
+    #[test]
+    fn paced_work_keeps_its_pace_on_a_saturated_instance() {
+        conclave_simulator::simulate(0..1, async |world| {
+            let runtime = world.process("hub").boot();
+            world.process("hub").overload(Duration::from_millis(2));
+            let (began, own) = (world.elapsed(), runtime.clone());
+            let work = async move {
+                let mut pace = Pace::new(48 << 20);
+                for _ in 0..1024 {
+                    pace.spend(&own, 16 << 10).await;
+                }
+            };
+            runtime.spawn_owned(work).await.unwrap();
+            let took = world.elapsed() - began;
+            assert!((300..600).contains(&took.as_millis()), "{took:?}");
+        });
+    }
+}

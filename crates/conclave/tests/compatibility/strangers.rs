@@ -16,9 +16,9 @@ const MINUTE: Duration = Duration::from_secs(60);
 /// No answer with a certificate is shorter.
 const CERTIFICATE_BYTES: usize = 300;
 
-/// That of TLS 1.3, with X25519 and ECDSA. The server goes as far as its signature for it.
+/// That of TLS 1.3, with X25519 and P-384. The server goes as far as its signature for it.
 fn client_hello() -> Vec<u8> {
-    let extensions = b"\0\x2b\0\x03\x02\x03\x04\0\x0a\0\x04\0\x02\0\x1d\0\x0d\0\x04\0\x02\x04\x03\0\x33\0\x26\0\x24\0\x1d\0\x20";
+    let extensions = b"\0\x2b\0\x03\x02\x03\x04\0\x0a\0\x04\0\x02\0\x1d\0\x0d\0\x04\0\x02\x05\x03\0\x33\0\x26\0\x24\0\x1d\0\x20";
     let head = b"\x16\x03\x01\0\x70\x01\0\0\x6c\x03\x03";
     [&head[..], &[7; 32], b"\0\0\x02\x13\x01\x01\0\0\x41", extensions, &[9; 32]].concat()
 }

@@ -328,11 +328,11 @@ fn no_session_of_the_maintenance_database_keeps_a_lock_that_later_ones_do_not_se
         deployment.config.database = "postgres".into();
         let open = async |instance| Connection::open(&runtime, &deployment, instance, 0).await;
         let (mut ledger, mut old) = (connect(&cluster, 1).await.unwrap(), open(1).await.unwrap());
-        assert_eq!(ask(&mut old, "SELECT pg_advisory_lock(1)").await.error, None);
+        assert_eq!(ask(&mut old, "SELECT pg_try_advisory_lock(1)::int").await.error, None);
         assert_eq!(finalize(&cluster).await, Ok(NEW));
         world.sleep(SECOND).await;
         let mut new = open(2).await.unwrap();
-        assert_eq!(ask(&mut new, "SELECT pg_advisory_lock(1)").await.error, None);
+        assert_eq!(ask(&mut new, "SELECT pg_try_advisory_lock(1)::int").await.error, None);
         let holders =
             ask(&mut ledger, "SELECT pid FROM pg_locks WHERE locktype = 'advisory'").await;
         assert_eq!(holders.results[0].len(), 1);
