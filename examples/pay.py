@@ -6,8 +6,12 @@
 Needs psycopg 3 and the schema in workload/schema.sql.
 """
 
+import contextlib
+import os
 import random
+import socket
 import sys
+import threading
 import time
 
 import psycopg
@@ -16,6 +20,18 @@ import psycopg
 TRY_AGAIN = ("08", "25006", "40", "53", "55P03", "57")
 # The ledger's own rules. It applies them only to a payment that it has not booked. No other error shows that.
 BROKEN_RULES = ("22", "23514", "P0001")
+
+
+@contextlib.contextmanager
+def time_limit(connection, seconds):
+    """A paused instance, or a machine without power, neither answers nor hangs up. psycopg would wait for ever."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as link:
+        timer = threading.Timer(seconds, link.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def is_booked(connection, payment):
@@ -44,7 +60,8 @@ def pay(instances, payment, patience_seconds=60):
         try:
             with psycopg.connect(f"postgresql://{hosts}", autocommit=True, connect_timeout=2) as connection:
                 is_sent = True
-                return attempt(connection, payment)
+                with time_limit(connection, seconds=15):
+                    return attempt(connection, payment)
         except psycopg.Error as error:
             state = error.sqlstate or "08006"  # The connection has failed.
             # An attempt with an unknown outcome may take effect even after a later one has been refused.

@@ -69,10 +69,19 @@ pub(crate) struct Connection {
 impl Connection {
     async fn converse(mut self) -> End {
         let end = self.answer_batches().await.err().unwrap_or(End::Closed);
+        let is_sent_away = self.welcome != Welcome::All || self.socket.is_in_doubt;
+        let is_terminated = self.session.canceller().termination().is_some();
         // The transaction ends first: the client may be slow to take the news.
         drop((self.session, self.engine, self.socket.payer.take()));
+        if let End::Fatal(error) = &end
+            && error.state == SqlState::ADMIN_SHUTDOWN
+            && !is_terminated
+            && self.socket.replication.is_none()
+        {
+            Box::pin(self.socket.turn_away(error)).await;
+        }
         Box::pin(self.socket.close(&end)).await;
-        if self.welcome != Welcome::All || self.socket.is_in_doubt {
+        if is_sent_away {
             Box::pin(self.socket.linger()).await;
         }
         end

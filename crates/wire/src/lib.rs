@@ -17,7 +17,8 @@
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains, or sheds its clients, closes a connection only between requests, with 57P01, and runs nothing
-//!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect.
+//!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect. Those that arrive
+//!    in its last moments each get that as their answer.
 //! 6. The long requests of all roles that ask for too much together get half of the threads.
 //!    So does a flood of logins, but no login waits behind such a request. (`throttle`)
 //! 7. Logins and refusals make the log grow only by short lines, and at a bounded rate. (`audit`)

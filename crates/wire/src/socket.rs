@@ -433,6 +433,35 @@ impl Socket {
         Ok(())
     }
 
+    /// For a while, gives each request the error as its whole answer. Some drivers report an error, and even the results
+    /// before it, only once its request has ended, and would otherwise tell of nothing but a closed connection.
+    pub async fn turn_away(&mut self, error: &SqlError) {
+        self.check_turns();
+        self.turns = None;
+        let (runtime, shared) = (self.runtime.clone(), self.shared.clone());
+        let refusing = async {
+            let mut is_told = false;
+            while let Ok(Message { tag, .. }) =
+                self.message(shared.settings.message_bytes_max).await
+            {
+                self.release(false);
+                if tag == b'X' {
+                    return;
+                } else if !std::mem::replace(&mut is_told, !matches!(tag, b'Q' | b'S')) {
+                    encode::fatal(error, &mut self.output);
+                }
+                if !is_told {
+                    // A driver that took the session for idle would let a commit succeed without asking.
+                    encode::ready(TransactionStatus::Failed, &mut self.output);
+                }
+                if self.write_out().await.is_err() {
+                    return;
+                }
+            }
+        };
+        _ = runtime.timeout(shared.settings.farewell, refusing).await;
+    }
+
     /// Says why the connection ends, if there is a reason to give.
     pub async fn close(&mut self, end: &End) {
         if let End::Fatal(error) = end {

@@ -107,6 +107,21 @@ fn the_workload_runs_unchanged_over_tls() {
 }
 
 #[test]
+fn a_drain_gives_every_busy_driver_its_code() {
+    let cluster = start_cluster(false);
+    psql(&cluster, 1, "create table paid (client int)");
+    let script = format!("{DRIVER_CHECKS}/drain.py");
+    let acknowledged = std::thread::scope(|scope| {
+        let clients = scope.spawn(|| run(&cluster, 2, PYTHON_WITH_FRAMEWORKS, &[&script]));
+        let have_all_begun = || psql(&cluster, 1, "select count(distinct client) from paid") == "8";
+        while !clients.is_finished() && !have_all_begun() {}
+        assert!(cluster.terminate(Process::Instance(2)).success());
+        clients.join().unwrap()
+    });
+    assert_eq!(psql(&cluster, 1, "select count(*) from paid"), acknowledged);
+}
+
+#[test]
 fn psql_describes_and_copies() {
     let cluster = start_cluster(false);
     open_accounts(&cluster);
@@ -206,6 +221,25 @@ fn the_examples_fail_over_and_pay_once() {
         assert!(pay("8", "2000000000000").contains("accounts_balance_check"));
     }
     assert_eq!(psql(&cluster, 2, "select count(*), sum(amount) from transfers"), "2|200");
+}
+
+#[test]
+fn the_example_in_python_turns_from_an_instance_that_falls_silent() {
+    let cluster = start_cluster(false);
+    let slow = "create table paid (reference bigint primary key);
+        create procedure settle(int, bigint, bigint, bigint, bigint) language sql as
+            'select pg_sleep(5); insert into paid values ($2)'";
+    psql(&cluster, 1, slow);
+    let instances = format!("{},{}", cluster.sql_address(1), cluster.sql_address(2));
+    let command = ["50", PYTHON, "examples/pay.py", &instances, "1", "7", "1", "2", "100"];
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| run(&cluster, 1, "timeout", &command));
+        let called = "select instance from pg_stat_activity where query like 'CALL%'";
+        let looks = (0..).take_while(|_| !payer.is_finished());
+        let instance = looks.filter_map(|_| psql(&cluster, 1, called).parse().ok()).next();
+        cluster.pause(Process::Instance(instance.expect("the call did not come")));
+        assert_eq!(payer.join().unwrap(), "settled");
+    });
 }
 
 #[test]

@@ -340,6 +340,30 @@ fn open_transactions_may_finish_but_not_for_ever() {
     });
 }
 
+/// Nothing can cancel a commit that waits for its log.
+#[test]
+fn a_commit_that_waits_for_the_disks_at_the_end_of_the_grace_is_answered() {
+    simulate(0..2, |world| async move {
+        let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
+        world.heal();
+        let mut payer = connect(&cluster, 2).await.unwrap();
+        assert_eq!(ask(&mut payer, &format!("BEGIN; {}", increment(1))).await.error, None);
+        let stall = async {
+            world.sleep(9700 * MILLISECOND).await;
+            cluster.disks().iter().for_each(|disk| disk.pause());
+            world.sleep(3 * SECOND).await;
+            cluster.disks().iter().for_each(|disk| disk.resume());
+        };
+        let commit = async {
+            world.sleep(9800 * MILLISECOND).await;
+            let sent = world.elapsed();
+            assert_eq!(ask(&mut payer, "COMMIT").await.error, None);
+            assert!(world.elapsed() - sent > 2500 * MILLISECOND);
+        };
+        tokio::join!(biased; commit, stall, cluster.stop(2, Stop::Drain));
+    });
+}
+
 /// A long wait for a lock can be cancelled, so the outcome is known.
 #[test]
 fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
