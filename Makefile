@@ -56,7 +56,7 @@ test: lint test-runner test-tools
 # Every fault and trade, in about an hour, and then the planted bugs. `make test` runs a short form. It fails on any wait
 # beyond its bound, so it needs an idle machine, or FLAGS=--lenient.
 # Pass flags as in: make audit FLAGS="--history 1500000 --at-once 3"
-audit: auditor
+audit: auditor test-tools
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
 	target/sweep/conclave-audit faults $(FLAGS)
 	cargo test --locked --package conclave --test audit -- --ignored

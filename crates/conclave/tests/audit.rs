@@ -67,6 +67,16 @@ fn lost_disks_that_return_to_an_opened_site_are_caught() {
     assert_caught(Bug::OpenedSiteKeepsLineage, &[Fault::OpenLastSite], Claim::Opened);
 }
 
+#[test]
+fn what_real_drivers_tell_their_applications_is_true() {
+    let mut round =
+        Round::new(&[Fault::PauseHub, Fault::IsolateOne, Fault::KillHub, Fault::DrainHub]);
+    round.load.trades = &[Trade::Drivers];
+    let verdict = run(&round);
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
 fn round_of_listeners_and_routines(faults: &[Fault]) -> Round {
     let mut round = Round::new(faults);
     round.load.trades = &[Trade::Bulletins, Trade::Instalments];

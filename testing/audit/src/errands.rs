@@ -63,6 +63,8 @@ pub enum Trade {
     Bulletins,
     /// Routines commit and roll back their parts
     Instalments,
+    /// psycopg and JDBC use savepoints, row limits and prepared statements
+    Drivers,
 }
 
 impl Trade {
@@ -81,7 +83,7 @@ impl Trade {
             Self::Uploads => Claim::LargeWork,
             Self::Guards => Claim::Triggers,
             Self::Claims | Self::Registers => Claim::Exclusive,
-            Self::Scripts | Self::Savepoints => Claim::Once,
+            Self::Scripts | Self::Savepoints | Self::Drivers => Claim::Once,
             Self::Cursors => Claim::Serializable,
             Self::Overseers => Claim::Shown,
             Self::Intruders | Self::Successors => Claim::Rights,

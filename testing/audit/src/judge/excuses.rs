@@ -14,6 +14,10 @@ use crate::{Claim, Findings};
 
 /// No session is ended for a lock that it has had for less.
 const BLOCKING_GRACE: Duration = Duration::from_millis(250);
+/// Nor one whose client does not fall silent, for less than this.
+const BUSY_GRACE: Duration = Duration::from_secs(3);
+/// Half of `lock_blocking_budget`, since the record lacks the tabs' calls.
+const BLOCKED_MIN: Duration = Duration::from_secs(15);
 
 pub fn check(record: &Record, findings: &mut Findings) {
     let mut last_answers: BTreeMap<u32, Moment> = BTreeMap::new();
@@ -45,7 +49,7 @@ fn is_earned(record: &Record, exchange: &Exchange, idle_since: Moment) -> bool {
             match code.as_str() {
                 "40001" | "40P01" => may_conflict(exchange) || is_large(exchange) && has_failed(),
                 SNAPSHOT_TOO_OLD => false,
-                BLOCKER_ENDED => exchange.answered - exchange.sent >= BLOCKING_GRACE,
+                BLOCKER_ENDED => has_blocked(record, exchange),
                 DISKS_FULL => {
                     episodes_since(exchange.sent).any(|it| it.excused == Some(DISKS_FULL))
                 }
@@ -54,6 +58,19 @@ fn is_earned(record: &Record, exchange: &Exchange, idle_since: Moment) -> bool {
         }
         _ => true,
     }
+}
+
+/// Whether it has lasted long enough to lose its session, and others have waited long enough meanwhile.
+fn has_blocked(record: &Record, holder: &Exchange) -> bool {
+    let may_be_silent = holder.form == Form::Dawdling;
+    let wait = |it: &Exchange| {
+        let overlap = it.answered.min(holder.answered).saturating_sub(it.sent.max(holder.sent));
+        overlap.min(it.longest_wait)
+    };
+    let others = record.exchanges.iter().filter(|it| it.client != holder.client);
+    let waits = others.filter(|it| it.longest_wait >= BLOCKING_GRACE / 2).map(wait);
+    holder.answered - holder.sent >= if may_be_silent { BLOCKING_GRACE } else { BUSY_GRACE }
+        && waits.sum::<Duration>() >= BLOCKED_MIN
 }
 
 /// A transaction that arrives whole is run again unseen, and a report has nothing to lose.
@@ -117,9 +134,17 @@ mod tests {
     }
 
     #[test]
-    fn no_brief_holder_loses_its_session() {
-        let ended = |answered| broken(exchange(1, answered, refused(BLOCKER_ENDED), Work::Lock));
-        assert_eq!((ended(1), ended(2)), (vec![Claim::Earned], vec![]));
+    fn no_session_is_ended_unless_it_has_long_kept_others_waiting() {
+        let is_earned = |form, answered, waiters| {
+            let holder =
+                Exchange { form, ..exchange(1, answered, refused(BLOCKER_ENDED), Work::Lock) };
+            let waiter = exchange(1, answered, Outcome::Committed, Work::OwnRow);
+            let exchanges = vec![Exchange { client: holder.client + 1, ..waiter }; waiters];
+            is_earned(&Record { exchanges, ..Record::default() }, &holder, holder.sent)
+        };
+        assert!(is_earned(Form::Dawdling, 2, 30) && is_earned(Form::Interactive, 4, 10));
+        assert!(!is_earned(Form::Dawdling, 1, 30) && !is_earned(Form::Interactive, 2, 30));
+        assert!(!is_earned(Form::Dawdling, 9, 1));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 mod bulletins;
 mod closings;
 mod cursors;
+mod drivers;
 mod followers;
 mod instalments;
 mod intruders;
@@ -72,6 +73,7 @@ fn charter(trade: Trade) -> Charter {
         Trade::Followers => followers::FOLLOWERS,
         Trade::Bulletins => bulletins::BULLETINS,
         Trade::Instalments => instalments::INSTALMENTS,
+        Trade::Drivers => drivers::DRIVERS,
         Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",
