@@ -48,6 +48,15 @@ pub struct Blockade {
     pub waiters: Vec<u32>,
 }
 
+impl Awaited {
+    /// Whether the session has left the `holder` at a hub, so that its release is on its way. One who may yield
+    /// waits such a cycle out by itself.
+    fn disowns(&self, holder: Owner) -> bool {
+        let origin = self.owner.session.origin;
+        !self.may_yield && self.owner.keeper == origin && holder.keeper != origin
+    }
+}
+
 impl Table {
     pub(super) fn wait_of(&self, owner: Owner) -> Option<&Awaited> {
         self.waits_of(owner.session).find(|wait| wait.owner == owner)
@@ -98,16 +107,17 @@ impl Table {
     /// A cycle can only form as a wait begins. It is broken by one who can let go unseen, or else by the newcomer.
     ///
     /// A session's own locks are left out: it may have unlocked them, in a run whose answers have yet to leave.
-    /// Cycles through those, through turns and through other masters are found by a survey.
+    /// Cycles through those, through what is left at a hub, through turns and through other masters are found by a survey.
     fn victim_of_cycle(&self, new: &Awaited) -> Option<Owner> {
         let yielder = |wait: &Awaited| wait.may_yield.then_some(wait.owner);
         let (mut next, mut seen) = (vec![(new, yielder(new))], HashSet::default());
         while let Some((wait, victim)) = next.pop() {
             for holder in self.blockers(wait).filter(|it| !it.is_of_session) {
-                if holder.session == new.owner.session {
+                if holder.session == new.owner.session && !new.disowns(holder) {
                     return victim.or(Some(new.owner));
                 }
-                let further = self.waits_of(holder.session).filter(|it| seen.insert(it.owner));
+                let further = (self.waits_of(holder.session))
+                    .filter(|it| !it.disowns(holder) && seen.insert(it.owner));
                 next.extend(further.map(|it| (it, victim.or(yielder(it)))));
             }
         }

@@ -352,3 +352,41 @@ fn a_hub_leaves_a_cycle_that_lasts_to_the_origin() {
     })
     .assert_reached(&["sql: a hub left a cycle to the origin"]);
 }
+
+/// The release of what the session has left at a hub takes so long.
+fn close_a_false_cycle_while_open(delay: Duration) {
+    simulate(0..2, move |world| async move {
+        let cluster = start(&world, 2).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 1).await);
+        let pid = a.run("SELECT pg_backend_pid()").await.parse().unwrap();
+        let origin = cluster.next_life(1).await.layers.database().me();
+        let left =
+            cluster.next_life(2).await.layers.locks().for_transaction(SessionId { pid, origin });
+        let lock = |key| format!("SELECT pg_advisory_xact_lock({key});");
+        let claim = Claim::real(Lock::advisory(&2_i64.to_be_bytes()), LockMode::Exclusive);
+        left.take(&[claim], Manner::default()).await.unwrap();
+        a.run(&format!("BEGIN; {}", lock(3))).await;
+        b.run(&format!("BEGIN; {}", lock(1))).await;
+        let close_cycle = async {
+            world.sleep(Duration::from_millis(100)).await;
+            a.run(&(lock(1) + "COMMIT")).await;
+        };
+        let release = async {
+            world.sleep(delay).await;
+            drop(left);
+        };
+        join(b.run(&(lock(2) + "COMMIT")), join(close_cycle, release)).await;
+    });
+}
+
+#[test]
+fn an_open_transaction_is_in_no_deadlock_with_what_its_session_has_left_behind() {
+    close_a_false_cycle_while_open(Duration::from_millis(600));
+}
+
+/// A cycle that lasts cannot be told from one through locks that a hub still keeps.
+#[test]
+#[should_panic(expected = "40P01")]
+fn known_issue_an_open_transaction_outlasts_a_release_that_takes_seconds() {
+    close_a_false_cycle_while_open(Duration::from_secs(15));
+}
