@@ -305,7 +305,7 @@ fn nothing_is_run_after_an_unknown_outcome() {
     simulate(0..2, |world| async move {
         let (cluster, mut connection) = warmed_up(&world).await;
         world.partition(&cluster.nodes(), &cluster.disks());
-        queue_increments(&mut connection, [9, 9]);
+        queue_increments(&mut connection, [9, 10]);
         connection.queue(&[Statement::new("DELETE FROM counts", &[])]);
         assert_eq!(code(&connection.reply().await.unwrap()), Some("08007"));
         // The second call may arrive too late for the first one's chain, and then never begins.
@@ -320,8 +320,9 @@ fn nothing_is_run_after_an_unknown_outcome() {
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         world.sleep(3 * SECOND).await;
         let mut connection = connect(&cluster, 1).await.unwrap();
-        let sum = ask(&mut connection, "SELECT sum(n) FROM counts").await.results[0][0][0];
-        assert!((8..=9 + i64::from(is_chained)).contains(&sum), "the sum is {sum}");
+        let both = "SELECT n FROM counts WHERE id IN (9, 10) ORDER BY id";
+        let counts = ask(&mut connection, both).await.results[0].concat();
+        assert!(matches!(counts[..], [8 | 9, second] if second <= is_chained.into()), "{counts:?}");
     })
     .assert_reached(&["test: both outcomes were unknown"]);
 }

@@ -288,26 +288,30 @@ fn no_copy_lacks_a_commit_that_was_seen_before_it_was_missed() {
         let pause = || *world.choose(&[0.0, 0.01, 0.2, 0.7]);
         let copy = async |number: u16| {
             let mut client = connect(&cluster, 1 + number % 2).await;
-            let wait = format!("SELECT pg_sleep({}), pg_advisory_xact_lock_shared(1)", pause());
-            let (create, rename) = (
-                format!("BEGIN; CREATE TABLE w{number} AS {ROWS}; SELECT pg_sleep({})", pause()),
-                format!("ALTER TABLE w{number} RENAME TO u{number}"),
-            );
-            let (steps, is_whole) = ([&*create, &rename, &wait, "COMMIT"], number == 0);
-            world.sleep(Duration::from_secs_f64(pause())).await;
-            let mut has_committed = !is_whole;
-            for step in steps.into_iter().filter(|_| !is_whole) {
-                // An open one that has lost its place cannot have the rows that it has copied.
-                if let Err(state) = client.query(step).await {
-                    assert_eq!(state, "40001");
-                    has_committed = false;
-                    client.run("ROLLBACK").await;
-                    break;
+            'tries: for _ in 0..30 {
+                let wait = format!("SELECT pg_sleep({}), pg_advisory_xact_lock_shared(1)", pause());
+                let (create, rename) = (
+                    format!(
+                        "BEGIN; CREATE TABLE w{number} AS {ROWS}; SELECT pg_sleep({})",
+                        pause()
+                    ),
+                    format!("ALTER TABLE w{number} RENAME TO u{number}"),
+                );
+                let (steps, is_whole) = ([&*create, &rename, &wait, "COMMIT"], number == 0);
+                world.sleep(Duration::from_secs_f64(pause())).await;
+                for step in
+                    if is_whole { vec![steps.join("; ")] } else { steps.map(String::from).into() }
+                {
+                    // An open one that has lost its place cannot have the rows that it has copied.
+                    if let Err(state) = client.query(&step).await {
+                        assert_eq!((&*state, is_whole), ("40001", false));
+                        client.run("ROLLBACK").await;
+                        continue 'tries;
+                    }
                 }
+                return;
             }
-            if !has_committed {
-                client.run(&steps.join("; ")).await;
-            }
+            panic!("no open copy commits");
         };
         let missed = [0; 3].map(std::cell::Cell::new);
         let watch = async |node| {

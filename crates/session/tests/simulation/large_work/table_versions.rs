@@ -73,7 +73,7 @@ fn an_open_transaction_outlives_every_change_of_other_objects() {
 }
 
 /// Each has what an open transaction does, what another then commits, how the first goes on, and what it is told.
-const RELATED: [[&str; 4]; 9] = [
+const RELATED: [[&str; 4]; 10] = [
     [
         "CALL pay(1)",
         "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 5'",
@@ -113,6 +113,12 @@ const RELATED: [[&str; 4]; 9] = [
     ],
     ["SELECT count(*) FROM pg_class", "CREATE TABLE cards ()", BALANCE, "40001"],
     ["SELECT n FROM other WHERE id = 300", PATCH, BALANCE, "40001"],
+    [
+        "CALL pay(1); INSERT INTO payments VALUES (0, 1, fee())",
+        "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 5'",
+        BALANCE,
+        "40001",
+    ],
 ];
 
 const BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
