@@ -1,5 +1,6 @@
 //! The parts of a transaction's [`crate::work::Work`], by how long each lasts.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub struct Strategy {
     pub subjects: Vec<Arc<Table>>,
     /// The statements that an answered `ROLLBACK TO` has undone, in order.
     undone: Vec<RangeInclusive<u32>>,
+    /// Those that have changed the schema in some attempt.
+    pub(crate) defining: BTreeSet<u32>,
     /// The latest time that any attempt has read from the clock.
     pub latest_time: i64,
     /// The answers that had left when the anchor was set.
@@ -116,6 +119,7 @@ impl Default for Strategy {
             is_replayable: true,
             subjects: Vec::new(),
             undone: Vec::new(),
+            defining: BTreeSet::new(),
             latest_time: i64::MIN,
             given_before_anchor: None,
         }
@@ -131,9 +135,11 @@ impl Strategy {
         }
     }
 
+    /// A change of schema never is: it relies on having its tables to itself, even while it is only replayed.
     pub(crate) fn is_undone(&self, statement: u32) -> bool {
         let at = self.undone.partition_point(|it| *it.end() < statement);
         self.undone.get(at).is_some_and(|it| it.contains(&statement))
+            && !self.defining.contains(&statement)
     }
 }
 

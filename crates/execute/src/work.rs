@@ -480,6 +480,7 @@ impl Work {
     }
 
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
+        self.strategy.defining.insert(self.attempt.statement);
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         let (key, old) = (edit.key(), self.attempt.catalog.clone());
         if let Some(Object::Table(table)) = old.object(&key)

@@ -136,7 +136,7 @@ impl Block {
         let is_query = step.is_query();
         match step {
             Step::Execute(run) => {
-                executor.work.attempt.statement += 1;
+                count_statement(run, &mut executor.work.attempt);
                 executor.runs_alone = !self.is_explicit && run.sent != Sent::InBlock;
                 match run.prepared.statement.planned() {
                     Some(ast::Statement::Vacuum(_)) if self.is_explicit => {
@@ -180,10 +180,7 @@ impl Block {
                     "text that is not ASCII between a change of client_encoding and the next Sync"
                 )
             }
-            Step::Fail(error) => {
-                executor.work.attempt.statement += 1;
-                Err(error.clone().into())
-            }
+            Step::Fail(_) | Step::FailToCommit(_) => self.repeat_failure(step, executor.work),
             _ if let Some(name) = step.described_cursor() => describe_cursor(step, name, executor),
             framing => {
                 if let Some(prepared) = framing.to_be_planned() {
@@ -195,6 +192,16 @@ impl Block {
                     .try_for_each(|response| executor.work.answers.put(&response))
             }
         }
+    }
+
+    /// Performs a step that is only its error.
+    pub fn repeat_failure(&mut self, step: &Step, work: &mut Work) -> Flow<()> {
+        let (Step::Fail(error) | Step::FailToCommit(error)) = step else { return Ok(()) };
+        if step.ends_transaction() {
+            self.verdict = Some(Ending::RolledBack);
+        }
+        work.attempt.statement += 1;
+        Err(error.clone().into())
     }
 
     async fn go_on(
@@ -333,10 +340,7 @@ impl Block {
             RollbackTo(name) => {
                 let position = self.savepoint(name)?;
                 self.savepoints.truncate(position + 1);
-                // A change of schema relies on having its tables to itself, even while it is only replayed.
-                if !executor.catalog().is_private {
-                    self.undone.push(executor.work.statements_since(&self.savepoints[position].1));
-                }
+                self.undone.push(executor.work.statements_since(&self.savepoints[position].1));
                 executor.work.roll_back_to(&self.savepoints[position].1);
                 executor.work.attempt.effects.rollbacks += 1;
                 self.is_failed = false;
@@ -396,6 +400,16 @@ impl Block {
             Severity::Warning,
             error!(NO_ACTIVE_SQL_TRANSACTION, "{what} can only be used in transaction blocks"),
         )
+    }
+}
+
+/// Must precede it. An empty one does not count, and so makes no block of what follows.
+#[inline]
+fn count_statement(run: &Execute, attempt: &mut Attempt) {
+    attempt.statement += u32::from(run.prepared.statement.tree.is_some());
+    if let Some(portal) = run.portal.filter(|_| run.is_overtaken) {
+        // It is spent even if it fails.
+        attempt.effects.finished_portals.add(portal, None, 0);
     }
 }
 
@@ -513,9 +527,8 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
             let outcome = Responder::new(executor).answer(plan, arguments, &run.formats).await?;
             let outcome = plan.fields.is_some().then_some(outcome);
             let Attempt { effects, statement, .. } = &mut executor.work.attempt;
-            run.portal
-                .into_iter()
-                .for_each(|portal| effects.finished_portals.add(portal, outcome, *statement));
+            let statement = if run.is_overtaken { 0 } else { *statement };
+            run.portal.inspect(|&portal| effects.finished_portals.add(portal, outcome, statement));
             Ok(())
         }
     }

@@ -54,6 +54,8 @@ struct Portal {
     arguments: Option<Arguments>,
     /// It has been run with a row limit, so its transaction may keep the rest.
     is_limited: bool,
+    /// Another statement has come between its `Bind` and its first run.
+    is_overtaken: bool,
 }
 
 impl Portal {
@@ -64,6 +66,7 @@ impl Portal {
             formats: self.formats.clone(),
             sent: Sent::AsPortal,
             portal: Some(self.id),
+            is_overtaken: self.is_overtaken,
             limit: limit.map(|rows| (self.id, rows)),
             ..run
         })
@@ -166,6 +169,7 @@ impl Names {
             if portal.arguments.is_some() && portal.prepared.statement.is_unchanging_query() {
                 openings.extend(portal.first_run(Some(0)).map(Step::Execute));
             }
+            portal.is_overtaken = true;
         }
         let later = self.undo.iter_mut().rev().take_while(|(at, ..)| *at >= position);
         later.for_each(|(at, ..)| *at += openings.len());
@@ -376,6 +380,7 @@ impl Names {
             formats: bind.result_formats,
             arguments,
             is_limited: false,
+            is_overtaken: false,
         };
         self.portals.push((bind.portal, portal));
         Ok(Step::Bind(prepared))

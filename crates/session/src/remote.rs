@@ -150,6 +150,7 @@ impl Script {
                 && self.work.request.is_interactive
                 && self.new_steps().iter().all(Step::is_framing)
             {
+                self.work.transaction.confirm_membership().await?;
                 return Ok(Some(self.merge(&[])));
             }
             let there = self.site.remote().filter(|_| is_away).map(|remote| remote.hub);

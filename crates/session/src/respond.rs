@@ -31,6 +31,13 @@ pub(crate) fn fail_portal_of(step: &Step, work: &mut Work) {
     }
 }
 
+/// Where a cursor's rows go.
+enum Sink<'s> {
+    Client(&'s Formats),
+    Store(&'s mut RowStore),
+    Nowhere,
+}
+
 /// Answers one of a client's statements.
 pub(crate) struct Responder<'e, 'a> {
     executor: &'e mut Executor<'a>,
@@ -79,10 +86,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         let outcome = match &plan.body {
             Body::Query(query) if plan.preludes.is_empty() => {
                 self.executor.enter(&plan.uses, &mut frame)?;
-                let mut cursor = Cursor::Fresh;
-                let sending =
-                    self.send_rows(plan, query, formats, (&mut cursor, &mut frame), u64::MAX);
-                Outcome::counted("SELECT", sending.await?)
+                Outcome::counted("SELECT", self.send_rows(plan, query, formats, &mut frame).await?)
             }
             Body::Declare { name, is_held, inner } => {
                 Box::pin(self.declare(name, *is_held, inner, arguments)).await?
@@ -141,17 +145,17 @@ impl<'e, 'a> Responder<'e, 'a> {
             .put(&Response::Complete(str::from_utf8(tag).expect("it was text")))
     }
 
-    /// Returns how many rows there were, up to `limit`.
+    /// Returns how many rows there were.
     async fn send_rows(
         &mut self,
         plan: &Plan,
         query: &Query,
         formats: &Formats,
-        (cursor, frame): (&mut Cursor, &mut Frame),
-        limit: u64,
+        frame: &mut Frame,
     ) -> Flow<u64> {
+        let mut cursor = Cursor::Fresh;
         let (mut count, mut row) = (0, Vec::with_capacity(query.outputs.len()));
-        while count < limit && self.next_output(query, cursor, frame, &mut row).await? {
+        while self.next_output(query, &mut cursor, frame, &mut row).await? {
             self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, &row)?;
             self.executor.relieve(plan.uses.scans).await?;
             count += 1;
@@ -289,6 +293,8 @@ impl<'e, 'a> Responder<'e, 'a> {
             (self.executor.work.attempt.statement, plan.clone(), formats.clone());
         let catalog = self.executor.work.attempt.catalog.clone();
         let bound_to = self.context_of_literals(&plan).filter(|_| stored.is_none());
+        stored.iter().for_each(|(rows, ..)| self.executor.work.note_stored_rows(rows));
+        let fidelity = self.executor.work.fidelity_of_new_cursor();
         self.executor.work.attempt.portals.push(Portal {
             id,
             name: None,
@@ -302,6 +308,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             catalog,
             failure: None,
             bound_to,
+            fidelity,
         });
         if limit == 0 { Ok(()) } else { self.resume_portal(id, limit).await }
     }
@@ -320,45 +327,88 @@ impl<'e, 'a> Responder<'e, 'a> {
                 .complete(self.executor.work.attempt.effects.finished_portals.run_again(id)?);
         };
         let mut portal = self.executor.work.attempt.portals.swap_remove(position);
-        self.prepare_to_read(&portal).await?;
-        let present = self.executor.work.enter_snapshot_of(&portal).await?;
-        let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
         let limit = if limit == 0 { u64::MAX } else { limit.into() };
-        let (count, outcome) = match (stored, &plan.body) {
-            (None, Body::Query(query)) => {
-                let count = self.send_rows(plan, query, formats, (cursor, frame), limit).await;
-                self.executor.work.return_to(present);
-                (count?, Outcome::counted("SELECT", 0))
-            }
-            (None, _) => unreachable!("only a query is left running"),
-            (Some((rows, sent, outcome)), _) => {
-                let mut count = 0;
-                while let Some(row) = rows.get(*sent).filter(|_| count < limit) {
-                    self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, row)?;
-                    self.executor.relieve(false).await?;
-                    (*sent, count) = (*sent + 1, count + 1);
-                }
-                (count, *outcome)
+        let formats = portal.formats.clone();
+        let count = match self.read_on(&mut portal, limit, Sink::Client(&formats)).await {
+            Ok(count) => count,
+            Err(stop) => {
+                self.executor.work.attempt.portals.push(portal.into_failed());
+                return Err(stop);
             }
         };
         if count < limit {
-            portal.failure.map_or(Ok(()), Err)?;
-            self.executor.work.attempt.effects.finished_portals.add(
-                id,
-                Some(outcome),
-                portal.statement,
-            );
+            let outcome = portal.stored.map_or(Outcome::counted("SELECT", 0), |it| it.2);
+            let finished = &mut self.executor.work.attempt.effects.finished_portals;
+            finished.add(id, Some(outcome), portal.statement);
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
-        if portal.stored.is_none()
-            && portal.frame.snapshot.is_none()
-            && portal.plan.uses.scans
-            && self.executor.work.request.is_interactive
-        {
-            self.executor.move_to_snapshot()?;
-        }
+        self.executor.shelter(&portal)?;
         self.executor.work.attempt.portals.push(portal);
         self.executor.work.answers.put(&Response::PortalSuspended)
+    }
+
+    /// Takes up to `limit` rows of a portal that has been taken from among the others, and returns how many there were.
+    /// No row of a portal reaches its client in any other way.
+    async fn read_on(&mut self, portal: &mut Portal, limit: u64, mut sink: Sink<'_>) -> Flow<u64> {
+        self.prepare_to_read(portal).await?;
+        let present = self.executor.work.enter_snapshot_of(portal).await?;
+        let is_new = self.executor.replay_patience.is_none();
+        let mut fetch = self.executor.work.begin_fetch(portal, is_new);
+        let is_scanning =
+            portal.stored.is_none() && portal.plan.uses.scans && portal.name.is_none();
+        let reading = async {
+            let (mut row, mut count) = (Vec::new(), 0);
+            while count < limit {
+                let has_row = self.next_of_portal(portal, &mut row).await?;
+                fetch.note(portal, has_row.then_some(&row));
+                if !has_row {
+                    break;
+                }
+                self.take_row(&portal.plan, &row, &mut sink, is_scanning).await?;
+                count += 1;
+            }
+            Flow::Ok(count)
+        };
+        let count = reading.await;
+        self.executor.work.return_to(present);
+        let count = count?;
+        self.executor.end_fetch(portal, fetch).await.map(|()| count)
+    }
+
+    async fn next_of_portal(&mut self, portal: &mut Portal, row: &mut Vec<Value>) -> Flow<bool> {
+        match portal {
+            Portal { stored: Some((rows, position, _)), failure, .. } => {
+                let Some(next) = rows.get(*position) else {
+                    return failure.clone().map_or(Ok(false), |error| Err(error.into()));
+                };
+                next.clone_into(row);
+                *position += 1;
+                Ok(true)
+            }
+            Portal { plan, cursor, frame, .. } => {
+                let Body::Query(query) = &plan.body else {
+                    unreachable!("only a query is left running")
+                };
+                self.next_output(query, cursor, frame, row).await
+            }
+        }
+    }
+
+    async fn take_row(
+        &mut self,
+        plan: &Plan,
+        row: &[Value],
+        sink: &mut Sink<'_>,
+        is_scanning: bool,
+    ) -> Flow<()> {
+        match sink {
+            Sink::Client(formats) => {
+                self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, row)?;
+                self.executor.relieve(is_scanning).await
+            }
+            Sink::Store(rows) => Ok(rows.push(row.iter().cloned(), self.executor.engine)?),
+            Sink::Nowhere => Ok(()),
+        }
     }
 
     /// For a portal that has been taken from among the others, which its functions may overtake.
@@ -389,7 +439,8 @@ impl<'e, 'a> Responder<'e, 'a> {
 
     /// An error is the portal's, and waits for whoever reads that far, unless it may leave changes behind.
     async fn drain(&mut self, portal: &mut Portal) -> Flow<()> {
-        let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) else { return Ok(()) };
+        let plan = portal.plan.clone();
+        let (None, Body::Query(query)) = (&portal.stored, &plan.body) else { return Ok(()) };
         if portal.is_held || !self.executor.reach().may_read_ahead(&portal.plan) {
             assert!(portal.frame.as_of.is_some(), "invariant 6: a cursor sees later changes");
             return Ok(());
@@ -404,6 +455,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
         let present = self.executor.work.enter_snapshot_of(portal).await?;
+        let fetch = self.executor.work.begin_fetch(portal, false);
         let reading = async {
             while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
                 self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
@@ -412,6 +464,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         let outcome = reading.await;
         self.executor.work.return_to(present);
+        self.executor.end_reading_ahead(portal, &fetch);
         portal.frame.snapshot = None;
         match outcome {
             Err(Stop::Error(error)) if !may_write => portal.failure = Some(error),
@@ -468,6 +521,7 @@ impl Responder<'_, '_> {
         if is_held && self.executor.reach().may_read_ahead(&plan) {
             let mut rows = RowStore::default();
             run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
+            self.executor.work.note_stored_rows(&rows);
             let cursor = HeldCursor::new(
                 plan,
                 rows,
@@ -477,9 +531,6 @@ impl Responder<'_, '_> {
             self.held()?.insert(name.to_owned(), cursor);
         } else {
             self.executor.enter_cursor(&plan.uses, &mut frame)?;
-            if plan.uses.scans && self.executor.work.request.is_interactive {
-                self.executor.move_to_snapshot()?;
-            }
             let (statement, name) = (self.executor.work.attempt.statement, Some(name.to_owned()));
             let (formats, cursor) = Default::default();
             let bound_to = self.context_of_literals(&plan);
@@ -496,7 +547,9 @@ impl Responder<'_, '_> {
                 catalog: self.executor.work.attempt.catalog.clone(),
                 failure: None,
                 bound_to,
+                fidelity: self.executor.work.fidelity_of_new_cursor(),
             };
+            self.executor.shelter(&portal)?;
             self.executor.work.attempt.portals.push(portal);
         }
         Ok(Outcome::of("DECLARE CURSOR"))
@@ -510,17 +563,10 @@ impl Responder<'_, '_> {
         {
             let (mut portal, mut rows) =
                 (self.executor.work.attempt.portals.remove(position), RowStore::default());
-            self.prepare_to_read(&portal).await?;
-            let Portal { name: Some(name), plan, frame, cursor, statement, .. } = &mut portal
-            else {
-                unreachable!("it was declared")
-            };
-            let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
-            while cursor.next(&query.node, self.executor, frame).await? {
-                self.executor.add_row(&query.outputs, frame, &mut rows).await?;
-            }
-            let cursor = HeldCursor::new(plan.clone(), rows, *statement, self.executor.engine)?;
-            self.held()?.insert(name.clone(), cursor);
+            self.read_on(&mut portal, u64::MAX, Sink::Store(&mut rows)).await?;
+            let cursor =
+                HeldCursor::new(portal.plan, rows, portal.statement, self.executor.engine)?;
+            self.held()?.insert(portal.name.expect("it was declared"), cursor);
             has_any = true;
         }
         Ok(has_any)
@@ -534,67 +580,36 @@ impl Responder<'_, '_> {
         formats: Option<&Formats>,
         describes: bool,
     ) -> Flow<()> {
-        let (fields, mut row, mut count) = (self.cursor_fields(name)?, Vec::new(), 0);
+        let (fields, limit) = (self.cursor_fields(name)?, limit.map_or(u64::MAX, u64::from));
         if describes && formats.is_some() {
             self.executor
                 .work
                 .answers
-                .put(&Response::RowDescription(fields.clone(), Formats::default()))?;
+                .put(&Response::RowDescription(fields, Formats::default()))?;
         }
-        let mut portal =
-            self.find_cursor(name).map(|at| self.executor.work.attempt.portals.swap_remove(at));
-        let mut present = None;
-        let reading = async {
-            if let Some(portal) = &portal {
-                self.prepare_to_read(portal).await?;
-                present = self.executor.work.enter_snapshot_of(portal).await?;
+        let sink = formats.map_or(Sink::Nowhere, Sink::Client);
+        let count = match self.find_cursor(name) {
+            Some(position) => {
+                let mut portal = self.executor.work.attempt.portals.swap_remove(position);
+                let count = self.read_on(&mut portal, limit, sink).await;
+                let portal = if count.is_ok() { portal } else { portal.into_failed() };
+                self.executor.work.attempt.portals.push(portal);
+                count?
             }
-            while limit.is_none_or(|limit| count < limit.into())
-                && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
-            {
-                formats.map(|formats| self.put_row(&fields, formats, &row)).transpose()?;
-                self.executor.relieve(false).await?;
-                count += 1;
-            }
-            Ok(())
+            None => self.read_on_in_held(name, limit, sink).await?,
         };
-        let outcome = reading.await;
-        self.executor.work.return_to(present);
-        if let Err(stop) = outcome {
-            self.executor.work.attempt.portals.extend(portal.map(Portal::into_failed));
-            return Err(stop);
-        }
-        self.executor.work.attempt.portals.extend(portal);
         self.complete(Outcome::counted(if formats.is_some() { "FETCH" } else { "MOVE" }, count))
     }
 
-    async fn next_of_cursor(
-        &mut self,
-        name: &str,
-        portal: Option<&mut Portal>,
-        row: &mut Vec<Value>,
-    ) -> Flow<bool> {
-        let (rows, position) = match portal {
-            Some(Portal { stored: Some((rows, position, _)), failure: Some(error), .. })
-                if *position >= rows.len() =>
-            {
-                return Err(error.clone().into());
-            }
-            Some(Portal { stored: Some((rows, position, _)), .. }) => (&*rows, position),
-            Some(Portal { plan, cursor, frame, .. }) => {
-                let Body::Query(query) = &plan.body else {
-                    unreachable!("a cursor is over a query")
-                };
-                return self.next_output(query, cursor, frame, row).await;
-            }
-            None => self
-                .held()?
-                .get_mut(name)
-                .map(|it| (&*it.rows, &mut it.position))
-                .expect("it was found"),
-        };
-        *position += 1;
-        Ok(rows.get(*position - 1).map(|next| next.clone_into(row)).is_some())
+    async fn read_on_in_held(&mut self, name: &str, limit: u64, mut sink: Sink<'_>) -> Flow<u64> {
+        for count in 0..limit {
+            let cursor = self.held()?.get_mut(name).expect("it was found");
+            let (plan, rows) = (cursor.plan.clone(), cursor.rows.clone());
+            let Some(row) = rows.get(cursor.position) else { return Ok(count) };
+            cursor.position += 1;
+            self.take_row(&plan, row, &mut sink, false).await?;
+        }
+        Ok(limit)
     }
 
     /// Closes one cursor or all, and returns the tag for that.

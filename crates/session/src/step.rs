@@ -52,6 +52,8 @@ pub(super) enum Step {
     /// The number is that of the routine's commits so far.
     Continue(Box<Execute>, Arc<conclave_execute::routine::Continuation>, u64),
     Fail(SqlError),
+    /// A `COMMIT` that has been interrupted. It rolls back.
+    FailToCommit(SqlError),
 }
 
 /// A statement as one session knows it.
@@ -108,6 +110,8 @@ pub(super) struct Execute {
     pub limit: Option<(u64, u32)>,
     /// The portal that it is executed through.
     pub portal: Option<u64>,
+    /// That was bound before other statements, and so outlives any `ROLLBACK TO`.
+    pub is_overtaken: bool,
     /// The plan last used, and the arguments as it wants them.
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
     /// The time zone in which those arguments were read, unless dates or texts had another form than the default.
@@ -169,7 +173,8 @@ impl Step {
             | Self::Require(_)
             | Self::Resume { .. }
             | Self::Continue(..)
-            | Self::Fail(_) => None,
+            | Self::Fail(_)
+            | Self::FailToCommit(_) => None,
         }
     }
 
@@ -205,9 +210,10 @@ impl Step {
     }
 
     pub fn ends_transaction(&self) -> bool {
-        self.runs(|control| {
-            matches!(control, TransactionControl::Commit | TransactionControl::Rollback)
-        })
+        matches!(self, Self::FailToCommit(_))
+            || self.runs(|control| {
+                matches!(control, TransactionControl::Commit | TransactionControl::Rollback)
+            })
     }
 
     /// Whether an implicit transaction commits after it, whatever follows.
@@ -299,6 +305,7 @@ impl Step {
     pub fn is_way_out(&self) -> bool {
         use TransactionControl::{Commit, Rollback, RollbackTo};
         matches!(self, Self::Close | Self::Drop { .. } | Self::Require(_) | Self::Fail(_))
+            || self.ends_transaction()
             || self.is_empty_query()
             || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
     }
@@ -539,6 +546,7 @@ impl Execute {
             sent: Sent::AsQuery,
             limit: None,
             portal: None,
+            is_overtaken: false,
             bound: None,
             zone: Some(TimeZone::UTC),
             payment: None,

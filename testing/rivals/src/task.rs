@@ -168,7 +168,7 @@ impl Task {
                     (SELECT job FROM audit_backlog ORDER BY job LIMIT 2 FOR UPDATE SKIP LOCKED) \
                     INSERT INTO audit_done SELECT $1, job FROM next RETURNING job";
                 let remove = "DELETE FROM audit_backlog \
-                    WHERE job IN (SELECT job FROM audit_done WHERE worker = $1)";
+                    WHERE job = ANY (ARRAY(SELECT job FROM audit_done WHERE worker = $1))";
                 vec![(take, vec![ticket]), draw(), (remove, vec![ticket])]
             }
             Self::Race(key) => {

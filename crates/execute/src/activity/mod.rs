@@ -127,6 +127,8 @@ struct State {
     blockage: Option<Blockage>,
     blocking_limits: BlockingLimits,
     is_barred_query: bool,
+    /// A hub has said that its request waits for a lock there, and would say so again by then.
+    queued_until: Instant,
     /// Counts its waits.
     waits: u64,
     hold: Option<u64>,
@@ -216,6 +218,17 @@ impl Activity {
             Some(blockage) => matches!(blockage, Blockage::Lock(LockKind::Row | LockKind::Key)),
             None => state.is_running && is_idle && now.duration_since(state.changed_at) > grace,
         }
+    }
+
+    pub fn note_queued(&self, until: Instant) {
+        self.state.lock().queued_until = until;
+    }
+
+    /// Whether its request waits for any lock or held table, here or on a hub.
+    pub(crate) fn awaits_lock(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        matches!(state.blockage, Some(Blockage::Lock(_) | Blockage::Table(_)))
+            || (state.is_running && now < state.queued_until)
     }
 
     pub(crate) fn transaction_age(&self, now: Instant) -> Option<Duration> {

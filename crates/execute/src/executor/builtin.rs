@@ -267,6 +267,7 @@ impl Executor<'_> {
         }
         work.permit_mode(current.is_read_only)?;
         work.configure(current, Some(lasting));
+        work.note_effect(&(name, value, is_local));
         Ok(())
     }
 }

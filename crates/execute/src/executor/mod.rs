@@ -118,6 +118,8 @@ pub struct Executor<'a> {
     pub replay_patience: Option<Patience>,
     /// Otherwise the answers that are held may include that of the commit, which must not leave before it.
     pub is_in_step: bool,
+    /// It works something out a second time, and so sends no notices.
+    pub(crate) is_mute: bool,
 }
 
 /// The values of one running statement or routine.
@@ -143,6 +145,8 @@ pub struct Frame {
     pub(crate) described: Option<Arc<Catalog>>,
     /// For a cursor that other statements have left behind, the snapshot that it reads.
     pub snapshot: Option<KeptSnapshot>,
+    /// It must give its rows in another run's order, and so has only those plans by cost that it was given.
+    pub(crate) is_twin: bool,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
     /// For the large values in it.
@@ -204,6 +208,20 @@ impl Frame {
         }
     }
 
+    /// For a second run of its cursor's query, which has so many parameters.
+    pub(crate) fn twin(&mut self, parameters: usize) -> Self {
+        Self {
+            shared: Some(self.shared().with_only_plans()),
+            nesting: self.nesting,
+            reads_tables: self.reads_tables,
+            is_disturbed: self.is_disturbed,
+            as_of: self.as_of,
+            described: self.described.clone(),
+            is_twin: true,
+            ..Self::new(&self.slots[..parameters], self.slots.len())
+        }
+    }
+
     pub fn save(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
         slots.iter().map(|&slot| self.slots[slot].clone())
     }
@@ -243,6 +261,7 @@ impl<'a> Executor<'a> {
             deadline: None,
             replay_patience: None,
             is_in_step: false,
+            is_mute: false,
         }
     }
 
@@ -404,6 +423,9 @@ impl<'a> Executor<'a> {
     }
 
     pub fn notice(&mut self, severity: Severity, notice: SqlError) -> Flow<()> {
+        if self.is_mute {
+            return Ok(());
+        }
         self.work.answers.put(&Response::Notice(severity, notice))
     }
 

@@ -123,6 +123,23 @@ impl Reach<'_, '_> {
         self.may_reach(self.executor.catalog(), routines, &|program, _| program.may_use(table))
     }
 
+    /// Whether one of the routines may name such a table.
+    pub(crate) fn may_name(
+        &self,
+        routines: &[RoutineId],
+        is_meant: &dyn Fn(&Table) -> bool,
+    ) -> bool {
+        self.may_reach(self.executor.catalog(), routines, &|program, _| {
+            program.tables.iter().any(|it| is_meant(it))
+        })
+    }
+
+    /// Whether a second call of one of them, on the same rows, may have an effect or another result.
+    pub(crate) fn may_differ_by_itself(&self, routines: &[RoutineId]) -> bool {
+        self.may_mind_order(routines)
+            || self.may_reach(self.executor.catalog(), routines, &|it, _| it.reads_clock)
+    }
+
     /// Whether one of the routines may use a table that was not the same in an `earlier` catalog.
     pub(crate) fn may_use_changes(&self, routines: &[RoutineId], earlier: &Catalog) -> bool {
         self.may_reach(self.executor.catalog(), routines, &|program, _| {

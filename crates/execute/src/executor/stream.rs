@@ -16,6 +16,7 @@ use super::{Executor, Frame, RowStore, interruptible};
 use crate::Engine;
 use crate::locks::advisory::release_is_blocked;
 use crate::query::Cursor;
+use crate::replay::cursors::Fidelity;
 use crate::work::Work;
 
 /// A statement whose client takes its rows a few at a time.
@@ -39,6 +40,7 @@ pub struct Portal {
     pub bound_to: Option<Context>,
     /// The schema that it was opened in.
     pub catalog: Arc<Catalog>,
+    pub fidelity: Fidelity,
 }
 
 impl Portal {
@@ -55,6 +57,7 @@ impl Portal {
             cursor: Cursor::Fresh,
             is_held: false,
             bound_to: None,
+            fidelity: Fidelity::default(),
             ..self
         }
     }

@@ -103,6 +103,8 @@ struct Attempts {
     under_holds: u32,
     /// The most tables that any has held at its snapshot.
     most_holds: usize,
+    /// And the last.
+    last_holds: usize,
 }
 
 impl Draft {
@@ -132,7 +134,9 @@ impl Attempts {
     fn lose(&mut self, holds: usize) -> bool {
         self.all += 1;
         self.in_vain += u32::from(holds <= self.most_holds);
-        self.under_holds += u32::from((1..=self.most_holds).contains(&holds));
+        // One that has had to give up its holds takes them again one by one. That is one loss.
+        let before = std::mem::replace(&mut self.last_holds, holds);
+        self.under_holds += u32::from(before > 0 && holds <= before);
         self.most_holds = self.most_holds.max(holds);
         self.in_vain < ATTEMPTS_MAX && self.under_holds < ATTEMPTS_UNDER_HOLDS_MAX
     }
@@ -526,7 +530,7 @@ impl Executor<'_> {
         has_room
     }
 
-    fn circumstances(&self) -> Circumstances {
+    pub(crate) fn circumstances(&self) -> Circumstances {
         let (configuration, drawn) =
             (self.work.attempt.configuration.clone(), self.work.attempt.drawn.clone());
         let is_called_with_name = self.work.context.is_called_with_name;
@@ -563,6 +567,22 @@ impl Executor<'_> {
             {
                 transaction.read_whole(watch.table.tree_of(Path::Primary));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn taking_its_holds_again_costs_a_draft_one_of_its_runs() {
+        let survived = |holds: &[usize]| {
+            let mut attempts = Attempts::default();
+            holds.iter().cycle().take_while(|&&it| attempts.lose(it)).count() / holds.len()
+        };
+        for holds in [&[1][..], &[0, 1], &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]] {
+            assert_eq!(survived(holds), ATTEMPTS_UNDER_HOLDS_MAX as usize, "{holds:?}");
         }
     }
 }

@@ -156,8 +156,8 @@ impl Executor<'_> {
         let work = &*self.work;
         // A replay commits only if it answers the same `ROLLBACK TO` again, so nobody will see this write.
         if work.answers.is_replaying()
-            && !work.is_draft()
             && work.strategy.is_undone(work.attempt.statement)
+            && (!work.is_draft() || self.others_hold_on(table).is_some())
         {
             return Ok(());
         }

@@ -111,7 +111,10 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
     let Some(activity) = engine.sessions().find(Pid::of(session.pid)) else { return };
     let (limits, now) = (activity.blocking_limits(), engine.runtime().now());
     let Some(budget) = limits.budget else { return };
+    let is_lent = || activity.role().is_some_and(|role| !may_lock(engine, role, &blockade.lock));
+    // Anybody can arrange to wait for an advisory lock. One who may change the row could as well lock its table.
     let is_excused = activity.is_held_up(now, limits.grace)
+        || (activity.awaits_lock(now) && !is_lent())
         || engine.database().forest().pages().sees_a_failure();
     let blockade = &activity.allowance.lock().deduct_from(blockade, is_excused);
     // A report may arrive after its transaction's end.
@@ -127,7 +130,6 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
             .and_then(|it| it.oid)
             .inspect(|&role| announce_offence(engine, role, offence));
     };
-    let is_lent = || activity.role().is_some_and(|role| !may_lock(engine, role, &blockade.lock));
     if blockade.lasted >= LENT_ROW_ALLOWANCE && is_lent() {
         let is_first = blockade.lasted.saturating_sub(blockade.latest) < LENT_ROW_ALLOWANCE;
         announce(Offence::Lent(if is_first { blockade.lasted } else { blockade.latest }));

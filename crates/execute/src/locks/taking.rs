@@ -116,9 +116,27 @@ impl Locking<'_, '_> {
     /// For a commit that others' locks may be in the way of. Passes keep those out until it is done.
     pub async fn take_passes(&mut self) -> Flow<()> {
         self.executor.engine.runtime().probe("sql: a commit queued for passes");
-        let pending = self.executor.work.transaction.notes().pending();
-        let passes = Vec::from_iter(pending.map(|it| Claim::pass(it.lock.clone(), it.mode)));
+        let (work, pass) =
+            (&*self.executor.work, |it: &Note| Claim::pass(it.lock.clone(), it.mode));
+        let notes = work.transaction.notes();
+        let passes = Vec::from_iter(notes.pending().map(pass));
+        if let Some(before) = work.attempt.effects.locks_before_commit {
+            // A deferred note is a statement's.
+            let later = notes.all().iter().skip(before.max(notes.real));
+            let own = later.filter(|it| it.tenure > Tenure::Past).count();
+            if own > 0 && !notes.has_deferred_rows() && !work.attempt.catalog.is_private {
+                self.take(&passes[..passes.len() - own], false).await?;
+                self.executor.work.attempt.effects.awaits_only_commit = true;
+            }
+        }
         self.take(&passes, false).await.map(drop)
+    }
+
+    /// Must precede the client's `COMMIT`.
+    pub fn reach_commit(&mut self) {
+        let work = &mut *self.executor.work;
+        work.attempt.effects.locks_before_commit = Some(work.transaction.notes().len());
+        work.attempt.effects.awaits_only_commit = work.transaction.notes().are_real();
     }
 
     /// Must precede each draw from a sequence or the clock, which has to lie within the tenure of the locks so far.

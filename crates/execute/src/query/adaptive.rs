@@ -36,7 +36,7 @@ pub(super) async fn next_of_adaptive(
     let state = state!(
         cursor,
         Adaptive,
-        match may_plan(executor, frame) {
+        match may_plan(executor, node, frame) {
             true => Box::pin(open(executor, node, query, frame)).await?,
             false => AdaptiveState { cursor: Cursor::Fresh, by_cost: None },
         }
@@ -44,8 +44,19 @@ pub(super) async fn next_of_adaptive(
     state.cursor.next(state.by_cost.as_deref().unwrap_or(&query.by_rules), executor, frame).await
 }
 
-fn may_plan(executor: &mut Executor, frame: &Frame) -> bool {
-    if !executor.work.transaction.can_fork() || executor.is_forwarded() || frame.is_disturbed {
+impl super::Shared {
+    pub(crate) fn with_only_plans(&self) -> Arc<Self> {
+        let fresh = Self::default();
+        fresh.plans.lock().clone_from(&self.plans.lock());
+        Arc::new(fresh)
+    }
+}
+
+fn may_plan(executor: &mut Executor, node: &Node, frame: &mut Frame) -> bool {
+    if frame.is_twin {
+        return frame.shared().plans.lock().contains_key(&address(node));
+    } else if !executor.work.transaction.can_fork() || executor.is_forwarded() || frame.is_disturbed
+    {
         return false;
     }
     // A statement that has been answered by rules must give its rows in the same order again.

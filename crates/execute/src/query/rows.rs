@@ -333,6 +333,10 @@ async fn next_of_routine(
         {
             rows.push(slots.clone().map(|_| Value::Null), executor.engine)?;
         }
+        let is_of_portal = executor.depth == 0 && frame.described.is_some() && rows.len() > 1;
+        if is_of_portal && executor.catalog().routine(call.routine).is_some_and(|it| it.volatile) {
+            executor.work.note_stored_rows(&rows);
+        }
         (rows, 0, rest)
     });
     if let Some(paused) = rest.take_if(|_| *position == rows.len()) {

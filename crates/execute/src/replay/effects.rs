@@ -25,6 +25,10 @@ pub struct Effects {
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
     pub finished_portals: FinishedPortals,
+    /// How many locks it had noted when it came to its `COMMIT`.
+    pub(crate) locks_before_commit: Option<usize>,
+    /// It has waited for those, so whatever interrupts it now fails that statement.
+    pub awaits_only_commit: bool,
     /// How often its client has gone back to a savepoint.
     pub rollbacks: u64,
     /// The tables that its statements have locked, and whether each of those has been rolled back.

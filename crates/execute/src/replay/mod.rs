@@ -1,5 +1,6 @@
 //! What lets a transaction run again without its client being able to tell (invariant 13).
 
+pub mod cursors;
 pub mod effects;
 pub mod order;
 pub mod promise;

@@ -170,17 +170,19 @@ impl Work {
 }
 
 impl Executor<'_> {
-    /// Not to one whose functions must see the latest rows, or may write.
+    /// Not one whose functions must see the latest rows, or may write.
+    pub(super) fn may_leave_behind(&self, Portal { plan, frame, stored, .. }: &Portal) -> bool {
+        self.work.is_read_committed()
+            && frame.snapshot.is_none()
+            && stored.is_none()
+            && self.reach().may_read_ahead(plan)
+            && !self.reach().may_write(&plan.uses.routines)
+    }
+
     #[inline]
     pub(super) fn give_cursors_their_snapshot(&mut self) {
         for position in 0..self.work.attempt.portals.len() {
-            let Portal { plan, frame, stored, .. } = &self.work.attempt.portals[position];
-            if self.work.is_read_committed()
-                && self.work.is_report()
-                && frame.snapshot.is_none()
-                && stored.is_none()
-                && self.reach().may_read_ahead(plan)
-                && !self.reach().may_write(&plan.uses.routines)
+            if self.work.is_report() && self.may_leave_behind(&self.work.attempt.portals[position])
             {
                 self.work.attempt.portals[position].frame.snapshot =
                     self.work.transaction.keep_snapshot();

@@ -38,6 +38,8 @@ pub struct Tape {
     pub(crate) holds: Option<Holds>,
     /// The session's held cursors as the last answers have left them, if the transaction has touched them.
     pub cursors: Option<HeldCursors>,
+    /// Of the cursors that the last answers have left unfinished.
+    pub(crate) openings: Vec<super::cursors::Opening>,
     pub(crate) table_locks: TableLocks,
     pub(crate) void_bars: VoidBars,
     pub failures: Failures,

@@ -52,7 +52,9 @@ pub(crate) fn time_left_for_hub(
 /// The hub has said that the request is still queued, and so has had no effect. That is the moment
 /// to heed a cancellation, such as a drain's: later its outcome would be unknown again.
 pub(super) fn go_on_queueing(identity: &Identity, engine: &Engine) -> Flow<()> {
-    identity.deadline.renew(engine.runtime().now());
+    let now = engine.runtime().now();
+    identity.deadline.renew(now);
+    identity.activity.note_queued(now + 2 * engine.settings().lock_report_interval);
     identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Abort(Abort::Lost(reason))))
 }
 

@@ -71,7 +71,8 @@ impl Script {
             executor.make_room_for_step().await?;
             executor.replay_patience = (!is_new).then_some(self.patience);
             mark = executor.work.answers.mark();
-            match take_step(&mut self.block, step, is_new, &mut executor).await {
+            let standing = (is_new, self.has_savepoints);
+            match take_step(&mut self.block, step, standing, &mut executor).await {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
                     answer_with(error, &mut executor)?;
@@ -101,16 +102,14 @@ impl Script {
         }
         let ending = self.block.ending(self.closes);
         assert!(failed.is_none() || ending != Ending::Committed, "invariant 2: an error commits");
-        executor
-            .locking()
-            .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
-            .await?;
-        vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
+        let stays = ending == Ending::Stays;
+        executor.locking().secure_locks(stays, ending == Ending::Committed).await?;
+        vouch_for_answers(&mut executor, stays, draft_began).await?;
         // An error, and the rows that precede it or a rollback, are answers too.
         if matches!(ending, Ending::Stays | Ending::Committed)
             || self.steps[self.first..].iter().any(|it| !it.is_framing() && !it.is_way_out())
         {
-            executor.work.keep_promise(engine, ending == Ending::Stays).await?;
+            executor.work.keep_promise(engine, stays).await?;
         }
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
@@ -207,7 +206,10 @@ impl Script {
 }
 
 fn only_roll_back(steps: &[Step]) -> bool {
-    steps.iter().all(|it| it.is_framing() || it.runs(|it| *it == TransactionControl::Rollback))
+    steps.iter().all(|it| {
+        matches!(it, Step::Close | Step::Drop { .. } | Step::Require(_))
+            || it.control() == Some(&TransactionControl::Rollback)
+    })
 }
 
 async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
@@ -216,29 +218,40 @@ async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
     executor.holding().prepare_for_newcomers().await
 }
 
-/// Must follow the last of the new steps. If it is a draft that stays open, they `began` then.
+/// Must follow the last of the new steps. If it is a draft, they `began` then.
 #[inline]
-async fn vouch_for_answers(executor: &mut Executor<'_>, began: Option<Instant>) -> Flow<()> {
+async fn vouch_for_answers(
+    executor: &mut Executor<'_>,
+    stays: bool,
+    began: Option<Instant>,
+) -> Flow<()> {
     if executor.holding().has_unsettled_absences() {
         Box::pin(executor.holding().settle_absences()).await?;
     }
     executor.work.answers.require_caught_up()?;
     executor.require_effects()?;
     let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_ATTEMPT);
-    if is_slow && executor.work.strategy.is_replayable {
+    if stays && is_slow && executor.work.strategy.is_replayable {
         Box::pin(Changer::new(executor).run_again_if_missed()).await?;
+    }
+    if stays && !executor.work.attempt.portals.is_empty() {
+        Box::pin(executor.date_new_cursors()).await?;
     }
     Ok(())
 }
 
+/// Beside a savepoint, an interruption is only the step's own error, and the answers before that still leave.
 async fn take_step(
     block: &mut Block,
     step: &mut Step,
-    is_new: bool,
+    (is_new, had_savepoints): (bool, bool),
     executor: &mut Executor<'_>,
 ) -> Flow<()> {
     let (statement, mark) = (executor.work.attempt.statement, executor.work.answers.mark());
-    let is_guarded = is_new && block.has_savepoints() && !step.ends_transaction();
+    let is_guarded = match is_new && step.ends_transaction() {
+        true => reach_end(had_savepoints && block.has_duties(executor.work), executor).await?,
+        false => is_new && block.has_savepoints(),
+    };
     let undo = is_guarded.then(|| executor.work.before_step());
     executor.is_in_step = true;
     let outcome = block.perform(step, executor).await;
@@ -252,6 +265,8 @@ async fn take_step(
         }
         outcome => outcome,
     };
+    // The answer of a commit must not leave before it.
+    executor.is_in_step &= !step.ends_transaction();
     // A wait for its locks is a part of the step, and so is the error that may end that wait.
     let outcome = match outcome {
         Ok(()) if is_new && executor.work.request.is_interactive => {
@@ -279,13 +294,25 @@ async fn take_step(
                 executor.work.strategy.is_replayable = false;
             }
             executor.identity()?.canceller.reset();
-            (*step, executor.work.attempt.statement) = (Step::Fail(error.clone()), statement + 1);
-            Err(Stop::Error(error))
+            *step =
+                if step.ends_transaction() { Step::FailToCommit(error) } else { Step::Fail(error) };
+            executor.work.attempt.statement = statement;
+            block.repeat_failure(step, executor.work)
         }
         outcome => outcome,
     };
     executor.drawing().end_draws().await;
     outcome.and_then(|()| executor.follow_mode())
+}
+
+/// Tells the waits of a `COMMIT` from those of the statements before it. Returns `is_guarded`.
+#[inline]
+async fn reach_end(is_guarded: bool, executor: &mut Executor<'_>) -> Flow<bool> {
+    if is_guarded {
+        executor.locking().make_locks_real().await?;
+    }
+    executor.locking().reach_commit();
+    Ok(is_guarded)
 }
 
 async fn wait_out_bar(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {

@@ -238,16 +238,12 @@ impl Script {
         self.work.attempt.drawn.forget_private_values();
         self.work.attempt.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
+        let mut before_end = self.new_steps().iter().skip(self.unanswered()).rev().skip(1);
+        let is_of_statement = is_interruption(error)
+            && !self.work.attempt.effects.awaits_only_commit
+            && self.may_have_begun_block();
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction)
-            && (self
-                .new_steps()
-                .iter()
-                .skip(self.unanswered())
-                .rev()
-                .skip(1)
-                .all(Step::is_framing)
-                || !(self.has_savepoints
-                    || (is_interruption(error) && self.may_have_begun_block())));
+            && (before_end.all(Step::is_framing) || !(self.has_savepoints || is_of_statement));
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
     }
 
@@ -273,6 +269,7 @@ impl Script {
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.deliver(client, true);
+        self.work.keep_openings();
         self.block.undone.drain(..).for_each(|it| self.work.strategy.note_undone(it));
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
         Step::announce(answered, &self.work.attempt.catalog);

@@ -50,6 +50,11 @@ fn the_same_values_are_not_taken_for_the_same_change() {
             ("INSERT INTO heap VALUES (1, 0)", "DELETE FROM heap WHERE id = 1"),
             ("TRUNCATE refused", "TRUNCATE booked"),
             ("NULL", "DROP TABLE booked"),
+            (
+                "PERFORM set_config('app.rate', '1', false)",
+                "PERFORM set_config('app.rate', '2', false)",
+            ),
+            ("SET LOCAL app.rate = 1", "RESET app.rate"),
             ("NOTIFY payments, 'booked'", "NOTIFY payments, 'refused'"),
         ];
         branches

@@ -273,8 +273,8 @@ fn a_commit_that_fails_beside_a_savepoint_has_ended_without_effect() {
     });
 }
 
-/// Beside a change of schema, a replay has to wait even for a write that is undone.
-const UNDONE_WRITE: &str = "SAVEPOINT w; UPDATE accounts SET n = 1 WHERE id = 2; CREATE TABLE undone (); ROLLBACK TO w; RELEASE w";
+/// A replay has to wait for a table that it alters, even if that is undone.
+const UNDONE_WRITE: &str = "SAVEPOINT w; UPDATE accounts SET n = 1 WHERE id = 2; ALTER TABLE accounts ADD undone int; ROLLBACK TO w; RELEASE w";
 
 #[test]
 fn an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint() {
@@ -308,18 +308,25 @@ fn pay_beside_a_lock_after(undone: &'static str) {
         client.run(&format!("BEGIN; SET lock_timeout = 500; {undone}")).await;
         other.run("BEGIN; LOCK accounts").await;
         assert!(client.query(SECOND).await.is_ok(), "it waits for a table that it has let go of");
+        assert!(client.query("LOCK payments").await.is_ok(), "it does so as large work");
         assert_eq!(client.refusal("UPDATE accounts SET n = 1 WHERE id = 2").await, "55P03");
     });
 }
 
 #[test]
 fn a_write_that_was_rolled_back_waits_for_no_later_lock() {
-    pay_beside_a_lock_after("SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s");
+    for undone in [
+        "SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s",
+        "SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; CREATE TABLE new (); ROLLBACK TO s",
+        "CREATE TABLE new (); SAVEPOINT s; INSERT INTO accounts VALUES (3, 0); ROLLBACK TO s",
+    ] {
+        pay_beside_a_lock_after(undone);
+    }
 }
 
 #[test]
 #[should_panic(expected = "it waits for a table that it has let go of")]
-fn known_issue_a_write_undone_with_a_change_of_schema_waits_for_no_later_lock() {
+fn known_issue_an_undone_change_of_a_tables_schema_waits_for_no_later_lock() {
     pay_beside_a_lock_after(UNDONE_WRITE);
 }
 
@@ -346,6 +353,9 @@ fn a_request_that_fails_outside_a_block_is_answered_and_leaves_nothing() {
         client.run(&format!("{SCHEMA}; SET statement_timeout = 500")).await;
         let discards = under_one_sync(&mut client, &[SECOND, "DISCARD ALL", SECOND], 0).await;
         assert_eq!(discards.unwrap_err(), "25001");
+        under_one_sync(&mut client, &["", "DISCARD ALL"], 0).await.unwrap();
+        client.run("; DISCARD ALL").await;
+        client.run("SET statement_timeout = 500").await;
         let close = Request::Close(conclave_session::Target::Statement("s".into()));
         let query = Request::Query("SELECT pg_sleep(2); BEGIN; SELECT 1; COMMIT".into());
         assert_eq!(client.send([close, query]).await.unwrap_err(), "57014");
@@ -354,16 +364,64 @@ fn a_request_that_fails_outside_a_block_is_answered_and_leaves_nothing() {
     });
 }
 
-/// It waits for the locks of its statements and of its commit together.
+const ENTRIES: &str = "CREATE TABLE entries (id int REFERENCES accounts INITIALLY DEFERRED)";
+
+#[test]
+fn a_commit_that_times_out_ends_its_block_whatever_shares_its_request() {
+    const ENTER: &str = "INSERT INTO entries VALUES (1)";
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(&format!("{SCHEMA}; {ENTRIES}; SET lock_timeout = 500")).await;
+        other.run("SET lock_blocking_budget = 0; BEGIN; SELECT FROM accounts FOR UPDATE").await;
+        let cases: [(&str, &[&str]); 5] = [
+            ("", &["BEGIN", ENTER, "COMMIT"]),
+            ("BEGIN", &[ENTER, "COMMIT"]),
+            ("BEGIN; INSERT INTO entries VALUES (1)", &["SELECT 1", "COMMIT"]),
+            ("BEGIN; SAVEPOINT s", &[ENTER, "COMMIT"]),
+            ("BEGIN; SAVEPOINT s", &["RELEASE s", ENTER, "COMMIT"]),
+        ];
+        for ((before, texts), is_simple) in
+            cases.into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            client.run(before).await;
+            let outcome = match is_simple {
+                true => client.query(&texts.join(";")).await,
+                false => under_one_sync(&mut client, texts, 0).await,
+            };
+            assert_eq!(outcome, Err("55P03".into()));
+            assert!(client.session.is_idle(), "{before}; {texts:?} has outlived its commit");
+            // Or a driver would go back to its savepoint, and then commit nothing.
+            assert!(!before.contains("SAVEPOINT") || client.inbox.tags.len() == texts.len());
+        }
+        assert_eq!(other.run("COMMIT; TABLE entries").await, "");
+    });
+}
+
+/// A hub says that a transaction waits, but not for what.
 #[test]
 #[should_panic(expected = "its block has outlived its commit")]
-fn known_issue_a_whole_block_that_times_out_on_a_deferred_key_has_ended() {
+fn known_issue_a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended() {
     simulate(0..1, async |world| {
-        let (_cluster, mut client, mut other) = pair(&world).await;
-        client.run(&format!("{SCHEMA}; SET lock_timeout = 500")).await;
-        client.run("CREATE TABLE entries (id int REFERENCES accounts INITIALLY DEFERRED)").await;
+        let (_cluster, mut client, mut other) = crate::remote_sessions::hot_table(&world).await;
+        client.run(&format!("{SCHEMA}; {ENTRIES}; SET lock_timeout = 500")).await;
         other.run("BEGIN; SELECT FROM accounts FOR UPDATE").await;
-        client.refusal("BEGIN; INSERT INTO entries VALUES (1); COMMIT").await;
+        let block =
+            "BEGIN; UPDATE t SET n = 1 WHERE id = 1; INSERT INTO entries VALUES (1); COMMIT";
+        assert_eq!(client.refusal(block).await, "55P03");
         assert!(client.session.is_idle(), "its block has outlived its commit");
     });
+}
+
+#[test]
+fn an_instance_that_is_cut_off_prepares_and_describes_nothing() {
+    let blocks = ["BEGIN; SELECT 1", "BEGIN; UPDATE t SET n = 1 WHERE id = 1"];
+    simulate(0..4, move |world| async move {
+        let (cluster, mut client, _) = crate::remote_sessions::hot_table(&world).await;
+        client.run(blocks[world.seed() as usize % 2]).await;
+        world.isolate(&cluster.node(1));
+        let [parse, ..] = extended("TABLE t", &[], 0);
+        let describe = Request::Describe(conclave_session::Target::Statement("".into()));
+        assert_eq!(client.send([parse, describe, Request::Sync]).await, Err("57P03".into()));
+    })
+    .assert_reached(&[crate::remote_sessions::MOVED]);
 }

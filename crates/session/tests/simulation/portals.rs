@@ -190,3 +190,27 @@ fn a_portal_of_read_committed_keeps_its_rows_beside_a_later_commit() {
         }
     });
 }
+
+#[test]
+fn a_portal_that_is_older_than_a_savepoint_is_spent_but_not_gone_after_going_back() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        let run = || [Request::Execute { portal: "p".into(), row_limit: 0 }, Request::Sync];
+        for text in
+            ["SELECT 1 / (9 - id) FROM t", "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (1)"]
+        {
+            let [parse, Request::Bind(mut bind), ..] = extended(text, &[], 0) else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            bind.portal = "p".into();
+            client.run("BEGIN").await;
+            client.send([parse, Request::Bind(bind), Request::Sync]).await.unwrap();
+            client.run("SAVEPOINT s").await;
+            assert_eq!(client.send(run()).await.is_ok(), text.starts_with("DELETE"));
+            client.run("ROLLBACK TO s").await;
+            assert_eq!(client.send(run()).await, Err("55000".into()), "{text}");
+            client.run("ROLLBACK").await;
+        }
+    });
+}

@@ -9,30 +9,46 @@ const SETUP: &str = "CREATE TABLE rate AS SELECT 1 AS n; CREATE VIEW shown AS SE
     CREATE TABLE small (n int); CREATE TABLE pair (n int); INSERT INTO pair VALUES (1), (1);";
 const LOAD: &str = "INSERT INTO big (n) SELECT 1 FROM generate_series(1, 1000)";
 
-/// Commits `statements` after another client has made `change`, and returns the rows of `query`.
+/// Commits `statements` after another client has made `change`, and compares the rows of `query`.
+///
+/// Sent whole, they always commit. Once they have been answered, they do so exactly if the change is unrelated.
 fn after_race(statements: &[&str], change: &str, query: &str, expected: &str) {
     let statements: Vec<_> = statements.iter().map(|&text| text.to_owned()).collect();
     let [change, query, expected] = [change, query, expected].map(str::to_owned);
-    simulate(0..2, move |world| {
+    for is_whole in [false, true] {
         let (statements, change) = (statements.clone(), change.clone());
         let (query, expected) = (query.clone(), expected.clone());
-        async move {
-            let (cluster, mut a, mut b) = pair(&world).await;
-            a.run(SETUP).await;
-            a.run("BEGIN").await;
-            for statement in &statements {
-                a.run(statement).await;
+        simulate(0..2, move |world| {
+            let (statements, change) = (statements.clone(), change.clone());
+            let (query, expected) = (query.clone(), expected.clone());
+            async move {
+                let (cluster, mut a, mut b) = pair(&world).await;
+                a.run(SETUP).await;
+                let outcome = if is_whole {
+                    let all = statements.join("; ") + "; SELECT pg_sleep(10)";
+                    let race = async {
+                        world.sleep(std::time::Duration::from_secs(5)).await;
+                        b.run(&change).await
+                    };
+                    futures::future::join(a.query(&all), race).await.0
+                } else {
+                    a.run("BEGIN").await;
+                    for statement in &statements {
+                        a.run(statement).await;
+                    }
+                    b.run(&change).await;
+                    a.query("COMMIT").await
+                };
+                if is_whole || change.contains("unrelated") {
+                    assert_eq!((outcome.err(), a.run(&query).await), (None, expected));
+                } else {
+                    assert_eq!(outcome, Err("40001".into()));
+                    assert_eq!(a.run("SELECT count(*) FROM big; TABLE pair").await, "0 1 1");
+                }
+                assert_sound(&cluster, 2).await;
             }
-            b.run(&change).await;
-            // It is lost if a load would have other rows than it had when it was answered.
-            if let Err(state) = a.query("COMMIT").await {
-                assert!(state == "40001" && !change.contains("unrelated"), "{state}");
-                a.run(&format!("TRUNCATE big RESTART IDENTITY; {}", statements.join("; "))).await;
-            }
-            assert_eq!(a.run(&query).await, expected);
-            assert_sound(&cluster, 2).await;
-        }
-    });
+        });
+    }
 }
 
 #[test]
@@ -174,7 +190,7 @@ fn a_timeout_limits_a_replay_that_the_same_message_causes() {
             simulate(0..1, move |world| async move {
                 let (_cluster, mut a, mut b) = pair(&world).await;
                 a.run(SETUP).await;
-                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); CREATE TABLE undone (); ROLLBACK TO w; RELEASE w")
+                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); ALTER TABLE small ADD undone int; ROLLBACK TO w; RELEASE w")
                     .await;
                 b.run("BEGIN; LOCK small").await;
                 let text = format!("{before} SET {timeout} = 200; TABLE rate");

@@ -432,16 +432,22 @@ fn a_bulk_change_waits_for_a_key_or_a_child_that_is_being_removed() {
 
 /// Its locks are then the hub's to keep, since they go to the origin only with an answer.
 #[test]
-fn one_who_waits_on_the_hub_with_a_row_loses_its_session_too() {
-    for begin in ["BEGIN;", ""] {
+fn one_who_waits_on_the_hub_with_a_lent_row_loses_its_session_too() {
+    const LEND: &str = "CREATE ROLE bank LOGIN;
+        CREATE PROCEDURE clear() SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = 0 WHERE id = 1; END';
+        GRANT EXECUTE ON PROCEDURE clear TO bank";
+    for (begin, is_lent) in [("BEGIN;", true), ("", true), ("BEGIN;", false), ("", false)] {
         simulate(0..2, move |world| async move {
             world.configure(|settings| settings.buggify = false);
             let (cluster, mut idler, _) = crate::remote_sessions::hot_table(&world).await;
             let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
-            let mut blocker = connect(&cluster, hub % 2 + 1).await;
+            idler.run(LEND).await;
+            let (engine, user) =
+                (cluster.next_life(hub % 2 + 1).await.layers, ["conclave", "bank"]);
+            let mut blocker = Connection::new(engine, user[usize::from(is_lent)], !is_lent);
+            blocker.run("CALL clear()").await;
             idler.run("BEGIN; UPDATE t SET n = 0 WHERE id = 2").await;
-            let text =
-                format!("{begin} UPDATE t SET n = 0 WHERE id = 1; SELECT pg_advisory_xact_lock(7)");
+            let text = format!("{begin} CALL clear(); SELECT pg_advisory_xact_lock(7)");
             idler.run("SELECT pg_advisory_xact_lock(7)").await;
             let pay = async |_| {
                 let mut client = connect(&cluster, hub).await;
@@ -450,12 +456,38 @@ fn one_who_waits_on_the_hub_with_a_row_loses_its_session_too() {
                     .unwrap();
                 client.run("COMMIT").await;
             };
-            let block = async move { blocker.refusal(&text).await };
-            let all = join(block, join_all((0..16).map(pay)));
-            let ended = world.runtime().timeout(Duration::from_secs(10), all).await;
-            assert_eq!(ended.expect("the payments still wait").0, "25P03");
+            let block = async move { blocker.query(&text).await.err() };
+            let mut all = std::pin::pin!(join(block, join_all((0..16).map(pay))));
+            let ended = world.runtime().timeout(Duration::from_secs(10), &mut all).await;
+            assert_eq!(ended.ok().and_then(|it| it.0).as_deref(), is_lent.then_some("25P03"));
+            if !is_lent {
+                assert_eq!(join(all, idler.run("COMMIT")).await.0.0, None);
+            }
         })
         .assert_reached(&["sql: a transaction is still queued on the hub"]);
+    }
+}
+
+#[test]
+fn a_holder_that_waits_for_a_table_or_an_advisory_lock_keeps_its_session() {
+    const CREDIT: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    const KEY: &str = "SELECT pg_advisory_xact_lock(7)";
+    for (held, wanted) in
+        [("LOCK fees", "DELETE FROM fees"), ("LOCK fees", "TABLE fees"), (KEY, KEY)]
+    {
+        simulate(0..2, move |world| async move {
+            let cluster = start(&world, 2).await;
+            let (mut payment, mut office) =
+                (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            office.run(&format!("{TABLES}; CREATE TABLE fees (n int)")).await;
+            office.run(&format!("BEGIN; {held}")).await;
+            payment.run(&format!("BEGIN; {CREDIT}")).await;
+            let queue =
+                (0..20).map(async |it| connect(&cluster, 1 + it % 2).await.run(CREDIT).await);
+            let pay = async move { payment.run(wanted).await + &payment.run("COMMIT").await };
+            let release = later(&world, 6000, &mut office, "COMMIT");
+            tokio::join!(biased; pay, join_all(queue), release).2.unwrap();
+        });
     }
 }
 

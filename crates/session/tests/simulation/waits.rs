@@ -14,7 +14,7 @@ const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id in
 
 /// It leaves no lock, but a replay of it waits for whoever holds the table.
 const UNDONE_INSERT: &str =
-    "SAVEPOINT w; INSERT INTO t VALUES (1); CREATE TABLE undone (); ROLLBACK TO w; RELEASE w";
+    "SAVEPOINT w; INSERT INTO t VALUES (1); ALTER TABLE t ADD undone int; ROLLBACK TO w; RELEASE w";
 
 async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
     world.sleep(Duration::from_millis(millis)).await;

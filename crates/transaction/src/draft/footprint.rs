@@ -25,7 +25,7 @@ pub(super) struct Reads {
 }
 
 impl Footprint {
-    pub(super) fn new(stops_early: bool) -> Self {
+    pub(crate) fn new(stops_early: bool) -> Self {
         Self { stops_early, ..Self::default() }
     }
 

@@ -67,8 +67,11 @@ impl Transaction {
             (range, rows, has_changed) = snapshot.next_batch(&self.database, cursor).await?;
             self.note_read(tree, &range, has_changed)?;
         }
-        let Some(draft) = &self.attempt.draft else { return Ok(rows) };
-        for patch in draft.patches_of(tree, cursor.as_of) {
+        if !self.is_draft() && !self.has_writes() {
+            return Ok(rows);
+        }
+        let patches = self.attempt.draft.as_ref().map(|it| it.patches_of(tree, cursor.as_of));
+        for patch in patches.unwrap_or_default() {
             let mut reader = patch.reader_of(range.clone(), direction);
             let entries = reader.next(&self.database).await?;
             if !reader.rest().is_empty() {

@@ -14,7 +14,7 @@ use conclave_types::HashMap;
 use parking_lot::Mutex;
 
 use super::{Question, Snapshot};
-use crate::KeyRange;
+use crate::{KeyRange, Result};
 
 /// So many reads ask for themselves. A short reader of a busy tree should not fetch all its changes.
 const READS_BEFORE_SHARING: u64 = 4;
@@ -62,10 +62,9 @@ impl Snapshot {
             return false;
         }
         let (number, asked_at) = (quiet.asked.fetch_add(1, SeqCst) + 1, self.runtime.now());
-        let question = Question { tree, range: &KeyRange::all(), keys: &[], is_paged: true };
         // After an error each read asks for itself, and so meets it only if it matters.
-        match self.earliest_before_images(question).await {
-            Ok((changed, end)) if changed.is_empty() && end == question.range.high => {
+        match self.has_before_images(tree).await {
+            Ok(false) => {
                 *answered = number;
                 quiet
                     .has_lasted
@@ -79,11 +78,17 @@ impl Snapshot {
         }
     }
 
-    pub(super) fn note_change(&self, tree: TreeId) {
+    pub async fn has_before_images(&self, tree: TreeId) -> Result<bool> {
+        let question = Question { tree, range: &KeyRange::all(), keys: &[], is_paged: true };
+        let (changed, end) = self.earliest_before_images(question).await?;
+        Ok(!changed.is_empty() || end != question.range.high)
+    }
+
+    pub fn note_change(&self, tree: TreeId) {
         self.quiet(tree).has_changed.store(true, SeqCst);
     }
 
-    pub(super) fn has_seen_change(&self, tree: TreeId) -> bool {
+    pub fn has_seen_change(&self, tree: TreeId) -> bool {
         self.quiet(tree).has_changed.load(SeqCst)
     }
 

@@ -5,13 +5,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_profile::Wait;
 use conclave_tree::{Fetch, TreeId};
 use futures::future::try_join_all;
 
 use crate::fresh::reference_key;
 use crate::retention::{RowAge, decode_horizon, horizon_key};
-use crate::snapshot::{Coverage, Snapshot};
+use crate::snapshot::Snapshot;
 use crate::{Direction, Error, Result, Transaction};
 
 /// An anchor that has been given up fails every attempt on it. So many in a row are taken to show that.
@@ -41,14 +40,7 @@ impl Anchor {
 impl Transaction {
     /// Its reads so far agree with the anchor if the next `confirm` succeeds.
     pub async fn set_anchor(&mut self) -> Result<()> {
-        let snapshot = match self.attempt.snapshot.clone() {
-            Some(own) => own,
-            None => {
-                self.rely_on_reads();
-                let _waiting = self.stopwatch.wait(Wait::Snapshot);
-                self.database.unless_blocked(self.database.open_snapshot(Coverage::All)).await?
-            }
-        };
+        let snapshot = self.snapshot_of_reads().await?.0;
         self.anchor =
             Some(Anchor { snapshot, attempts: 0, is_imported: false, trees: BTreeSet::new() });
         Ok(())

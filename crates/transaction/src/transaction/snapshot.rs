@@ -4,14 +4,40 @@ use std::sync::Arc;
 
 use conclave_profile::Wait;
 use conclave_tree::TreeId;
+use parking_lot::Mutex;
 
 use super::Anchor;
+use crate::draft::Footprint;
 use crate::snapshot::{Coverage, Snapshot};
 use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
 
 /// Keeps a snapshot for a reader that its transaction has left behind there.
 #[derive(Clone)]
-pub struct KeptSnapshot(Arc<Snapshot>);
+pub struct KeptSnapshot(pub(super) Arc<Snapshot>);
+
+impl PartialEq for KeptSnapshot {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl KeptSnapshot {
+    /// False only if nobody has committed to any of the trees since its cut.
+    pub async fn is_any_written(&self, trees: &[TreeId]) -> Result<bool> {
+        for &tree in trees {
+            if !self.0.covers(tree) || self.0.has_seen_change(tree) {
+                return Ok(true);
+            } else if self.0.has_before_images(tree).await? {
+                self.0.note_change(tree);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// What a transaction has left, to read another snapshot for a moment.
+pub struct Aside(Option<Arc<Snapshot>>, Option<Arc<Mutex<Footprint>>>);
 
 impl Transaction {
     /// Says that only these trees and the root will be read, which makes a snapshot much cheaper
@@ -77,6 +103,31 @@ impl Transaction {
         assert!(!self.is_draft(), "invariant 3: a draft's reads are of one snapshot");
         self.attempt.read_ahead = Default::default();
         std::mem::replace(&mut self.attempt.snapshot, other.map(|it| it.0)).map(KeptSnapshot)
+    }
+
+    /// Its own, or else one with which its reads so far agree if the next `confirm` succeeds.
+    pub async fn snapshot_of_reads(&mut self) -> Result<KeptSnapshot> {
+        if let Some(own) = self.keep_snapshot() {
+            return Ok(own);
+        }
+        self.rely_on_reads();
+        let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        let opening = self.database.open_snapshot(Coverage::All);
+        self.database.unless_blocked(opening).await.map(KeptSnapshot)
+    }
+
+    /// Until [`Self::step_back`] it reads this snapshot beneath its own writes, and nothing rests on what it finds.
+    pub fn step_aside(&mut self, other: &KeptSnapshot) -> Aside {
+        self.attempt.read_ahead = Default::default();
+        let unheeded = Arc::new(Mutex::new(Footprint::new(false)));
+        let footprint =
+            self.attempt.draft.as_mut().map(|it| std::mem::replace(&mut it.footprint, unheeded));
+        Aside(self.attempt.snapshot.replace(other.0.clone()), footprint)
+    }
+
+    pub fn step_back(&mut self, Aside(snapshot, footprint): Aside) {
+        (self.attempt.snapshot, self.attempt.read_ahead) = (snapshot, Default::default());
+        self.attempt.draft.iter_mut().zip(footprint).for_each(|(it, own)| it.footprint = own);
     }
 
     /// Whether its snapshot has been given up for lack of room.

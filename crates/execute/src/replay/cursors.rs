@@ -1,0 +1,359 @@
+//! A cursor gives the rows that there were when it was opened, or its transaction gets 40001.
+//!
+//! A writer's cursor reads the latest rows, and a replay opens any cursor anew. So one that outlasts its request keeps a
+//! snapshot of its *opening*. Rows that it reads in any other way are compared, as they are fetched, with those of a *twin*:
+//! the same query on that snapshot. So no change fails it but one that its client would see. In `READ COMMITTED`, where
+//! its rows need not still stand, the twin simply takes its place.
+//!
+//! A cursor that locks gives the latest rows. One of a routine lies within a statement, whose reads are of one instant.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, Table};
+use conclave_plan::plan::{Body, Node, Plan, Query};
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_transaction::{Error, KeptSnapshot};
+use conclave_types::codec;
+use conclave_value::Value;
+
+use super::promise::Promise;
+use crate::answers::{Hash, Hasher};
+use crate::executor::{Executor, Frame, Portal, RowStore};
+use crate::large::draft::Circumstances;
+use crate::query::Cursor;
+use crate::work::Work;
+
+#[derive(Clone)]
+pub(crate) struct Opening {
+    statement: u32,
+    snapshot: KeptSnapshot,
+    catalog: Arc<Catalog>,
+}
+
+/// What one run knows of whether a cursor's rows are those of its opening.
+#[derive(Default)]
+pub struct Fidelity {
+    opening: Option<Opening>,
+    /// It has read something that may be later than that.
+    may_differ: bool,
+    /// How many rows it has given.
+    given: u64,
+    twin: Option<Box<Twin>>,
+    /// What it has been read ahead under. Its transaction may have changed that since.
+    past: Option<Box<Past>>,
+}
+
+type Past = (Arc<Catalog>, Circumstances);
+
+struct Twin {
+    frame: Frame,
+    cursor: Cursor,
+    given: u64,
+}
+
+/// One spell of reading on in a cursor.
+pub struct Fetch {
+    first: u64,
+    read_volume: usize,
+    /// Present if its rows may have to be compared.
+    hasher: Option<Box<Hasher>>,
+    has_ended: bool,
+}
+
+impl Fetch {
+    /// Must follow each row that is taken for the client, and the end.
+    pub fn note(&mut self, portal: &mut Portal, row: Option<&[Value]>) {
+        let Some(row) = row else { return self.has_ended = true };
+        portal.fidelity.given += 1;
+        if let Some(hasher) = &mut self.hasher {
+            hash_row(hasher, query_of(&portal.plan), row, &portal.frame);
+        }
+    }
+}
+
+fn query_of(plan: &Plan) -> &Query {
+    let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
+    query
+}
+
+/// A volatile output is worked out only once, so what it is given stands for it.
+fn hash_row(hasher: &mut Hasher, query: &Query, row: &[Value], frame: &Frame) {
+    hasher.add(b"row");
+    for (output, value) in query.outputs.iter().zip(row) {
+        if output.is_steady() {
+            hasher.add(&codec::encode(value));
+            continue;
+        }
+        let inputs = query.node.slots().into_iter().filter(|&slot| output.reads_any(&[slot]));
+        inputs.for_each(|slot| hasher.add(&codec::encode(&frame.slots[slot])));
+    }
+}
+
+fn has_one_row_at_most(node: &Node) -> bool {
+    match node {
+        _ if node.is_single() || node.is_limited_to_one() => true,
+        Node::Aggregate(grouping) => grouping.keys.is_empty(),
+        Node::Adaptive(adaptive) => has_one_row_at_most(&adaptive.by_rules),
+        Node::Filter { input, .. } | Node::Project { input, .. } => has_one_row_at_most(input),
+        _ => false,
+    }
+}
+
+impl Twin {
+    fn of(portal: &mut Portal) -> Box<Self> {
+        let frame = portal.frame.twin(portal.plan.parameters.len());
+        Box::new(Self { frame, cursor: Cursor::Fresh, given: 0 })
+    }
+
+    /// Goes on until it has given so many rows. Returns the hash of those from the `first` on.
+    async fn read(
+        &mut self,
+        executor: &mut Executor<'_>,
+        query: &Query,
+        (first, until): (u64, u64),
+    ) -> Flow<Hash> {
+        let (mut hasher, Self { frame, cursor, given }) = (Hasher::default(), self);
+        while *given < until && cursor.next(&query.node, executor, frame).await? {
+            *given += 1;
+            if *given > first {
+                let mut row = vec![Value::Null; query.outputs.len()];
+                for (output, value) in query.outputs.iter().zip(&mut row) {
+                    if output.is_steady() {
+                        *value = executor.value(output, frame).await?;
+                    }
+                }
+                hash_row(&mut hasher, query, &row, frame);
+            }
+        }
+        Ok(hasher.finish())
+    }
+}
+
+impl Work {
+    /// For a cursor that the running statement opens.
+    pub fn fidelity_of_new_cursor(&self) -> Fidelity {
+        let opening = self.tape.openings.iter().find(|it| it.statement == self.attempt.statement);
+        Fidelity { opening: opening.cloned(), ..Fidelity::default() }
+    }
+
+    /// For a transaction that stays open, and whose answers leave.
+    pub fn keep_openings(&mut self) {
+        let openings = self.attempt.portals.iter().filter_map(|it| it.fidelity.opening.clone());
+        self.tape.openings = openings.collect();
+    }
+
+    /// For rows that a cursor has worked out at once. A replay must come to the same.
+    pub fn note_stored_rows(&mut self, rows: &RowStore) {
+        if self.sums_writes() {
+            (0..rows.len()).for_each(|position| self.note_effect(&rows.get(position)));
+        }
+    }
+
+    /// Must precede reading on in the portal, on its own snapshot if it has one. Only what `is_new` to the client is compared.
+    pub fn begin_fetch(&self, portal: &mut Portal, is_new: bool) -> Fetch {
+        let Fidelity { opening, may_differ, given, .. } = &mut portal.fidelity;
+        let mut is_compared = false;
+        if let Some(opening) = opening {
+            let (snapshot, reads) = (self.transaction.keep_snapshot(), portal.stored.is_none());
+            let is_elsewhere = reads && snapshot.as_ref() != Some(&opening.snapshot);
+            // A held table is read outside the transaction.
+            *may_differ |= is_elsewhere && (snapshot.is_some() || self.tape.has_holds());
+            is_compared = (*may_differ || is_elsewhere) && is_new;
+        }
+        let hasher = is_compared.then(Box::default);
+        Fetch {
+            first: *given,
+            read_volume: self.transaction.read_volume(),
+            hasher,
+            has_ended: false,
+        }
+    }
+
+    fn end_reading(&self, portal: &mut Portal, fetch: &Fetch) {
+        portal.fidelity.may_differ |= portal.fidelity.opening.is_some()
+            && self.transaction.read_volume() != fetch.read_volume;
+    }
+
+    /// Whether a snapshot with that catalog has the table's rows where they are now looked for.
+    fn is_stored_as_in(&self, table: &Table, earlier: &Catalog) -> bool {
+        let mut shared = table.trees().filter(|&tree| !self.is_fresh(tree));
+        let then = earlier.table(&table.name).ok();
+        shared.all(|tree| {
+            then.is_some_and(|it| it.trees().any(|own| own == tree))
+                && earlier.horizons().of(tree) == self.attempt.catalog.horizons().of(tree)
+        })
+    }
+}
+
+impl Executor<'_> {
+    /// Whether the portal has rows to come that a commit could change.
+    fn is_exposed(&self, portal: &Portal) -> bool {
+        let Portal { plan, frame, fidelity, .. } = portal;
+        let reads_rows =
+            || !plan.uses.tables.is_empty() || !self.reach().stable_routines(&plan.uses).is_empty();
+        frame.as_of.is_some()
+            && !plan.uses.locks_rows
+            && !(fidelity.given > 0 && has_one_row_at_most(&query_of(plan).node))
+            && reads_rows()
+    }
+
+    /// Must precede leaving the portal unfinished. On a snapshot no commit can fail it.
+    pub fn shelter(&mut self, portal: &Portal) -> Flow<()> {
+        let work = &*self.work;
+        let is_running = portal.stored.is_none() && portal.frame.snapshot.is_none();
+        let is_worth_it = || {
+            portal.plan.uses.scans
+                || (work.promise() == Promise::Serial
+                    && work.strategy.is_replayable
+                    && self.is_exposed(portal))
+        };
+        match is_running && work.request.is_interactive && is_worth_it() {
+            true => self.move_to_snapshot(),
+            false => Ok(()),
+        }
+    }
+
+    /// Must follow the last of the new steps of a transaction that stays open, and precede its confirmation.
+    pub async fn date_new_cursors(&mut self) -> Flow<()> {
+        // Its anchor is older than any of them.
+        if self.work.has_asked_for_one_snapshot() {
+            return Ok(());
+        }
+        let mut snapshot = self.work.transaction.keep_snapshot();
+        for position in 0..self.work.attempt.portals.len() {
+            let portal = &self.work.attempt.portals[position];
+            if portal.fidelity.opening.is_some() || !self.is_exposed(portal) {
+                continue;
+            }
+            let snapshot = match &snapshot {
+                Some(snapshot) => snapshot.clone(),
+                None => snapshot.insert(self.work.transaction.snapshot_of_reads().await?).clone(),
+            };
+            let mut portal = self.work.attempt.portals.remove(position);
+            let (statement, catalog) = (portal.statement, portal.catalog.clone());
+            let outcome = self.move_cursor_onto(&mut portal, &snapshot).await;
+            portal.fidelity.opening = Some(Opening { statement, snapshot, catalog });
+            self.work.attempt.portals.insert(position, portal);
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Lets a twin take over, if the transaction may leave the cursor behind on that snapshot.
+    async fn move_cursor_onto(&mut self, portal: &mut Portal, snapshot: &KeptSnapshot) -> Flow<()> {
+        let work = &*self.work;
+        if work.transaction.is_on_snapshot()
+            || work.attempt.catalog.is_private
+            || work.transaction.notes().has_deferred_rows()
+            || !self.may_leave_behind(portal)
+            || !self.may_have_twin(&portal.plan)
+        {
+            return Ok(());
+        }
+        let (mut twin, given) = (Twin::of(portal), portal.fidelity.given);
+        self.work.transaction.confirm_midway().await?;
+        self.run_twin(&mut twin, &portal.plan, snapshot, (given, given)).await?;
+        (portal.frame, portal.cursor) = (twin.frame, twin.cursor);
+        portal.frame.snapshot = Some(snapshot.clone());
+        Ok(())
+    }
+
+    /// Whether all but its volatile outputs can be worked out twice, with no effect.
+    fn may_have_twin(&self, plan: &Plan) -> bool {
+        let stable = self.reach().stable_routines(&plan.uses);
+        let is_volatile = |node: &Node| match node {
+            Node::Routine { call, .. } if !stable.contains(&call.routine) => true,
+            Node::Spooled { source, .. } => !source.rows.is_steady,
+            _ => node.expressions().into_iter().any(|it| !it.is_steady()),
+        };
+        !query_of(plan).node.any(&is_volatile)
+            && plan.uses.sequences.recalled.is_empty()
+            && !self.reach().may_differ_by_itself(&stable)
+    }
+
+    /// Must follow reading ahead.
+    pub fn end_reading_ahead(&mut self, portal: &mut Portal, fetch: &Fetch) {
+        self.work.end_reading(portal, fetch);
+        portal.fidelity.past =
+            Some((self.work.attempt.catalog.clone(), self.circumstances()).into());
+    }
+
+    fn go_back_to(&mut self, (catalog, circumstances): Past) -> Past {
+        let present = self.work.attempt.catalog.clone();
+        self.work.go_by(catalog);
+        (present, self.adopt_circumstances(circumstances))
+    }
+
+    /// Must follow a fetch, and precede the end of its answer.
+    pub async fn end_fetch(&mut self, portal: &mut Portal, fetch: Fetch) -> Flow<()> {
+        self.work.end_reading(portal, &fetch);
+        let Some(hasher) = fetch.hasher.filter(|_| portal.fidelity.may_differ) else {
+            return Ok(());
+        };
+        let rows = (fetch.first, portal.fidelity.given + u64::from(fetch.has_ended));
+        // Reads that do not fit together call for a replay, and on a snapshot nothing is validated.
+        self.work.transaction.confirm_midway().await?;
+        let present = portal.fidelity.past.clone().map(|it| self.go_back_to(*it));
+        let are_same = Box::pin(self.are_rows_of_opening(portal, rows, hasher.finish())).await;
+        present.map(|it| self.go_back_to(it));
+        if are_same? {
+            return Ok(());
+        }
+        self.engine.runtime().probe("sql: a cursor met a later commit");
+        Err(Stop::Retry(Retry::Diverged))
+    }
+
+    async fn are_rows_of_opening(
+        &mut self,
+        portal: &mut Portal,
+        rows: (u64, u64),
+        hash: Hash,
+    ) -> Flow<bool> {
+        let (opening, plan) = (portal.fidelity.opening.clone(), portal.plan.clone());
+        let Opening { snapshot, catalog, .. } = opening.expect("its rows are compared");
+        let has_moved = |table: &Table| !self.work.is_stored_as_in(table, &catalog);
+        let stable = self.reach().stable_routines(&plan.uses);
+        if plan.uses.tables.iter().any(|it| has_moved(it))
+            || (catalog.version != self.catalog().version
+                && self.reach().may_name(&stable, &has_moved))
+        {
+            return Ok(false);
+        }
+        let trees = plan.uses.tables.iter().map(|it| it.storage_id());
+        let trees = Vec::from_iter(trees.filter(|&it| !self.work.is_fresh(it)));
+        let is_written = match snapshot.is_any_written(&trees).await {
+            Err(Error::Conflict) => true,
+            is_written => is_written?,
+        };
+        if !self.may_have_twin(&plan) || (!is_written && stable.is_empty()) {
+            return Ok(!is_written);
+        }
+        self.engine.runtime().probe("sql: compared a cursor with its twin");
+        let mut twin = portal.fidelity.twin.take().unwrap_or_else(|| Twin::of(portal));
+        let outcome = self.run_twin(&mut twin, &plan, &snapshot, rows).await;
+        portal.fidelity.twin = Some(twin);
+        match outcome {
+            // A conflict says that the snapshot has been given up.
+            Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => Ok(false),
+            outcome => Ok(outcome? == hash),
+        }
+    }
+
+    /// It leaves no trace in the transaction, whose reads must have been confirmed.
+    async fn run_twin(
+        &mut self,
+        twin: &mut Twin,
+        plan: &Plan,
+        snapshot: &KeptSnapshot,
+        rows: (u64, u64),
+    ) -> Flow<Hash> {
+        let aside = self.work.transaction.step_aside(snapshot);
+        let planned = self.work.strategy.first_planned_by_cost;
+        self.is_mute = true;
+        let outcome = twin.read(self, query_of(plan), rows).await;
+        self.is_mute = false;
+        self.work.strategy.first_planned_by_cost = planned;
+        self.work.transaction.step_back(aside);
+        outcome
+    }
+}

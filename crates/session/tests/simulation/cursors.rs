@@ -1,0 +1,248 @@
+//! A cursor gives the rows that there were when it was opened, or its transaction gets 40001.
+
+use std::time::Duration;
+
+use conclave_session::Request;
+use conclave_simulator::simulate;
+use futures::future::join;
+
+use crate::connection::{Connection, Outcome, extended};
+use crate::pair;
+use crate::read_committed::{GRANT, log_in};
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, unread int, pad text);
+    CREATE TABLE log (n int);
+    CREATE FUNCTION balance(k int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+        RAISE NOTICE 'asked'; RETURN (SELECT n FROM t WHERE id = k);
+    END $$;
+    CREATE FUNCTION echo(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN k; END';
+    CREATE FUNCTION listing() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN
+        RETURN QUERY SELECT n FROM t ORDER BY id;
+    END $$";
+const FILL: &str =
+    "DELETE FROM t; INSERT INTO t SELECT generate_series(1, 20), 0, 0, repeat('x', 500)";
+const WRITE: &str = "INSERT INTO log VALUES (1)";
+const PLAIN: &str = "SELECT n FROM t ORDER BY id";
+const QUERIES: [&str; 5] = [
+    PLAIN,
+    "SELECT n FROM t WHERE id IN (1, 20) ORDER BY id",
+    "SELECT balance(k) FROM generate_series(1, 20) k",
+    "SELECT echo(n) FROM t ORDER BY id",
+    "SELECT * FROM listing()",
+];
+const CREDIT: &str = "UPDATE t SET n = 1 WHERE id = 20";
+const UNSEEN: &str = "UPDATE t SET unread = 1 WHERE id IN (1, 20)";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Declared,
+    Held,
+    Portal,
+}
+
+const KINDS: [Kind; 3] = [Kind::Declared, Kind::Held, Kind::Portal];
+
+impl Kind {
+    /// Takes its first row too.
+    async fn open(self, client: &mut Connection, query: &str) {
+        if self != Self::Portal {
+            let hold = if self == Self::Held { "WITH HOLD" } else { "" };
+            client.run(&format!("DECLARE c CURSOR {hold} FOR {query}; FETCH c")).await;
+            return;
+        }
+        let [parse, Request::Bind(mut bind), ..] = extended(query, &[], 0) else {
+            unreachable!("a statement is bound once it is parsed")
+        };
+        bind.portal = "p".into();
+        let first = Request::Execute { portal: "p".into(), row_limit: 1 };
+        client.send([parse, Request::Bind(bind), first, Request::Sync]).await.unwrap();
+    }
+
+    async fn rest(self, client: &mut Connection) -> Outcome {
+        let mut rows = Vec::new();
+        for _ in 0..3 {
+            let execute = Request::Execute { portal: "p".into(), row_limit: 10 };
+            rows.extend(match self {
+                Self::Portal => client.send([execute, Request::Sync]).await?,
+                _ => client.query("FETCH 10 c").await?,
+            });
+        }
+        Ok(rows)
+    }
+}
+
+/// Returns whether the transaction has got through. If it has not, it must have got 40001.
+async fn read_beside(
+    (client, other): (&mut Connection, &mut Connection),
+    (kind, query): (Kind, &str),
+    [begin, change, between]: [&str; 3],
+) -> bool {
+    let case = format!("{begin}; {kind:?} {query}; [{change}]; {between}");
+    other.run(FILL).await;
+    client.run(begin).await;
+    let expected = other.query(query).await.unwrap().split_off(1);
+    kind.open(client, query).await;
+    other.run(change).await;
+    let outcome = async {
+        client.query(between).await?;
+        assert_eq!(kind.rest(client).await?, expected, "{case}");
+        client.query("COMMIT").await
+    };
+    let error = outcome.await.err();
+    assert!(error.as_ref().is_none_or(|it| it == "40001"), "{case}: {error:?}");
+    client.run("ROLLBACK; CLOSE ALL").await;
+    error.is_none()
+}
+
+#[test]
+fn a_serializable_cursor_is_failed_only_by_a_commit_that_it_would_show() {
+    for query in QUERIES {
+        simulate(0..3, move |world| async move {
+            let (_cluster, mut client, mut other) = pair(&world).await;
+            other.run(SCHEMA).await;
+            let cursor = (KINDS[world.seed() as usize % KINDS.len()], query);
+            for (first, between, is_reader) in [
+                ("", "", true),
+                ("", WRITE, false),
+                ("", "LOCK log; INSERT INTO log VALUES (1)", false),
+                (WRITE, "", false),
+                ("UPDATE t SET unread = 2 WHERE id = 9", "DELETE FROM t WHERE id = 10", false),
+            ] {
+                for change in [CREDIT, UNSEEN] {
+                    let steps = [&format!("BEGIN; {first}"), change, between];
+                    let is_through = read_beside((&mut client, &mut other), cursor, steps).await;
+                    let may_fail = change == CREDIT && !is_reader;
+                    assert!(is_through || may_fail, "{cursor:?}, {steps:?} is refused");
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn no_level_shows_a_cursor_a_row_that_has_come_gone_or_been_written_anew() {
+    let changes = [
+        CREDIT,
+        "INSERT INTO t VALUES (21, 0)",
+        "DELETE FROM t WHERE id = 20",
+        "ALTER TABLE t ALTER n TYPE int USING n + id / 20",
+    ];
+    for query in [PLAIN, "SELECT n FROM t WHERE random() < 2 ORDER BY id"] {
+        simulate(0..3, move |world| async move {
+            let (_cluster, mut client, mut other) = pair(&world).await;
+            other.run(SCHEMA).await;
+            let cursor = (KINDS[world.seed() as usize % KINDS.len()], query);
+            for level in ["", "ISOLATION LEVEL READ COMMITTED", "ISOLATION LEVEL REPEATABLE READ"] {
+                for (first, between) in [("", "SELECT sum(n) FROM t"), ("", WRITE), (WRITE, "")] {
+                    for change in changes {
+                        let steps = [&format!("BEGIN {level}; {first}"), change, between];
+                        // A change of schema would wait for the cursor.
+                        if !change.starts_with("ALTER") || first.is_empty() {
+                            read_beside((&mut client, &mut other), cursor, steps).await;
+                        }
+                    }
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_cursor_of_read_committed_outlasts_any_commit_beside_its_own_writes() {
+    simulate(0..3, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let (mut client, kind) =
+            (log_in(&cluster, 1).await, KINDS[world.seed() as usize % KINDS.len()]);
+        for query in &QUERIES[..3] {
+            for begin in ["BEGIN", "BEGIN READ ONLY", "BEGIN; INSERT INTO log VALUES (1)"] {
+                for between in ["", "SELECT sum(n) FROM t", "DELETE FROM t"] {
+                    let steps = [begin, "UPDATE t SET n = 1", between];
+                    if !begin.ends_with("ONLY") || !between.starts_with("DELETE") {
+                        let reading = read_beside((&mut client, &mut other), (kind, query), steps);
+                        assert!(reading.await, "{kind:?} {query}, {steps:?} is refused");
+                    }
+                }
+            }
+        }
+        other.run(FILL).await;
+        client.run("BEGIN; UPDATE t SET n = 7, pad = repeat('y', 9000) WHERE id = 19").await;
+        kind.open(&mut client, "SELECT n, length(pad) FROM t WHERE id > 17 ORDER BY id").await;
+        other.run(CREDIT).await;
+        client.run("UPDATE t SET n = 8").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["7|9000", "0|500"]);
+    });
+}
+
+#[test]
+fn what_its_transaction_changes_after_reading_it_ahead_fails_no_cursor() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        for between in [
+            "UPDATE t SET n = 9; CREATE INDEX ON t (n)",
+            "DELETE FROM log; SET LOCAL search_path = ''",
+            "TRUNCATE t",
+            "ALTER TABLE t ALTER unread TYPE bigint",
+            "DROP FUNCTION balance",
+        ] {
+            let (cursor, steps) = ((Kind::Portal, QUERIES[2]), ["BEGIN", UNSEEN, between]);
+            assert!(read_beside((&mut client, &mut other), cursor, steps).await, "{between}");
+        }
+    });
+}
+
+#[test]
+fn a_twin_sends_no_notices() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        let steps = ["BEGIN; INSERT INTO log VALUES (1)", UNSEEN, ""];
+        assert!(read_beside((&mut client, &mut other), (Kind::Portal, QUERIES[2]), steps).await);
+        // One is for the `ROLLBACK` after its commit.
+        assert_eq!(client.inbox.notices, 20 + 1);
+    })
+    .assert_reached(&["sql: compared a cursor with its twin"]);
+}
+
+#[test]
+fn a_routines_cursors_and_loops_show_no_half_of_a_transfer() {
+    let bodies = [
+        "FOR r IN SELECT id, n, clock_timestamp() FROM t ORDER BY id LOOP",
+        "OPEN c; LOOP FETCH c INTO r; EXIT WHEN NOT found;",
+        "FOR r IN c LOOP",
+    ];
+    simulate(0..2, move |world| async move {
+        let (cluster, plain, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}; {GRANT}")).await;
+        for mut client in [plain, log_in(&cluster, 1).await] {
+            for (body, first) in bodies.into_iter().flat_map(|it| [(it, ""), (it, WRITE)]) {
+                let sum = format!(
+                    "DO $$ DECLARE r record; sum int := 0; c CURSOR FOR SELECT id, echo(n) AS n FROM t;
+                    BEGIN {body} sum := sum + r.n; PERFORM pg_sleep(1) WHERE r.id = 1; END LOOP;
+                    ASSERT sum = 0; END $$"
+                );
+                let transfer = async {
+                    world.sleep(Duration::from_millis(500)).await;
+                    other.run("UPDATE t SET n = n + sign(id - 2) WHERE id IN (1, 20)").await
+                };
+                client.run(&format!("BEGIN; {first}")).await;
+                join(client.run(&sum), transfer).await;
+                client.run("COMMIT").await;
+            }
+        }
+    });
+}
+
+/// A serializable transaction could only fail in its place, and so would every worker of a growing table.
+#[test]
+#[should_panic(expected = "FOR UPDATE; [INSERT")]
+fn known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_since() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        let cursor = (Kind::Declared, "SELECT n FROM t FOR UPDATE");
+        let steps = ["BEGIN", "INSERT INTO t VALUES (21, 0)", ""];
+        read_beside((&mut client, &mut other), cursor, steps).await;
+    });
+}

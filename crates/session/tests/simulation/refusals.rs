@@ -1,0 +1,76 @@
+//! Honest work that PostgreSQL does not refuse.
+
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+
+use crate::{connect, pair};
+
+const TABLE: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 50), 0";
+
+#[test]
+fn new_jobs_do_not_disturb_a_worker_that_removes_its_own_by_an_array() {
+    simulate(0..2, async |world| {
+        world.configure(|settings| settings.buggify = false);
+        let (_cluster, mut worker, mut other) = pair(&world).await;
+        other.run(&format!("{TABLE}; CREATE TABLE done (id int)")).await;
+        let take = "SELECT id FROM t ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED";
+        worker.run(&format!("BEGIN; DELETE FROM t WHERE id = ANY (ARRAY({take}))")).await;
+        worker.run(&format!("WITH next AS ({take}) INSERT INTO done TABLE next")).await;
+        worker.run("DELETE FROM t WHERE id = ANY (ARRAY(TABLE done))").await;
+        let replays = || world.probe_count("sql: replayed an interactive transaction");
+        let before = replays();
+        other.run("INSERT INTO t VALUES (51, 0)").await;
+        worker.run("TABLE done").await;
+        worker.run("COMMIT").await;
+        assert_eq!((replays(), &*other.run("SELECT count(*) FROM t").await), (before, "47"));
+    });
+}
+
+/// The dead instance has taken along the old rows of whatever it has changed.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_repeatable_read_outlasts_another_instances_death() {
+    simulate(0..1, async |world| {
+        let (cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        client.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 1 WHERE id = 1").await;
+        cluster.node(2).kill();
+        world.sleep(Duration::from_secs(5)).await;
+        client.run("UPDATE t SET n = 1 WHERE id = 2; COMMIT").await;
+    });
+}
+
+/// What it has read is kept as ranges of keys, without the conditions.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_repeatable_read_may_pass_a_changed_row_that_it_does_not_want() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(TABLE).await;
+        client.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 1 WHERE id = 1").await;
+        other.run("UPDATE t SET n = 2 WHERE id = 2").await;
+        client.run("SELECT id FROM t WHERE n = 1; COMMIT").await;
+    });
+}
+
+/// How many pages its rows take is known only once they are put into them.
+#[test]
+#[should_panic(expected = "it is refused only at its commit")]
+fn known_issue_large_work_with_triggers_is_refused_as_soon_as_it_is_too_large() {
+    simulate(0..1, async |world| {
+        let cluster = crate::large_work::start(&world).await;
+        let mut client = connect(&cluster, 1).await;
+        let log = "CREATE TABLE log (id int PRIMARY KEY, entry text);
+            CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                INSERT INTO log VALUES (new.id, repeat('x', 200000)); RETURN NULL;
+            END $$;
+            CREATE TRIGGER note AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION note()";
+        client.run(&format!("{TABLE}; {log}")).await;
+        if client.query("BEGIN; LOCK t; UPDATE t SET n = 1").await.is_ok() {
+            let outcome = client.query("COMMIT").await;
+            assert_ne!(outcome, Err("54000".into()), "it is refused only at its commit");
+        }
+    });
+}
