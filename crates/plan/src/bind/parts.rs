@@ -196,7 +196,8 @@ impl Binder<'_> {
         array: &Expr,
     ) -> Result<Expression> {
         let left = self.expression(left)?;
-        let (first_reference, array) = (self.references.len(), self.expression(array)?);
+        let (first_slot, first_reference) = (self.slot_count, self.references.len());
+        let array = self.expression(array)?;
         let Some(element) =
             array.base().element().or(Some(array.base()).filter(|it| *it == Type::Unknown))
         else {
@@ -207,7 +208,7 @@ impl Binder<'_> {
             fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
         // An aggregate, a window function or a function that gives a set has a slot, but is no reference.
-        let is_fixed = self.references.len() == first_reference
+        let is_fixed = self.outer_references(first_slot, first_reference).is_empty()
             && !array.reads(|slot| slot >= self.parameters.len())
             && !array.is_volatile();
         let function = resolved.function.collated(left.collation.max(array.collation));
