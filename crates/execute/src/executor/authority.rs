@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{
-    Catalog, Need, Object, Rights, is_temporary, permission_denied, schema_name,
+    Catalog, Need, Object, Rights, is_temporary, permission_denied, read_version, schema_name,
 };
 use conclave_plan::plan::Uses;
 use conclave_plan::stop::{Flow, unsupported};
@@ -63,16 +63,18 @@ impl Executor<'_> {
         std::mem::replace(&mut self.authority.principal, principal)
     }
 
-    /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`.
+    /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`. Nor does one tell a statement that reads no row.
     pub async fn heed_revocations(&mut self) -> Flow<()> {
         let work = &*self.work;
         if work.attempt.statement <= 1
             || work.attempt.configuration.role.is_none()
-            || !work.transaction.is_on_snapshot()
             // The administrator may have made the role, or its grants, in this very transaction.
             || (work.attempt.catalog.is_private && self.identity()?.user.is_administrator)
         {
             return Ok(());
+        } else if !work.transaction.is_on_snapshot() {
+            let is_open = work.answers.given().is_some() && !work.answers.is_replaying();
+            return if is_open { Box::pin(self.heed_changes_of_schema()).await } else { Ok(()) };
         }
         let present = Box::pin(self.engine.current_catalog()).await?;
         self.rights_in(&present)
@@ -81,9 +83,29 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Has the transaction's premise judge any change that it has yet to meet.
+    async fn heed_changes_of_schema(&mut self) -> Flow<()> {
+        let latest = read_version(&mut self.engine.database().begin()).await?;
+        let order = &mut self.work.attempt.effects.order;
+        if latest > order.version.max(order.heeded_version) {
+            self.work.transaction.rely_on_reads();
+            self.work.transaction.confirm_midway().await?;
+            order.heeded_version = latest;
+        }
+        // The premise notices what the statement goes on to look up only after that has drawn or locked.
+        if latest > order.version {
+            self.authority.present = Some(self.engine.latest_catalog());
+        }
+        Ok(())
+    }
+
+    /// Those of a superuser end at once, whatever snapshot it reads.
     #[inline]
     pub fn rights(&self) -> Rights<'_> {
-        self.rights_in(self.catalog())
+        match (self.rights_in(self.catalog()), &self.authority.present) {
+            (Rights::All, Some(present)) => self.rights_in(present),
+            (rights, _) => rights,
+        }
     }
 
     #[inline]

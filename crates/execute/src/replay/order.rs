@@ -17,6 +17,8 @@ use crate::sequence::Drawing;
 pub struct Order {
     /// The committed version that it has read.
     pub(crate) version: SchemaVersion,
+    /// The latest that it has been checked against for revocations.
+    pub(crate) heeded_version: SchemaVersion,
     pub(crate) writes: Writes,
     /// The same after the last step that has drawn.
     pub(crate) writes_with_draws: Option<Writes>,

@@ -177,6 +177,42 @@ fn a_revocation_reaches_an_open_report() {
 }
 
 #[test]
+fn a_revocation_reaches_statements_that_read_no_row() {
+    const SIGN: &str = "CREATE FUNCTION sign() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        REVOKE ALL ON FUNCTION sign FROM PUBLIC; CREATE SEQUENCE numbers";
+    let (raise, lower) = ("ALTER ROLE bank SUPERUSER", "ALTER ROLE bank NOSUPERUSER");
+    simulate(0..2, move |world| async move {
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, SIGN).await;
+        let pid = administrator.run("SELECT pg_backend_pid()").await;
+        for begin in ["BEGIN", "BEGIN READ ONLY", "BEGIN ISOLATION LEVEL REPEATABLE READ"] {
+            for (grant, revocation, statement) in [
+                (raise, lower, &*format!("SELECT pg_cancel_backend({pid})")),
+                (raise, lower, "SELECT FROM pg_stat_activity WHERE query LIKE 'ALTER%'"),
+                (
+                    "GRANT ALL ON FUNCTION sign TO bank",
+                    "REVOKE ALL ON FUNCTION sign FROM bank",
+                    "SELECT sign()",
+                ),
+                (
+                    "GRANT ALL ON numbers TO bank",
+                    "REVOKE ALL ON numbers FROM bank",
+                    "SELECT nextval('numbers')",
+                ),
+            ] {
+                administrator.run(grant).await;
+                bank.run(&format!("{begin}; SELECT 1")).await;
+                administrator.run(revocation).await;
+                let outcome = bank.query(statement).await;
+                let is_refused = outcome.as_ref().map_or_else(|it| it == "42501", Vec::is_empty);
+                assert!(is_refused, "{begin}; {statement}: {outcome:?}");
+                bank.run("ROLLBACK").await;
+            }
+        }
+        assert_eq!(administrator.run("SELECT nextval('numbers')").await, "1");
+    });
+}
+
+#[test]
 fn an_error_goes_by_the_grants_of_its_own_table() {
     simulate(0..1, |world| async move {
         let setup = "CREATE SCHEMA ledger; CREATE TABLE accounts (id int); GRANT SELECT ON accounts TO bank;
