@@ -83,6 +83,7 @@ async fn tell(mut client: Client, driver: Driver) {
         Err(error) => return crowd.object(Claim::Exercised, format!("cannot {what}: {error}")),
     };
     let mut child = scopeguard::guard(child, |mut it| _ = it.kill().and_then(|()| it.wait()));
+    let mut has_committed = false;
     while client.rest(Duration::from_millis(100)).await {
         let (ticket, sent) = (client.next_ticket(), crowd.now());
         // One that has ended gives no verdict.
@@ -104,11 +105,18 @@ async fn tell(mut client: Client, driver: Driver) {
             Some(_) => return crowd.object(Claim::Answered, format!("{what}: {verdict:?}")),
             None => Outcome::Unanswered,
         };
+        has_committed |= outcome == Outcome::Committed;
         let errand = errand(Trade::Drivers, what, Due::SuccessOrConflict);
         let work = Work::Errand(Errand { ticket: Some(ticket), ..errand });
         client.note(Form::Interactive, sent, outcome, work);
         if verdict.is_none() {
             return;
         }
+    }
+    if !has_committed {
+        crowd.object(
+            Claim::Exercised,
+            format!("nobody could {what} on instance {}", client.instance),
+        );
     }
 }

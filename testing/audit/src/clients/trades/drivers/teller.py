@@ -3,6 +3,7 @@
 mod.rs describes the work and the verdicts.
 """
 
+import logging
 import sys
 
 import psycopg
@@ -31,6 +32,7 @@ def book(connection: psycopg.Connection, ticket: int) -> None:
 
 
 def main() -> None:
+    logging.getLogger("psycopg").setLevel(logging.ERROR)
     connection = None
     for line in sys.stdin:
         verdict = "absent"
