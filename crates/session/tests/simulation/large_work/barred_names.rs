@@ -279,39 +279,41 @@ fn a_report_that_has_waited_to_list_goes_on_only_if_the_copy_has_not_committed()
     }
 }
 
+fn pause(world: &World) -> f64 {
+    *world.choose(&[0.0, 0.01, 0.2, 0.7])
+}
+
+/// Only the first is sent whole.
+async fn copy_and_rename(world: &World, mut client: Connection, number: u16) {
+    'tries: for _ in 0..30 {
+        let wait = format!("SELECT pg_sleep({}), pg_advisory_xact_lock_shared(1)", pause(world));
+        let (create, rename) = (
+            format!("BEGIN; CREATE TABLE w{number} AS {ROWS}; SELECT pg_sleep({})", pause(world)),
+            format!("ALTER TABLE w{number} RENAME TO u{number}"),
+        );
+        let (steps, is_whole) = ([&*create, &rename, &wait, "COMMIT"], number == 0);
+        world.sleep(Duration::from_secs_f64(pause(world))).await;
+        for step in if is_whole { vec![steps.join("; ")] } else { steps.map(String::from).into() } {
+            // An open one that has lost its place cannot have the rows that it has copied.
+            if let Err(state) = client.query(&step).await {
+                assert_eq!((&*state, is_whole), ("40001", false));
+                client.run("ROLLBACK").await;
+                continue 'tries;
+            }
+        }
+        return;
+    }
+    panic!("no open copy commits");
+}
+
 /// Copies bar their names, give them up and take further ones, while others look in every way.
 #[test]
 fn no_copy_lacks_a_commit_that_was_seen_before_it_was_missed() {
     simulate(0..4, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
         a.run(&format!("{SETUP}; UPDATE t SET n = 0")).await;
-        let pause = || *world.choose(&[0.0, 0.01, 0.2, 0.7]);
         let copy = async |number: u16| {
-            let mut client = connect(&cluster, 1 + number % 2).await;
-            'tries: for _ in 0..30 {
-                let wait = format!("SELECT pg_sleep({}), pg_advisory_xact_lock_shared(1)", pause());
-                let (create, rename) = (
-                    format!(
-                        "BEGIN; CREATE TABLE w{number} AS {ROWS}; SELECT pg_sleep({})",
-                        pause()
-                    ),
-                    format!("ALTER TABLE w{number} RENAME TO u{number}"),
-                );
-                let (steps, is_whole) = ([&*create, &rename, &wait, "COMMIT"], number == 0);
-                world.sleep(Duration::from_secs_f64(pause())).await;
-                for step in
-                    if is_whole { vec![steps.join("; ")] } else { steps.map(String::from).into() }
-                {
-                    // An open one that has lost its place cannot have the rows that it has copied.
-                    if let Err(state) = client.query(&step).await {
-                        assert_eq!((&*state, is_whole), ("40001", false));
-                        client.run("ROLLBACK").await;
-                        continue 'tries;
-                    }
-                }
-                return;
-            }
-            panic!("no open copy commits");
+            copy_and_rename(&world, connect(&cluster, 1 + number % 2).await, number).await
         };
         let missed = [0; 3].map(std::cell::Cell::new);
         let watch = async |node| {
@@ -328,7 +330,7 @@ fn no_copy_lacks_a_commit_that_was_seen_before_it_was_missed() {
                 ]);
                 client.run(begin).await;
                 let seen = client.query("SELECT n FROM t WHERE id = 1").await;
-                world.sleep(Duration::from_secs_f64(pause())).await;
+                world.sleep(Duration::from_secs_f64(pause(&world))).await;
                 if let (Ok(seen), Ok(count)) = (seen, client.query(&look).await)
                     && count == ["0"]
                 {
