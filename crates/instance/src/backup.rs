@@ -105,7 +105,7 @@ impl Source for Cluster {
             let (crate::admin::Error::Failed(why) | crate::admin::Error::Unknown(why)) = error;
             // The others probably lead to the same instance.
             self.idle.lock().clear();
-            Refusal::ForNow(why)
+            if why == Session::OUTDATED { Refusal::ForGood(why) } else { Refusal::ForNow(why) }
         };
         async move {
             let mut session = self.session().await.map_err(for_now)?;

@@ -43,7 +43,9 @@ impl Peer for Cluster {
         };
         let for_now = |(admin::Error::Failed(why) | admin::Error::Unknown(why))| {
             self.idle_at_control.lock().clear();
-            Err(Error::ForNow(format!("in cluster {}, {why}", self.name())))
+            let error =
+                if why == admin::Session::OUTDATED { Error::Refused } else { Error::ForNow };
+            Err(error(format!("in cluster {}, {why}", self.name())))
         };
         give.map(move |answer| answer.unwrap_or_else(for_now)).boxed()
     }

@@ -1,5 +1,6 @@
 //! A command's end of the admin service.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,12 +83,17 @@ pub struct Session {
 }
 
 impl Session {
+    /// Why no later try will attach either.
+    pub(crate) const OUTDATED: &str =
+        "the cluster has been upgraded beyond this program; run the new release";
+
     /// Attaches to `instance`, or else to whichever serving instance answers first.
     pub async fn attach(
         runtime: &Runtime,
         deployment: &Deployment,
         instance: Option<NodeId>,
     ) -> Result<Self, Error> {
+        let is_outdated = AtomicBool::new(false);
         let attach = async |instance: &InstanceConfig| {
             let opening = open(runtime, deployment, instance, Opening::Attach);
             let why = match runtime.timeout(ATTACH_PATIENCE, opening).await {
@@ -95,14 +101,21 @@ impl Session {
                     return Ok(Self { runtime: runtime.clone(), connection });
                 }
                 Ok(Ok((_, false))) => "is not serving".to_owned(),
-                Ok(Err(error)) => format!("cannot be reached: {error}"),
+                Ok(Err(error)) => {
+                    let is_later = matches!(error, conclave_transport::Error::OtherRelease(it) if it.is_later());
+                    is_outdated.fetch_or(is_later, Ordering::Relaxed);
+                    format!("cannot be reached: {error}")
+                }
                 Err(_) => "does not answer".to_owned(),
             };
             Err(Error::Failed(format!("instance {} {why}", instance.id)))
         };
         let Some(id) = instance else {
             let attempts = deployment.config.instances.iter().map(|it| Box::pin(attach(it)));
-            let none = |_| Error::Failed("no instance is serving; see `conclave status`".into());
+            let none = |_| match is_outdated.load(Ordering::Relaxed) {
+                true => Error::Failed(Self::OUTDATED.into()),
+                false => Error::Failed("no instance is serving; see `conclave status`".into()),
+            };
             return select_ok(attempts).await.map(|(session, _)| session).map_err(none);
         };
         let unknown = || Error::Failed(conclave_cluster::Error::UnknownNode(id).to_string());

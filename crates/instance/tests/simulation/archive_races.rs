@@ -190,6 +190,16 @@ fn an_archive_and_a_standby_have_the_values_that_a_change_of_type_works_out() {
 
 #[test]
 fn a_restore_goes_on_from_the_furthest_copy_of_its_bookmark() {
+    read_a_bookmark_that_one_disk_has_dropped(false);
+}
+
+#[test]
+#[should_panic(expected = "a stale bookmark is believed")]
+fn known_issue_a_restore_waits_for_the_only_current_copy_of_its_bookmark() {
+    read_a_bookmark_that_one_disk_has_dropped(true);
+}
+
+fn read_a_bookmark_that_one_disk_has_dropped(is_other_away: bool) {
     simulate(0..2, async |world: World| {
         let cluster = &start(&world, 1, |_| {}).await;
         let block = |rest: &[u8]| {
@@ -209,6 +219,35 @@ fn a_restore_goes_on_from_the_furthest_copy_of_its_bookmark() {
                 conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
             cluster.drive(copy.disk.0).poke(offset, &block);
         }
-        assert_eq!(conclave_backup::Bookmark::find(&group).await.unwrap().unwrap().backup, Some(8));
+        if is_other_away {
+            cluster.disk(copies[1 - world.seed() as usize % 2].disk.0).kill();
+            world.sleep(3 * SECOND).await;
+        }
+        match conclave_backup::Bookmark::find(&group).await {
+            Ok(found) => assert_eq!(found.unwrap().backup, Some(8), "a stale bookmark is believed"),
+            Err(error) => assert!(is_other_away, "{error}"),
+        }
+    });
+}
+
+#[test]
+fn an_archiver_and_a_relay_that_the_cluster_has_outgrown_end_and_say_why() {
+    simulate(0..1, async |world: World| {
+        let (mut cluster, runtime) = (start(&world, 1, |_| {}).await, world.runtime());
+        let credentials = &mut cluster.deployment.credentials;
+        *credentials = credentials.posing_as(conclave_types::Level::V0_4);
+        let pair = crate::standbys::pair_of(&runtime, &cluster, &cluster);
+        let place = (Arc::new(MemoryStore::default()) as _, "a".to_owned());
+        let archiver = conclave_backup::Archiver::new(
+            &runtime,
+            pair.primary.clone(),
+            place,
+            &Default::default(),
+        );
+        let Err(error) = world.within(PATIENCE, archiver.run(std::future::pending)).await;
+        assert!(error.to_string().contains("run the new release"), "{error}");
+        let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
+        let Err(error) = world.within(PATIENCE, conclave_standby::follow(pair, &state)).await;
+        assert!(error.to_string().contains("run the new release"), "{error}");
     });
 }

@@ -306,3 +306,16 @@ impl Peer for Far {
         self.0.order(order, patience)
     }
 }
+
+#[test]
+#[should_panic(expected = "it is dated by the slow clock")]
+fn known_issue_a_backup_without_an_archive_is_dated_by_the_right_one_of_two_clocks() {
+    simulate(0..1, async |world: World| {
+        let cluster = &start(&world, 2, |_| {}).await;
+        cluster.node(2).jump_wall_clock(-3600);
+        let began = world.runtime().wall_clock();
+        let taken =
+            crate::backups::take_into(cluster, &Default::default(), &Watched::default()).await;
+        assert!(taken.unwrap().instant >= began, "it is dated by the slow clock");
+    });
+}
