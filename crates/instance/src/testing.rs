@@ -6,8 +6,8 @@ use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use conclave_cluster::DiskState;
 pub use conclave_cluster::testing::PATIENCE;
+use conclave_cluster::{DiskState, LogEnd};
 use conclave_disk::DiskServer;
 use conclave_pages::testing::Setup;
 use conclave_simulator::{Drive, Process, World};
@@ -57,8 +57,8 @@ pub struct SimulatedCluster {
     fences: conclave_cluster::testing::Fences,
     instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
     added_disks: Arc<Mutex<Vec<u16>>>,
-    /// Whether an instance may end with the error that asks to give up a log's end. Otherwise that fails the test.
-    pub may_doubt_log_ends: Arc<Mutex<bool>>,
+    /// The logs' ends that instances have asked to give up. Unless a test expects that, it fails.
+    doubted_log_ends: Arc<Mutex<Option<Vec<LogEnd>>>>,
 }
 
 impl SimulatedCluster {
@@ -129,7 +129,7 @@ impl SimulatedCluster {
             fences,
             instances: Arc::default(),
             added_disks: Arc::default(),
-            may_doubt_log_ends: Arc::default(),
+            doubted_log_ends: Arc::default(),
         };
 
         cluster.deployment.config.disks.iter().for_each(|disk| cluster.start_disk(disk));
@@ -193,6 +193,11 @@ impl SimulatedCluster {
         self.restart_with(id, |settings| self.fences.give_up_any_disk(&mut settings.cluster));
     }
 
+    /// The logs' ends for which instances have refused to serve since the last call. Before the first, none may.
+    pub fn take_doubted_log_ends(&self) -> Vec<LogEnd> {
+        self.doubted_log_ends.lock().replace(Vec::new()).unwrap_or_default()
+    }
+
     /// Its later restarts have these settings too.
     pub fn restart_with(&self, id: u16, change: impl FnOnce(&mut Settings)) {
         let mut changed = self.clone();
@@ -215,10 +220,10 @@ impl SimulatedCluster {
 
     fn start_instance(&self, node: NodeId) {
         let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
-        let may_refuse = self.may_doubt_log_ends.clone();
+        let doubted = self.doubted_log_ends.clone();
         self.node(node.0).start(move |runtime| {
             let (deployment, settings, instances) = parts.clone();
-            let may_refuse = may_refuse.clone();
+            let doubted = doubted.clone();
             async move {
                 let instance = Arc::new(
                     Instance::new(&runtime, &deployment, node, settings).expect("free ports"),
@@ -226,13 +231,13 @@ impl SimulatedCluster {
                 instances.lock().insert(node, Arc::downgrade(&instance));
                 use conclave_cluster::Error::{OtherRelease, Outdated};
                 let Err(error) = instance.run().await else { return };
-                match error.downcast_ref() {
-                    Some(OtherRelease(..) | Outdated(_)) => {
+                let end = LogEnd::quoted_in(&format!("{error:#}"));
+                match (error.downcast_ref(), doubted.lock().as_mut().zip(end)) {
+                    (Some(OtherRelease(..) | Outdated(_)), _) => {
                         runtime.probe("instance: refused as too old")
                     }
-                    _ if *may_refuse.lock()
-                        && format!("{error:#}").contains("--give-up-damaged-log-ends") =>
-                    {
+                    (_, Some((doubted, end))) => {
+                        doubted.push(end);
                         runtime.probe("instance: refused for a log's end")
                     }
                     _ => panic!("instance {node} gave up: {error:#}"),

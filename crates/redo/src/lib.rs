@@ -88,6 +88,7 @@ use locate::Reader;
 use log::Log;
 pub use log::Usage;
 pub use read::{Chunk, Records};
+pub use registrar::EndFound;
 use ring::Ring;
 pub use ring::node_of_file;
 pub use room::Reservation;

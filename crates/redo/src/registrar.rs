@@ -5,6 +5,7 @@
 //! Every request may be repeated, which is what a sender does when the control node changes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_cluster::{LogEnd, Membership, Need};
@@ -56,6 +57,14 @@ type Opening = (Cut, Vec<Sealed>);
 
 /// See [`Directory::bounds_of`].
 type Bounds = (Boundary, Option<Boundary>);
+
+/// For the simulator's checkers: the control node of `epoch` is about to seal a log that has these `blocks`.
+pub struct EndFound {
+    pub member: Member,
+    pub blocks: Range<u64>,
+    pub sealer: Member,
+    pub epoch: Epoch,
+}
 
 /// Starts the caller's log.
 pub(crate) async fn start(membership: &Membership, capacity_bytes: u64) -> Result<Opening, Error> {
@@ -388,6 +397,8 @@ impl Registrar {
         self.runtime.probe("redo: sealing begins");
         let log = seal::seal(ring, open, self.given_up()).await?;
         tracing::info!(%member, start = %log.start, end = %log.end.lsn, "sealed a redo log");
+        let (blocks, sealer) = (log.first_block..log.end.block, view.control);
+        self.runtime.observe(|| EndFound { member, blocks, sealer, epoch: view.epoch });
         self.runtime.probe("redo: an end is about to be recorded");
         if !directory.seal(log) {
             self.runtime.probe("redo: an empty log is forgotten");

@@ -1,13 +1,12 @@
 //! Vote disks that are blank or missing: what clients and `status` are told, and the operator's way out.
 
-use std::sync::Arc;
-
-use conclave_cluster::{LogEnd, MissingDisks};
+use conclave_cluster::{MissingDisks, Published};
+use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_instance::{Instance, Settings};
-use conclave_runtime::{Bug, Watched};
+use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug, simulate};
-use conclave_types::{DiskId, Epoch, NodeId};
+use conclave_storage::{NewDisk, Reshape};
+use conclave_types::{DiskId, Epoch};
 
 use crate::drains::{ask, code, connect, increment, start, start_on};
 use crate::run::{PATIENCE, SECOND};
@@ -143,31 +142,16 @@ async fn leave_one_current_vote_disk(cluster: &SimulatedCluster, is_blank: bool)
     replaced
 }
 
-/// Runs instance 1 by hand, with one more flag each time, until it no longer refuses.
-async fn give_up_what_the_errors_name(cluster: &SimulatedCluster, mut settings: Settings) {
-    loop {
-        let refusal = Watched::new(None);
-        let parts = (cluster.deployment.clone(), settings.clone(), refusal.clone());
-        cluster.node(1).start(move |runtime| {
-            let (deployment, settings, refusal) = parts.clone();
-            async move {
-                let instance = Instance::new(&runtime, &deployment, NodeId(1), settings).unwrap();
-                refusal.set(Arc::new(instance).run().await.err().map(|error| format!("{error:#}")));
-            }
-        });
-        cluster.world.sleep(15 * SECOND).await;
-        let Some(error) = refusal.get() else { return cluster.restart_with(1, |_| {}) };
-        cluster.node(1).kill();
-        let end = LogEnd::quoted_in(&error).expect("the error names a way out");
-        assert!(!settings.cluster.given_up_log_ends.contains(&end), "its flag does nothing");
-        settings.cluster.given_up_log_ends.push(end);
-    }
+async fn attach(cluster: &SimulatedCluster) -> Session {
+    Session::attach(&cluster.world.runtime(), &cluster.deployment, None).await.unwrap()
 }
 
 async fn assert_the_commit_is_there(cluster: &SimulatedCluster) {
     cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
     let mut client = connect(cluster, 1).await.unwrap();
     assert_eq!(code(&ask(&mut client, "INSERT INTO late VALUES (1)").await), Some("23505"));
+    let report = attach(cluster).await.check(false).await.unwrap();
+    assert!(report.sound, "{report:?}");
 }
 
 #[test]
@@ -183,6 +167,7 @@ fn the_last_current_vote_disk_refills_the_others_if_one_of_them_is_the_liar() {
 fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
     simulate(0..4, |world| async move {
         let cluster = start(&world, 1).await;
+        let writer = cluster.stack(1).unwrap().membership.me();
         let blank = leave_one_current_vote_disk(&cluster, true).await;
         cluster.disks().iter().for_each(Process::revive);
         assert!(!starts_with(&cluster, None).await, "a disk that may lie is believed");
@@ -191,15 +176,68 @@ fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
         let config = cluster.deployment.cluster_config(&Default::default());
         let seen = conclave_cluster::observe(&world.runtime(), &config).await.unwrap();
         let word = MissingDisks { epoch: seen.view.unwrap().epoch, disks: [DiskId(blank)].into() };
-        let mut settings = None;
-        cluster.restart_with(1, |it| {
-            settings = Some(it.clone());
-            it.cluster.given_up_disks = Some(word);
-        });
-        world.sleep(15 * SECOND).await;
-        cluster.node(1).kill();
+        cluster.take_doubted_log_ends();
+        let serves = starts_with(&cluster, Some(word.clone())).await;
+        let seen = conclave_cluster::observe(&world.runtime(), &config).await.unwrap();
+        assert!(seen.view.unwrap().epoch > word.epoch, "the flag does nothing");
         cluster.disk(blank).restart();
-        give_up_what_the_errors_name(&cluster, settings.unwrap()).await;
+        cluster.take_doubted_log_ends();
+        if !serves {
+            starts_with(&cluster, None).await;
+        }
+        // The one current disk may lie about the log that was open, so each of its parts may be in doubt, once.
+        let (mut doubted, mut given_up) = (cluster.take_doubted_log_ends(), Vec::new());
+        for part in ["directory-1-".into(), format!("{writer}-cut:"), format!("{writer}:")] {
+            if matches!(&doubted[..], [end] if end.to_string().starts_with(&part)) {
+                given_up.append(&mut doubted);
+                cluster.restart_with(1, |it| it.cluster.given_up_log_ends = given_up.clone());
+                world.sleep(15 * SECOND).await;
+                doubted = cluster.take_doubted_log_ends();
+            }
+        }
+        assert_eq!(doubted, []);
+        assert!(cluster.stack(1).is_some(), "the flags bring no service");
         assert_the_commit_is_there(&cluster).await;
+    });
+}
+
+/// The old disk is kept for the dead instance's log, which only a checkpoint of the others can free.
+#[test]
+fn a_vote_disk_is_replaced_although_an_instance_dies_for_good_as_its_seat_moves() {
+    simulate(0..4, |world| async move {
+        let (disks, victim) = ([4, 6][world.seed() as usize % 2], 1 + world.seed() as u16 / 2 % 2);
+        let cluster = start_on(&world, (2, disks), |_| {}).await;
+        let mut client = connect(&cluster, victim).await.unwrap();
+        let (config, view) =
+            (&cluster.deployment.config, cluster.stack(1).unwrap().membership.view());
+        let (old, id) = (*world.choose(&Vec::from_iter(view.vote_disks())), DiskId(11));
+        let mut disk = config.next_disk(id, None, Some(old));
+        disk.address.host = format!("disk{id}");
+        cluster.add_disk_server(&disk);
+        let add = Some(NewDisk {
+            id,
+            address: disk.address.to_string(),
+            failure_group: view.disks[&old].failure_group,
+            capacity_bytes: disk.size.0,
+            holds_data: true,
+        });
+        let mut node = Some(cluster.node(victim));
+        world.observe(move |_, Published { view, .. }| {
+            node.take_if(|_| !view.has_online_seat(old)).inspect(|node| node.kill());
+        });
+        let order = Reshape { add, remove: Some(old), ..Reshape::default() };
+        attach(&cluster).await.reshape(order).await.unwrap();
+        let mut acknowledged = 0;
+        let pay = async {
+            while let Ok(reply) = client.query(&[increment(1).into()]).await {
+                acknowledged += i64::from(reply.error.is_none());
+            }
+        };
+        world.within(PATIENCE, pay).await;
+        let survivor = cluster.stack(3 - victim).unwrap().membership;
+        world.until(PATIENCE, || survivor.view().removed_disks.contains(&old)).await;
+        let mut client = connect(&cluster, 3 - victim).await.unwrap();
+        let sum = ask(&mut client, "SELECT sum(n) FROM counts").await.results[0][0][0];
+        assert!(acknowledged > 0 && (acknowledged..=acknowledged + 1).contains(&sum));
     });
 }

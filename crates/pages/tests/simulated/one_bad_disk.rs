@@ -1,15 +1,18 @@
 //! One disk is damaged all over, under load, and machines then restart with no wait between them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use conclave_cluster::DiskState;
 use conclave_cluster::testing::disk_address;
 use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
-use conclave_pages::{Error, PageId, Pages};
-use conclave_simulator::{Drive, Process, Snapshot, World, simulate};
+use conclave_pages::{Error, Flaw, PageId, Pages};
+use conclave_simulator::{BlocksWritten, Drive, Process, Snapshot, World, simulate};
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
+use parking_lot::Mutex;
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -41,6 +44,47 @@ impl Damage {
                 Self::LostWrites => drive.poke(offset, &old.peek(offset, BLOCK_SIZE)),
             }
         }
+    }
+}
+
+/// What a disk's logs, of redo and of the metadata, held before it was damaged.
+struct SoundLogs {
+    drive: Drive,
+    /// Without those that have been written since.
+    blocks: Arc<Mutex<BTreeMap<u64, Bytes>>>,
+}
+
+impl SoundLogs {
+    fn before(rig: &Rig, disk: u16, damage: impl FnOnce(&Drive)) -> Self {
+        let drive = rig.cluster.drive(disk);
+        let all = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        let mut blocks = BTreeMap::from_iter(all.filter(|(_, block)| !is_page_or_sheet(block)));
+        damage(&drive);
+        blocks.retain(|at, block| drive.peek(*at, BLOCK_SIZE) != *block);
+        let blocks = Arc::new(Mutex::new(blocks));
+        let unwritten = blocks.clone();
+        rig.world.observe(move |_, BlocksWritten { path, offset, data, .. }| {
+            if path.ends_with(format!("disk{disk}")) {
+                unwritten
+                    .lock()
+                    .retain(|at, _| !(*offset..offset + data.len() as u64).contains(at));
+            }
+        });
+        Self { drive, blocks }
+    }
+
+    /// The cluster has stopped. It must have said that a log is damaged, and must go on once none is.
+    async fn expect_to_end_the_stop(&self, rig: &Rig) {
+        let doubts = [
+            "redo: a log is damaged",
+            "storage: the end of the metadata is in doubt",
+            "redo: too few deny the block after a log's end",
+        ];
+        assert!(doubts.iter().any(|it| rig.world.probe_count(it) > 0), "the cluster has stopped");
+        rig.world.runtime().probe("test: damaged logs stopped the cluster");
+        self.blocks.lock().iter().for_each(|(at, block)| self.drive.poke(*at, block));
+        rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        assert!(!stays_stopped(rig).await, "the cluster stays stopped with sound logs");
     }
 }
 
@@ -140,7 +184,9 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
 }
 
 /// Every write of a block heals it. So whichever disks then leave and return, each block has a good copy.
-async fn scenario_of_outages(world: World) {
+///
+/// Three vote disks outlast faults in only one failure group, so they may stop unless it `spares_their_logs`.
+async fn scenario_of_outages(world: World, spares_their_logs: bool) {
     use Damage::{BadSectors, FlippedBits, Garbage, Zeros};
     let damage = [Garbage, Zeros, BadSectors, FlippedBits][world.seed() as usize % 4];
     let shape = match world.seed() % 3 {
@@ -157,13 +203,14 @@ async fn scenario_of_outages(world: World) {
     rig.stop_clients().await;
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     let (drive, is_hit) = (cluster.drive(bad), world.chance(0.5));
-    // Three vote disks outlast faults in only one failure group, so there the logs are spared.
     let hit: fn(&[u8]) -> bool = match (is_hit, shape.vote_disks) {
+        _ if !spares_their_logs => |_| true,
         (false, _) => is_page,
         (true, 3) => |block| block[4..8] != block[516..520] || !b"DCRLF".contains(&block[4]),
         (true, _) => |_| true,
     };
-    damage.strike_some(&world, &drive, Snapshot::default(), hit);
+    let logs =
+        SoundLogs::before(&rig, bad, |it| damage.strike_some(&world, it, Snapshot::default(), hit));
     for _ in 0..8 {
         damage.strike_some(&world, &drive, Snapshot::default(), |it| it[4..8] == *b"wit2");
     }
@@ -184,6 +231,10 @@ async fn scenario_of_outages(world: World) {
         victims.iter().for_each(Process::revive);
         world.sleep(world.random_duration(SECOND / 100..3 * SECOND)).await;
     }
+    world.heal();
+    if !spares_their_logs && shape.vote_disks == 3 && stays_stopped(&rig).await {
+        logs.expect_to_end_the_stop(&rig).await;
+    }
     world.heal_and_demand(PATIENCE, rig.settled()).await;
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     assert!(report.is_sound(), "{report:?}");
@@ -193,7 +244,16 @@ async fn scenario_of_outages(world: World) {
 
 #[test]
 fn rot_in_pages_and_their_sheets_loses_nothing_whichever_other_disks_leave() {
-    simulate(0..6, scenario_of_outages);
+    simulate(0..6, |world| scenario_of_outages(world, true));
+}
+
+#[test]
+fn nor_does_rot_in_the_logs_too() {
+    simulate(0..12, |world| scenario_of_outages(world, false));
+}
+
+fn is_page_or_sheet(block: &[u8]) -> bool {
+    is_page(block) || block[4..8] == *b"wit2"
 }
 
 pub fn is_page(block: &[u8]) -> bool {
@@ -255,14 +315,15 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage, hav
     let is_beyond_budget = damage != Damage::LostWrites && are_two_of_three;
     let undamaged = cluster.drive(bad.0).snapshot();
     let mut machines = cluster.nodes();
-    if world.chance(0.5) {
-        damage.strike(&world, &cluster.drive(bad.0), earlier);
-    } else {
-        // With a third disk away, a log may be written to the bad one alone, and be lost with it.
-        let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit2";
-        damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
-        machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
-    }
+    let logs = SoundLogs::before(&rig, bad.0, |drive| {
+        if world.chance(0.5) {
+            damage.strike(&world, drive, earlier);
+        } else {
+            // With a third disk away, a log may be written to the bad one alone, and be lost with it.
+            damage.strike_some(&world, drive, earlier, is_page_or_sheet);
+            machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
+        }
+    });
     if world.chance(0.3) {
         begin_move(&rig, view.mirror_sets.iter().find(|other| *other != pair).unwrap()).await;
     }
@@ -274,12 +335,8 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage, hav
     if has_stopped && damage == Damage::LostWrites && are_two_of_three && !have_lapped {
         expect_to_lack_only_fillers(&rig, &cluster.drive(bad.0), undamaged).await;
     } else if has_stopped {
-        let doubts = ["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
-        assert!(
-            is_beyond_budget && doubts.iter().any(|it| world.probe_count(it) > 0),
-            "the cluster has stopped"
-        );
-        return;
+        assert!(is_beyond_budget, "the cluster has stopped");
+        logs.expect_to_end_the_stop(&rig).await;
     }
     if is_beyond_budget {
         // A vote does not move while marks are sound on one disk alone.
@@ -398,6 +455,8 @@ fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
     }
 }
 
+const UNAIDED: &str = "test: marks that had healed needed no operator";
+
 /// Pages and sheets cannot be read for a while, even last copies, and machines restart all through that.
 async fn scenario_of_healing(world: World, shape: Shape) {
     let workload = Workload::new(300, 1, 5, 0);
@@ -414,7 +473,7 @@ async fn scenario_of_healing(world: World, shape: Shape) {
     let (drive, mut spoilt) = (cluster.drive(bad.0), Vec::new());
     for offset in drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES) {
         let good = drive.peek(offset, BLOCK_SIZE);
-        if (is_page(&good) || good[4..8] == *b"wit2") && world.chance(0.3) {
+        if is_page_or_sheet(&good) && world.chance(0.3) {
             drive.spoil_sector(offset);
             spoilt.push((offset, drive.peek(offset, BLOCK_SIZE), good));
         }
@@ -423,6 +482,7 @@ async fn scenario_of_healing(world: World, shape: Shape) {
     cluster.disk(mirror.0).revive();
     restart_at_random(&world, &[cluster.nodes(), cluster.disks()].concat()).await;
     world.sleep(world.random_duration(SECOND / 100..8 * SECOND)).await;
+    let has_spoilt_marks = spoilt.iter().any(|(_, _, good)| !is_page(good));
     for (offset, unreadable, good) in spoilt {
         if drive.peek(offset, BLOCK_SIZE) == unreadable {
             drive.poke(offset, &good);
@@ -430,8 +490,13 @@ async fn scenario_of_healing(world: World, shape: Shape) {
     }
     restart_at_random(&world, &cluster.nodes()).await;
     world.heal_and_demand(PATIENCE, rig.settled()).await;
-    // The two faulty disks may be two of three that vote.
-    if view.seats().len() < 5 {
+    let unaided = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
+    if unaided.is_sound() {
+        has_spoilt_marks.then(|| world.runtime().probe(UNAIDED));
+    } else {
+        // Two of three vote disks must have had faults.
+        assert!(view.seats().len() < 5 && has_spoilt_marks, "{unaided:?}");
+        assert!(unaided.problems.iter().all(|it| it.is_repaired || it.flaw == Flaw::NoMark));
         crate::damage::trust_damaged_marks(&rig).await;
     }
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
@@ -442,7 +507,7 @@ async fn scenario_of_healing(world: World, shape: Shape) {
 #[test]
 fn no_page_is_lost_on_sectors_that_heal() {
     simulate(0..4, |world| scenario_of_healing(world, Shape { vote_disks: 5, ..Shape::new(3, 6) }));
-    simulate(0..4, |world| scenario_of_healing(world, Shape::new(3, 4)));
+    simulate(0..8, |world| scenario_of_healing(world, Shape::new(3, 4))).assert_reached(&[UNAIDED]);
 }
 
 #[test]

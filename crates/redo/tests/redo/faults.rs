@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use conclave_cluster::Published;
 use conclave_cluster::testing::Shape;
-use conclave_redo::{Error, LogSpan, Lsn, Settings};
-use conclave_runtime::Bug;
-use conclave_simulator::{Mayhem, Probe, World, catch_bug, simulate};
+use conclave_redo::{EndFound, Error, LogSpan, Lsn, Settings, log_block_claim};
+use conclave_runtime::{Bug, Watched};
+use conclave_simulator::{Drive, Mayhem, Probe, World, catch_bug, catch_bug_by, simulate};
 use conclave_types::{BLOCK_SIZE, Member};
 use parking_lot::Mutex;
 
@@ -116,6 +118,49 @@ async fn check_sealed(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<(),
     check_records(life, ledger, span).await.map(drop)
 }
 
+/// The blocks of `member`'s log that are on a drive and not torn, by their numbers.
+fn blocks_on(drive: &Drive, member: Member) -> BTreeMap<u64, Bytes> {
+    let whole = |offset| {
+        let block = drive.peek(offset, BLOCK_SIZE);
+        let claim = log_block_claim(&block).filter(|(writer, _)| *writer == member)?;
+        let is_whole = block.chunks(512).all(|sector| log_block_claim(sector) == Some(claim));
+        is_whole.then_some((claim.1, block))
+    };
+    drive.used_blocks().into_iter().filter_map(whole).collect()
+}
+
+/// When a log is sealed, most seats have each of its blocks, and all copies are equal. Unless a later epoch
+/// has come, the last block is on every seat that is online.
+async fn watch_the_copies(cluster: &Cluster) {
+    let newest = Watched::new(cluster.whole().await);
+    let (told, drives) = (newest.clone(), cluster.clone());
+    cluster.world.observe(move |_, Published { view, .. }| {
+        if told.get().epoch < view.epoch {
+            told.set(view.clone());
+        }
+    });
+    cluster.world.observe(move |_, EndFound { member, blocks, sealer, epoch }| {
+        let view = newest.get();
+        if view.control != *sealer {
+            return;
+        }
+        let seats = view.seats();
+        let held =
+            Vec::from_iter(seats.iter().map(|it| blocks_on(&drives.drive(it.disk.0), *member)));
+        for number in blocks.clone() {
+            let copies = Vec::from_iter(held.iter().filter_map(|it| it.get(&number)));
+            let is_spread =
+                seats.iter().zip(&held).all(|(seat, it)| !seat.online || it.contains_key(&number));
+            let must_be_spread = number + 1 == blocks.end && view.epoch == *epoch;
+            assert!(
+                copies.len() > seats.len() / 2 && (is_spread || !must_be_spread),
+                "block {number} of {member} has too few copies"
+            );
+            assert!(copies.iter().all(|it| *it == copies[0]), "the copies of {member} differ");
+        }
+    });
+}
+
 async fn recover(life: Life, ledger: Ledger) -> Result<(), Error> {
     let (runtime, redo) = (&life.runtime, &life.layers.redo);
     loop {
@@ -203,6 +248,7 @@ async fn logs_survive_faults(world: World) {
     let cluster =
         start_as(&world, Shape { vote_disks, ..Shape::new(NODES, disks) }, settings).await;
     let ledger = Ledger::default();
+    watch_the_copies(&cluster).await;
     world.runtime().spawn(employ(cluster.clone(), ledger.clone()));
     ambush(&cluster, world.elapsed() + 15 * SECOND);
     let victims = if world.chance(0.5) {
@@ -243,4 +289,9 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
 #[test]
 fn acknowledging_before_the_write_is_caught() {
     catch_bug(Bug::AcknowledgeBeforeDurable, 0..60, logs_survive_faults);
+}
+
+#[test]
+fn a_sealer_that_leaves_too_few_copies_is_caught() {
+    catch_bug_by(Bug::SealerLeavesLoneBlocks, &["too few copies"], 0..60, logs_survive_faults);
 }

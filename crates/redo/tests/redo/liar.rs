@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
-use conclave_cluster::{Membership, Published, View};
+use conclave_cluster::{LogEnd, Membership, Published, View};
 use conclave_disk::RESERVED_BYTES;
 use conclave_redo::{Error, Lsn, Redo, Settings};
 use conclave_runtime::{Runtime, Watched};
@@ -439,7 +439,44 @@ impl Play {
             tracing::warn!(error = ?self.clients.ledger.lock().last_error, "the cluster stays down");
             self.cluster.world.runtime().probe("the cluster stays down");
             self.budget.lock().judge(Outcome::Stops);
+            self.do_as_the_errors_say().await;
         }
+    }
+
+    /// Every honest disk is back, so the way out must lose nothing. An error must name it, unless it is to give up the liar.
+    async fn do_as_the_errors_say(&self) {
+        let mut ends = Vec::new();
+        for _ in 0..10 {
+            let error = self.clients.ledger.lock().last_error.take();
+            if let Some(error) = error {
+                let end = LogEnd::quoted_in(&error.to_string()).filter(|end| !ends.contains(end));
+                ends.push(end.unwrap_or_else(|| panic!("there is no way out of `{error}`")));
+            } else {
+                assert!(self.is_back_without_proof().await, "it stops unexplained");
+                self.cluster.disk(self.id.0).kill();
+                self.cluster.node(2).kill();
+                self.cluster.give_up_missing_disks(1);
+                self.cluster.world.sleep(15 * SECOND).await;
+            }
+            for node in [1, 2] {
+                self.cluster.restart_with(node, |it| it.given_up_log_ends = ends.clone());
+            }
+            if self.comes_back().await {
+                return;
+            }
+        }
+        panic!("the way out has no end");
+    }
+
+    /// A disk that has gone back shows that the others do not lie, unless it looks blank or is in their failure group.
+    async fn is_back_without_proof(&self) -> bool {
+        let (runtime, config) = (self.cluster.world.runtime(), self.cluster.shape.config());
+        let seen = conclave_cluster::observe(&runtime, &config).await.unwrap();
+        let view = seen.view.unwrap();
+        let group = |disk| view.disks[&disk].failure_group;
+        let is_kin = |it| it != self.id && view.has_online_seat(it) && group(it) == group(self.id);
+        let is_blank = seen.disks[&self.id].as_ref().is_ok_and(|it| it.stamp == Default::default());
+        seen.blank_or_old.contains(&self.id) && (is_blank || view.vote_disks().any(is_kin))
     }
 }
 

@@ -47,13 +47,23 @@ async fn the_writer_dies_as_hosts_are_added(scene: Scene, disks: &[u16], remove:
 #[test]
 fn a_writer_that_dies_as_a_seat_moves_needs_no_operator() {
     for (seats, groups) in [(3, 3), (5, 3), (5, 4), (5, 5)] {
-        simulate(0..seats.into(), |world| async move {
+        simulate(0..2 * u64::from(seats), |world| async move {
             let scene = Scene::with(&world, seats, groups, 1 << 20).await;
             kill_the_writer_at_the_move(&scene);
-            scene.order_move(1 + world.seed() as u16 % seats, 11).await;
+            let old = 1 + world.seed() as u16 % seats;
+            scene.order_move(old, 11).await;
             world.sleep(10 * SECOND).await;
             assert!(!scene.cluster.node(2).is_alive());
             scene.expect(Outcome::Whole).await;
+            // The old disk is kept until the log is retired, or until its node has refilled the new seat.
+            if world.seed() % 2 == 0 {
+                scene.retire_and_await_removal(old).await;
+            } else {
+                scene.cluster.node(2).revive();
+                scene.await_removal(old).await;
+                scene.cluster.disk(old).kill();
+                scene.expect(Outcome::Whole).await;
+            }
         });
     }
 }
@@ -81,7 +91,7 @@ fn nor_does_one_that_dies_as_two_hosts_become_three() {
 
 #[test]
 fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
-    simulate(0..8, |world| async move {
+    simulate(0..16, |world| async move {
         let scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
         // The seat first moves to another disk, and then the three become five.
@@ -94,6 +104,13 @@ fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
         });
         scene.order_move(2, 11).await;
         world.until(PATIENCE, || !scene.cluster.node(2).is_alive()).await;
+        // The absent disk returns before the writer's eviction, with it, after it, or never.
+        if world.seed() / 8 % 2 == 1 {
+            if world.seed() % 2 == 1 {
+                world.sleep(world.random_duration(SECOND..2 * SECOND)).await;
+            }
+            scene.cluster.disk(3).revive();
+        }
         scene.kill_writer().await;
         if world.seed() % 2 == 0 {
             scene.bring_back(&[3]).await;
@@ -179,6 +196,7 @@ async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, wr
     assert!(writer_dies || view.removed_disks.contains(&DiskId(2)));
     scene.kill_writer().await;
     scene.expect(Outcome::Whole).await;
+    scene.retire_and_await_removal(2).await;
 }
 
 #[test]

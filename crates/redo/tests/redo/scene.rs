@@ -165,6 +165,20 @@ impl Scene {
     /// The same, and it returns once the old disk is gone.
     pub async fn move_seat(&mut self, old: u16, new: u16) {
         self.order_move(old, new).await;
+        self.await_removal(old).await;
+        self.look_up_ring().await;
+    }
+
+    /// Ends the dead writer's recovery as a checkpoint would, and with it the wait of disk `old` for that log.
+    pub async fn retire_and_await_removal(&self, old: u16) {
+        let redo = self.cluster.next_life(1).await.layers.redo;
+        for log in redo.sealed_logs().await.unwrap() {
+            redo.retire(log.member).await.unwrap();
+        }
+        self.await_removal(old).await;
+    }
+
+    pub async fn await_removal(&self, old: u16) {
         let life = self.cluster.next_life(1).await;
         let is_gone = || !life.membership.view().disks.contains_key(&DiskId(old));
         self.cluster.world.until(PATIENCE, is_gone).await;
@@ -175,7 +189,6 @@ impl Scene {
             }
         };
         self.cluster.world.within(PATIENCE, end_of_moves).await;
-        self.look_up_ring().await;
     }
 
     async fn await_seats(&self, is_so: impl Fn(&VoteSeat) -> bool) {
