@@ -57,6 +57,11 @@ impl Budget {
         Self { allowed: [budget.tolerance(), 1], ..budget }
     }
 
+    /// All that they must outlast without a silent loss.
+    pub fn short_of_silence(groups: usize) -> Self {
+        Self { allowed: [usize::MAX, 1], ..Self::within_tolerance(groups) }
+    }
+
     /// Counts a fault of `group` and returns true, if there is room for it.
     pub fn try_spend(&mut self, fault: DiskFault, group: u16) -> bool {
         let spent = &mut self.spent[fault as usize];

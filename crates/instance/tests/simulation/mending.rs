@@ -68,8 +68,9 @@ async fn lose_writes_beside_an_absent_disk(world: World) {
         "the last copy was given up"
     );
     cluster.nodes().iter().for_each(Process::kill);
-    world.sleep(SECOND).await;
-    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    // They start at once. The wait is only for their old lives to be gone.
+    world.heal_and_demand(PATIENCE, world.sleep(SECOND)).await;
+    world.within(PATIENCE, cluster.whole()).await;
     let mut connection = connect(&cluster, 1).await.unwrap();
     assert_eq!(ask(&mut connection, "SELECT sum(n) FROM counts").await.error, None);
 }

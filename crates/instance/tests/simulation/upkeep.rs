@@ -189,7 +189,7 @@ fn a_filter_that_lacks_a_key_is_found() {
 
 #[test]
 fn a_run_without_a_file_and_a_file_without_an_owner_are_reported() {
-    simulate(0..1, |world| async move {
+    simulate(0..4, |world| async move {
         let (cluster, rows) = start_at_rest(&world).await;
         let ((_, run), group) = (largest_run(&cluster).await, cluster.stack(1).unwrap().group);
         group.create("db/stray", 1 << 20, Options::database()).await.unwrap();
@@ -203,6 +203,8 @@ fn a_run_without_a_file_and_a_file_without_an_owner_are_reported() {
         // An instance that has the run's blocks in its cache still has every row.
         let warm = count(&cluster).await;
         assert!([Ok(rows), Err("XX001".to_owned())].contains(&warm), "{warm:?} of {rows} rows");
+        (1..=2).for_each(|id| cluster.stack(id).unwrap().database.runs().set_memory(0));
+        assert_eq!(count(&cluster).await, Err("XX001".to_owned()));
         cluster.node(2).kill();
         world.sleep(SECOND).await;
         world.heal_and_demand(PATIENCE, cluster.whole()).await;

@@ -50,14 +50,14 @@ fn without_room_for_past_images_that_log_is_read() {
 }
 
 /// The writer of a long log dies just after its last changes, and another member a moment later.
-async fn die_with_a_long_log(world: World) {
+async fn die_with_a_long_log(world: World, chunks: u64, chunk_bytes: u64) {
     let mut setup = Setup::small(1000);
-    setup.pages.scan_chunk_bytes = CHUNK_BYTES as usize;
+    setup.pages.scan_chunk_bytes = chunk_bytes as usize;
     setup.pages.redo.capacity_bytes = 256 << 20;
     setup.pages.checkpoint_duration = 60 * SECOND;
     let rig = quiet(&world, setup).await;
     let length = || rig.life(3).layers.durable_position().0;
-    while length() < 24 * CHUNK_BYTES {
+    while length() < chunks * chunk_bytes {
         change_all(&rig, 3).await;
     }
     world.sleep(SECOND).await;
@@ -69,7 +69,7 @@ async fn die_with_a_long_log(world: World) {
     rig.verify_on(2).await;
     let (scanned, by_first) =
         (total(&rig, &[1, 2], |it| it.scanned_bytes), total(&rig, &[1], |it| it.scanned_bytes));
-    assert!(scanned <= tail + 3 * CHUNK_BYTES, "{scanned} bytes were read");
+    assert!(scanned <= tail + 3 * chunk_bytes, "{scanned} bytes were read");
     rig.cluster.node(2).kill();
     world.sleep(SECOND).await;
     rig.verify_on(1).await;
@@ -78,10 +78,12 @@ async fn die_with_a_long_log(world: World) {
 
 #[test]
 fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
-    simulate(0..4, die_with_a_long_log)
-        .assert_reached(&["pages: a recovery used what was read ahead"]);
-    let failure = catch_bug(Bug::KeepUnfinishedChunk, 0..4, die_with_a_long_log);
-    assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
+    for (chunks, chunk_bytes) in [(24, CHUNK_BYTES), (32, 2 * CHUNK_BYTES)] {
+        let scenario = |world| die_with_a_long_log(world, chunks, chunk_bytes);
+        simulate(0..4, scenario).assert_reached(&["pages: a recovery used what was read ahead"]);
+        let failure = catch_bug(Bug::KeepUnfinishedChunk, 0..4, scenario);
+        assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
+    }
 }
 
 /// The checkpoints while node 3 writes 160 chunks, of which 20 are too many without a standby.

@@ -446,8 +446,10 @@ fn no_value_is_given_twice_whoever_fails_while_values_are_given_back() {
 fn the_last_draw_of_an_instance_is_seen_after_it_has_died() {
     // Only the memory of a master that is still busy knows how far it has come, as in PostgreSQL.
     for (is_master, is_busy) in [(false, true), (true, false), (true, true)] {
-        simulate(0..2, move |world| async move {
-            world.configure(|settings| settings.buggify = false);
+        simulate(0..4, move |world| async move {
+            // On a whim, any instance may become the master.
+            let has_whims = world.seed() / 2 % 2 == 1;
+            world.configure(|settings| settings.buggify &= has_whims);
             let cluster = start(&world, 3).await;
             let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
             a.run(BUSY).await;
@@ -456,7 +458,8 @@ fn the_last_draw_of_an_instance_is_seen_after_it_has_died() {
             world.sleep(Duration::from_secs((!is_busy).into())).await;
             cluster.node(1).kill();
             world.sleep(Duration::from_secs(8)).await;
-            let (lead, most) = (b.run(LEAD).await, if is_master && is_busy { 32 } else { 0 });
+            let (lead, most) =
+                (b.run(LEAD).await, if (is_master || has_whims) && is_busy { 32 } else { 0 });
             assert!((0..=most).contains(&lead.parse().unwrap()), "it is ahead by {lead}");
         });
     }

@@ -166,11 +166,9 @@ impl DiskFaults {
                 return None;
             }
             let fault = *world.choose(faults);
-            // A disk that is seen to have gone back is also behind.
-            let shows = self.do_lies_show || fault == RolledBack;
             let is_allowed = !(self.strikes_only_blocks && fault.is_of_a_whole_disk())
                 && budget.try_spend(kind, target.group)
-                && (!shows || budget.try_spend(DiskFault::Shows, target.group));
+                && (!self.do_lies_show || budget.try_spend(DiskFault::Shows, target.group));
             is_allowed.then(|| {
                 account.budget = budget;
                 account.faulty.insert(target.id);

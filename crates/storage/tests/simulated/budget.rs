@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use conclave_simulator::{Budget, Outcome, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{Budget, Outcome, catch_bug_by, simulate};
 use conclave_storage::Options;
 use conclave_storage::testing::DiskFaults;
 use parking_lot::Mutex;
 
-use crate::registers::{REGISTER, edition, versions_of};
+use crate::registers::{REGISTER, TAG, edition, versions_of};
 use crate::reshape::{CAPACITY, replace};
 use crate::*;
 
@@ -68,7 +69,8 @@ async fn start(world: &World) -> Cluster {
     Cluster(testing::Cluster::start(world, shape, format, open).await)
 }
 
-async fn scenario(world: World) {
+/// If it `hunts_registers`, the faults are as many as can be, and spare the metadata, whose loss would hide all else.
+async fn scenario(world: World, hunts_registers: bool) {
     let (cluster, ledger) = (start(&world).await, Arc::new(Mutex::new(Ledger::default())));
     let (view, group) = (cluster.whole().await, cluster.group(1).await);
     for (name, options) in [("register", REGISTER), ("plain", Options::plain())] {
@@ -88,8 +90,13 @@ async fn scenario(world: World) {
     };
     let workers = [1, 2].map(start_worker);
     let machine = |disk| (cluster.disk(disk), cluster.drive(disk));
-    let mut faults = DiskFaults::new(&world, &view, |groups| Budget::draw(&world, groups), machine);
-    faults.strikes_only_blocks = world.chance(0.3);
+    let budget = |groups| match hunts_registers {
+        true => Budget::short_of_silence(groups),
+        false => Budget::draw(&world, groups),
+    };
+    let at_risk = |block: &[u8]| !hunts_registers || block[4..8] == TAG.to_le_bytes();
+    let mut faults = DiskFaults::new(&world, &view, budget, machine);
+    faults.strikes_only_blocks = world.chance(0.3) || hunts_registers;
     for round in 0..4 {
         faults.remember();
         world.sleep(world.random_duration(SECOND / 10..2 * SECOND)).await;
@@ -103,7 +110,7 @@ async fn scenario(world: World) {
             life.runtime.spawn(async move { drop(life.layers.reshape(order).await) });
         }
         for _ in 0..world.random_in(0..5) {
-            faults.strike(|_| true);
+            faults.strike(at_risk);
             world.sleep(*world.choose(&[Duration::ZERO, Duration::ZERO, SECOND])).await;
         }
         match world.random_in(0..4) {
@@ -119,7 +126,7 @@ async fn scenario(world: World) {
     cluster.stop_everything();
     // Nobody is left who could mend these from memory.
     faults.strikes_only_blocks = true;
-    (0..world.random_in(0..12)).for_each(|_| faults.strike(|_| true));
+    (0..world.random_in(0..12)).for_each(|_| faults.strike(at_risk));
     world.heal();
     let verdict = verdict(&cluster, ledger.lock().clone(), &faults);
     let outcome = match world.runtime().timeout(PATIENCE, verdict).await {
@@ -157,11 +164,18 @@ async fn verdict(cluster: &Cluster, ledger: Ledger, faults: &DiskFaults) -> Outc
 
 #[test]
 fn the_faults_of_the_budget_give_what_its_table_allows() {
-    simulate(0..60, scenario).assert_reached(&[
+    simulate(0..60, |world| scenario(world, false)).assert_reached(&[
         "test: all was whole, as it had to be",
         "test: something could not be read",
         "storage: step seat moved",
         "storage: a disk was compared in full",
         "storage: the copies of the metadata log were made equal",
     ]);
+}
+
+#[test]
+fn any_damage_to_a_register_beside_one_liar_is_never_silent() {
+    let hunt = |world| scenario(world, true);
+    simulate(0..30, hunt).assert_reached(&["test: something could not be read"]);
+    catch_bug_by(Bug::OneVoteDiskIsBelieved, &["Silent"], 0..1000, hunt);
 }

@@ -12,7 +12,8 @@ use crate::rot::while_away;
 use crate::*;
 
 const SECTOR: usize = BLOCK_SIZE / PARTS;
-pub const REGISTER: Options = Options::register(7);
+pub const TAG: u32 = 7;
+pub const REGISTER: Options = Options::register(TAG);
 
 pub fn edition(version: u64) -> Edition {
     let mut edition = Edition { version, ..Edition::default() };

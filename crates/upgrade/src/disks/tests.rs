@@ -242,21 +242,20 @@ fn arm(cluster: &SimulatedCluster, writes: u64, fault: Fault) -> Arc<Mutex<u64>>
     left
 }
 
-/// Each seed fails at one write, and together they must go beyond the last.
-fn fail_at_every_write(fault: Fault, image: fn(&World) -> &'static Image) {
+/// Each seed fails at one write to one of the `images`. Together they take every pair of the two, since their
+/// numbers have no common factor.
+fn fail_at_every_write(fault: Fault, images: &'static [Image]) {
     const WRITES_MAX: u64 = 201;
-    const UNHARMED: &str = "test: the upgrade ended before its fault";
-    let coverage = simulate(0..WRITES_MAX, |world| async move {
-        let (rig, old) = Rig::start_from(&world, image(&world)).await;
-        let left = arm(&rig.cluster, 1 + world.seed() % WRITES_MAX, fault);
+    simulate(0..WRITES_MAX * images.len() as u64, |world| async move {
+        let (image, write) =
+            (&images[world.seed() as usize % images.len()], 1 + world.seed() % WRITES_MAX);
+        let (rig, old) = Rig::start_from(&world, image).await;
+        let left = arm(&rig.cluster, write, fault);
         let first = rig.upgrade().await;
         if std::mem::take(&mut *left.lock()) > 0 {
-            assert_eq!(first.unwrap().unwrap(), Outcome::Upgraded);
-            if rig.image.config.disks.len() == 6 {
-                world.runtime().probe(UNHARMED);
-            }
-            return;
+            return assert_eq!(first.unwrap().unwrap(), Outcome::Upgraded);
         }
+        assert!(write < WRITES_MAX, "the upgrade has writes that no seed fails at");
         rig.cluster.disks().iter().for_each(|disk| disk.revive());
         let second = rig.upgrade().await.unwrap();
         rig.assert_old_files_are_untouched(&old);
@@ -269,32 +268,36 @@ fn fail_at_every_write(fault: Fault, image: fn(&World) -> &'static Image) {
             Ok(_) => rig.assert_whole().await,
         }
     });
-    coverage.assert_reached(&[UNHARMED]);
 }
 
 #[test]
 fn an_upgrade_can_be_killed_at_every_write() {
-    fail_at_every_write(Fault::Kill, Image::by_seed);
+    fail_at_every_write(Fault::Kill, &*IMAGES);
 }
 
 #[test]
 fn the_power_can_be_cut_at_every_write_of_an_upgrade() {
-    fail_at_every_write(Fault::PowerCut, Image::by_seed);
+    fail_at_every_write(Fault::PowerCut, &*IMAGES);
 }
 
 #[test]
 fn a_disk_can_fail_at_every_write_of_an_upgrade() {
-    fail_at_every_write(Fault::PowerCutOfOneDisk, Image::by_seed);
+    fail_at_every_write(Fault::PowerCutOfOneDisk, &*IMAGES);
 }
 
 #[test]
 fn an_upgrade_that_carries_logs_can_be_killed_at_every_write() {
-    fail_at_every_write(Fault::Kill, |_| &KILLED);
+    fail_at_every_write(Fault::Kill, std::slice::from_ref(&KILLED));
 }
 
 #[test]
 fn the_power_can_be_cut_at_every_write_of_an_upgrade_that_carries_logs() {
-    fail_at_every_write(Fault::PowerCut, |_| &KILLED);
+    fail_at_every_write(Fault::PowerCut, std::slice::from_ref(&KILLED));
+}
+
+#[test]
+fn a_disk_can_fail_at_every_write_of_an_upgrade_that_carries_logs() {
+    fail_at_every_write(Fault::PowerCutOfOneDisk, std::slice::from_ref(&KILLED));
 }
 
 /// The power fails at once, and then one vote disk loses all that it has.

@@ -39,6 +39,14 @@ async fn start_with(
 ) -> Cluster<Engine> {
     // A sweep reads all manifests, and would hide a stale one.
     below.reclaim_interval = Duration::from_secs(3600);
+    start_sweeping(world, sql, below).await
+}
+
+async fn start_sweeping(
+    world: &World,
+    sql: Settings,
+    below: conclave_transaction::Settings,
+) -> Cluster<Engine> {
     let open = move |runtime, database| {
         let router = Router::small(&database);
         let prefixers: Prefixers = Arc::new(|_| Box::pin(async { None }));

@@ -6,7 +6,7 @@ use conclave_session::Settings;
 use conclave_simulator::{World, simulate};
 use futures::future::join_all;
 
-use super::{fill, start, start_with};
+use super::{fill, start, start_sweeping, start_with};
 use crate::connection::Outcome;
 use crate::{connect, small_settings};
 
@@ -62,13 +62,26 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
             a.run(&fill(&t, "g", 1, 100)).await;
             connect(&cluster, 3 - maker).await.run(&fill(&t, "g", 1001, 3000)).await;
             world.sleep(Duration::from_secs(5)).await;
-            let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
+            let deleted = || deleted_runs(&world);
             let before = deleted();
             connect(&cluster, truncater).await.run(&format!("TRUNCATE {t}")).await;
             world.until(Duration::from_secs(5), || deleted() > before).await;
             world.sleep(Duration::from_secs(5)).await;
         }
     });
+}
+
+fn deleted_runs(world: &World) -> u64 {
+    world.probe_count("sweep: a run that nothing listed was deleted")
+}
+
+/// Returns how many runs have been deleted so far.
+async fn fill_a_table(world: &World, client: &mut crate::Connection) -> u64 {
+    client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+    client.run(&fill("t", "g", 1, 100)).await;
+    client.run(&fill("t", "g", 1001, 3000)).await;
+    world.sleep(Duration::from_secs(5)).await;
+    deleted_runs(world)
 }
 
 /// Each step of each task waits for up to so many milliseconds, from the `TRUNCATE` on and from its answer on.
@@ -78,12 +91,8 @@ async fn truncate_with_lags(world: World, [during, after]: [u64; 2]) -> bool {
     world.configure(|settings| settings.buggify &= during == 0);
     let cluster = start(&world).await;
     let mut client = connect(&cluster, 1).await;
-    client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
-    client.run(&fill("t", "g", 1, 100)).await;
-    client.run(&fill("t", "g", 1001, 3000)).await;
-    world.sleep(Duration::from_secs(5)).await;
-    let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
-    let before = deleted();
+    let before = fill_a_table(&world, &mut client).await;
+    let deleted = || deleted_runs(&world);
     let overload =
         |lag| (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(lag)));
     overload(during);
@@ -105,6 +114,30 @@ fn saturated_machines_answer_a_truncate_and_give_its_space_back() {
 #[should_panic(expected = "08007")]
 fn known_issue_saturated_machines_answer_every_truncate() {
     simulate(0..12, async |world| _ = truncate_with_lags(world, [800, 800]).await);
+}
+
+/// Whatever it is answered, and although hubs and masters move on a whim.
+#[test]
+fn a_truncate_on_saturated_machines_is_done_with_its_space_or_not_at_all() {
+    simulate(0..12, |world| async move {
+        // After an unknown outcome, only a sweep frees the tree.
+        let below = conclave_transaction::Settings::small();
+        let cluster = start_sweeping(&world, small_settings(), below).await;
+        let mut client = connect(&cluster, 1).await;
+        let before = fill_a_table(&world, &mut client).await;
+        (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(800)));
+        let answer = client.query("TRUNCATE t").await;
+        world.heal();
+        world.sleep(Duration::from_secs(10)).await;
+        let count = connect(&cluster, 2).await.run("SELECT count(*) FROM t").await;
+        match (answer.as_ref().map_err(String::as_str), count.as_str()) {
+            (Ok(_) | Err("08007"), "0") => {
+                world.until(Duration::from_secs(120), || deleted_runs(&world) > before).await
+            }
+            (Err("57P03" | "08007"), "2100") => {}
+            _ => panic!("{count} rows are left after {answer:?}"),
+        }
+    });
 }
 
 /// Freeing takes many steps.
