@@ -179,6 +179,11 @@ fn a_biased_latch_keeps_writers_out() {
         pages.ensure_capacity(1).await.unwrap();
         pages.acquire_blank(&[PAGE]).await.unwrap();
 
+        // A commit tries spare pages while it has such a latch, and must not wait for itself.
+        assert!(
+            pages.try_keep(PAGE, Version(0)).is_some_and(|_own| pages.try_write(PAGE).is_none())
+        );
+
         // The first is odd while the writer has its latch. Each side goes on until both have had it often.
         let counts = Arc::new([AtomicU64::new(0), AtomicU64::new(0)]);
         let start = |is_writer: bool| {

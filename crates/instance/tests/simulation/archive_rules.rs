@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_backup::{Error, Goal, MemoryStore, Route, Series, Store, Time};
+use bytes::Bytes;
+use conclave_backup::{Error, Goal, MemoryStore, Refusal, Route, Series, Source, Store, Time};
 use conclave_instance::Settings;
+use conclave_instance::backup::Cluster;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{World, catch_bug_by, simulate};
 use conclave_stream::{Break, Commit, Delivery, Link, Order, Request, Segment, Start};
 use conclave_types::{BLOCK_SIZE, codec};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use serde::de::DeserializeOwned;
 
 use crate::archives::Archive;
@@ -292,6 +294,10 @@ fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
 async fn outrun(world: World, why: Break, change: fn(&mut Settings)) {
     let cluster = &start(&world, 1, change).await;
     let (archive, stack) = (Archive::begin(cluster).await, cluster.stack(1).unwrap());
+    // A restarted archiver must not go back to this backup, whose place is in the broken stream.
+    if world.seed() % 2 == 1 {
+        crate::backups::take_into(cluster, &archive.files, &Watched::default()).await.unwrap();
+    }
     let mut connection = connect(cluster, 1).await.unwrap();
     // However well they pack, each takes a block of a ring, and of the spool.
     for round in 0..1500 {
@@ -306,7 +312,10 @@ async fn outrun(world: World, why: Break, change: fn(&mut Settings)) {
     world.sleep(60 * SECOND).await;
     assert_eq!(archive.last_break(), Some(why), "it was not told");
     assert_eq!(stack.group.names("db/stream/spool").await.unwrap(), [""; 0]);
+    let last_break = || stack.stream.status().unwrap().readers["a"].last_break;
+    let first_break = last_break();
     archive.verify(0).await;
+    assert!(why != Break::RedoLost || last_break() == first_break, "it broke a second time");
 }
 
 #[test]
@@ -316,12 +325,61 @@ fn an_archive_that_is_outrun_is_broken_and_holds_up_no_commit() {
             (it.pages.redo.capacity_bytes, it.stream.tick_period) = (512 << 10, 20 * SECOND);
         })
     };
-    simulate(0..1, by_the_ring);
+    simulate(0..2, by_the_ring);
     catch_bug_by(Bug::StreamSkipsLostRedo, &["not told"], 0..4, by_the_ring);
     simulate(0..1, |world| {
         outrun(world, Break::TooFarBehind, |it| {
             (it.stream.spool_bytes, it.stream.tick_period) = (0, MILLISECOND);
         })
+    });
+}
+
+/// Holds back each of a backup's marks in the stream until the test lets it go.
+struct LateMarks {
+    source: Cluster,
+    is_waiting: Watched<bool>,
+}
+
+impl Source for LateMarks {
+    fn ask(
+        &self,
+        request: conclave_backup::Request,
+        patience: std::time::Duration,
+    ) -> BoxFuture<'_, Result<Bytes, Refusal>> {
+        Box::pin(async move {
+            if matches!(request, conclave_backup::Request::Stream(Request::Order(Order::Mark))) {
+                self.is_waiting.set(true);
+                self.is_waiting.wait_until(|is_waiting| !is_waiting).await;
+            }
+            self.source.ask(request, patience).await
+        })
+    }
+}
+
+#[test]
+fn the_latest_moment_is_not_that_of_a_backup_whose_second_mark_the_archive_lacks() {
+    simulate(0..2, async |world: World| {
+        let (cluster, runtime) = (&start(&world, 1, |_| {}).await, world.runtime());
+        let (archive, is_waiting) = (Archive::begin(cluster).await, Watched::new(false));
+        let source = Cluster::reach(&runtime, &cluster.deployment, None).await.unwrap();
+        let source = Arc::new(LateMarks { source, is_waiting: is_waiting.clone() });
+        let (settings, progress) = Default::default();
+        let backup =
+            conclave_backup::take(&runtime, source, archive.files.clone(), &settings, &progress);
+        let overtake = async {
+            for _ in 0..2 {
+                is_waiting.wait_until(|is_waiting| *is_waiting).await;
+                run(cluster, 1, &drains::increment(1)).await;
+                archive.catch_up().await;
+                is_waiting.set(false);
+            }
+        };
+        tokio::join!(biased; backup, world.within(PATIENCE, overtake)).0.unwrap();
+        let sum = "SELECT sum(n)::bigint FROM counts";
+        assert_eq!(
+            crate::archive_events::answer_at(&world, &archive, Goal::Latest, sum).await,
+            [2]
+        );
     });
 }
 

@@ -1,6 +1,6 @@
 //! Most votes are lost for good, and the operator opens the site that is left.
 
-use conclave_cluster::{Error, Minority, Published, Unopenable};
+use conclave_cluster::{Change, Error, Minority, Published, Role, RoleChange, Unopenable};
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
@@ -306,5 +306,31 @@ fn a_seat_that_has_only_just_returned_does_not_cut_a_log_short_in_silence() {
         world.until(20 * SECOND, || is_in_doubt() || cluster.has_loaded_catalog(2)).await;
         assert!(is_in_doubt() || sum(&cluster).await == 20, "a log was cut short in silence");
         assert_eq!(is_in_doubt(), !has_time);
+    });
+}
+
+/// The majority may have been promoted, and have committed on the timeline that both had.
+#[test]
+fn a_standbys_site_is_opened_on_a_timeline_of_its_own() {
+    simulate(0..2, |world| async move {
+        world.heal();
+        let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+        let membership = cluster.stack(2).unwrap().membership;
+        let (timeline, successor, own) = (membership.view().timeline.id, 7, 8);
+        for change in [
+            RoleChange::Demote { timeline, successor },
+            RoleChange::Follow { successor, own, lives: Default::default() },
+        ] {
+            // The second ends this member.
+            _ = world.runtime().timeout(SECOND, membership.propose(Change::Role(change))).await;
+        }
+        world.sleep(10 * SECOND).await;
+        leave_only_the_disks_of_site_2(&cluster).await;
+        open(&cluster).await.unwrap();
+        let config = cluster.deployment.cluster_config(&Default::default());
+        let view =
+            conclave_cluster::observe(&world.runtime(), &config).await.unwrap().view.unwrap();
+        assert_eq!((view.role(), view.timeline.parent), (Role::Standby, Some(successor)));
+        assert_ne!(view.timeline.id, own);
     });
 }

@@ -6,6 +6,7 @@ use conclave_simulator::simulate;
 use futures::future::join;
 
 use crate::connection::Connection;
+use crate::remote_sessions::{MOVED, hot_table};
 use crate::{connect, pair, start, waits_for};
 
 const SETUP: &str = "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (1)";
@@ -101,6 +102,29 @@ fn a_reader_keeps_no_lock_out_once_it_has_ended_or_gone_back() {
             assert_eq!(verdict(&mut b, "TABLE t; LOCK t NOWAIT").await, '.');
         }
     });
+}
+
+#[test]
+fn nor_does_one_that_has_gone_back_on_a_hub() {
+    simulate(0..4, |world| async move {
+        let (_cluster, mut a, mut b) = hot_table(&world).await;
+        world.heal();
+        a.run("CREATE TABLE gate ()").await;
+        for _ in 0..2 {
+            world.sleep(Duration::from_secs(1)).await;
+            for step in
+                ["BEGIN", "UPDATE t SET n = n + 1 WHERE id = 1", "SAVEPOINT p", "TABLE gate"]
+            {
+                a.run(step).await;
+            }
+            assert_eq!(verdict(&mut b, "LOCK gate NOWAIT").await, 'X');
+            a.run("ROLLBACK TO p").await;
+            assert_eq!(verdict(&mut b, "SET LOCAL lock_timeout = 1000; LOCK gate").await, '.');
+            a.run("ROLLBACK").await;
+            std::mem::swap(&mut a, &mut b);
+        }
+    })
+    .assert_reached(&[MOVED]);
 }
 
 /// The open writer has the lower key, and would be missed for good by a migration that goes on from the highest.
