@@ -589,7 +589,9 @@ async fn time_a_restore(world: World, (store, manifest): Backup, disks: u16) -> 
 #[test]
 fn a_restore_s_rate_grows_with_the_disks() {
     simulate(0..1, |world| async move {
-        let (cluster, files) = (drains::start(&world, 1).await, Arc::default());
+        // Beside a larger cache, these loads would make no runs.
+        let cluster = drains::start_with(&world, 1, |it| it.pages.cache_bytes = 512 << 10).await;
+        let files = Arc::default();
         world.heal();
         let mut session = drains::connect(&cluster, 1).await.unwrap();
         for table in 0..48 {

@@ -121,7 +121,7 @@ async fn carry_out(run: &Run, request: Reshape) {
 
 #[test]
 fn a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan() {
-    // Every third seed, so that the scenario brings no operator of its own.
+    // In every third seed the scenario brings no operator of its own, so that each kind of change can be chosen.
     simulate((0..9).step_by(3), |world| async move {
         let mut shape = Shape::draw(&world);
         (shape.layout.instances, shape.layout.disks, shape.backs_up) = (3, 3, false);
@@ -131,9 +131,9 @@ fn a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan(
             let attach = Session::attach(&run.runtime, &run.cluster.deployment, None);
             let mut session = attach.await.unwrap();
             let (mut last, mut planned, mut moved_at) = (None, None, world.elapsed());
+            let operator = operate(run.clone(), Some(world.seed() as i64 / 3 % 3));
+            let _operating = (!run.is_reshaping.get()).then(|| run.runtime.spawn_owned(operator));
             run.is_reshaping.set(true);
-            let _operating =
-                run.runtime.spawn_owned(operate(run.clone(), Some(world.seed() as i64 / 3 % 3)));
             while run.is_reshaping.get() {
                 world.sleep(SECOND / 4).await;
                 let now =

@@ -1,7 +1,5 @@
 //! Long reads on a snapshot must not cost a round of messages for each row.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use conclave_instance::Settings;
@@ -174,15 +172,25 @@ fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
     });
 }
 
+/// So large a share of the splits stays `unposted`.
+async fn a_report_is_slower_than_the_writer(world: World, unposted: f64) {
+    let (cluster, mut connection) = start(&world, 20).await;
+    world.force_buggify(UNPOSTED, unposted);
+    cluster.node(1).overload(10 * MILLISECOND);
+    let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+    assert_eq!(beside_batches_of(200, (&world, &cluster), report).await.results, [[[ROWS]]]);
+}
+
+#[test]
+#[should_panic(expected = "did not happen within 10s")]
+fn known_issue_a_slow_report_ends_before_last_leaves_that_their_parents_lack() {
+    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, 0.25));
+}
+
 #[test]
 fn a_report_that_is_slower_than_the_writer_ends() {
-    simulate(0..1, |world| async move {
-        let (cluster, mut connection) = start(&world, 20).await;
-        cluster.node(1).overload(10 * MILLISECOND);
-        let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
-        assert_eq!(beside_batches_of(200, (&world, &cluster), report).await.results, [[[ROWS]]]);
-    })
-    .assert_reached(&["snapshot: a scan ended at its horizon"]);
+    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, 0.0))
+        .assert_reached(&["snapshot: a scan ended at its horizon"]);
 }
 
 /// Rows of the snapshot lie beyond the keys that are added: one in even seeds, and many leaves in odd ones.
@@ -452,7 +460,9 @@ async fn chase_the_last_leaf(world: World) {
     world.force_buggify(UNPOSTED, 1.0);
     cluster.node(1).overload(3 * MILLISECOND);
     let ask_until_outrun = async {
-        for _ in 0..10 {
+        // A reader that catches up by itself is made slower.
+        for lag in 3.. {
+            cluster.node(1).overload(lag * MILLISECOND);
             let reply = ask(&mut connection, "SELECT max(id) FROM notes").await;
             assert_eq!(reply.error, None);
             assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
@@ -464,16 +474,9 @@ async fn chase_the_last_leaf(world: World) {
     beside_a_growing_table((&world, &cluster), ask_until_outrun).await;
 }
 
-/// A reader may also catch up by itself.
 #[test]
 fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
-    let outrun = &AtomicU32::new(0);
-    simulate(0..8, |world| async move {
-        chase_the_last_leaf(world.clone()).await;
-        let was_outrun = world.probe_count("transaction: a leaf outran a reader") > 0;
-        outrun.fetch_add(was_outrun.into(), Relaxed);
-    });
-    assert!(outrun.load(Relaxed) >= 7, "too few were outrun");
+    simulate(0..8, chase_the_last_leaf);
 }
 
 async fn is_sound(cluster: &SimulatedCluster) -> bool {

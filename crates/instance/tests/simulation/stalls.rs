@@ -278,7 +278,7 @@ fn a_role_keeps_the_writers_of_what_it_only_reads_waiting_for_ten_milliseconds()
         );
         assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), &grants).await.error, None);
         deployment.config.user = "guest".into();
-        let instance = 1 + world.seed() as u16;
+        let instance = 1 + (world.seed() % 3) as u16;
         let mut guest = Connection::open(&world.runtime(), &deployment, instance, 0).await.unwrap();
         let slow = "INSERT INTO own SELECT sum((SELECT n FROM counts WHERE id = g)) \
             FROM generate_series(1, 100) g; SELECT 1 FROM pg_sleep(0.8)";

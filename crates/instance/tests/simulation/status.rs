@@ -45,7 +45,7 @@ fn a_stall_that_has_ended_is_not_reported() {
         ask(&mut holder, lock).await;
         let release = async {
             // Each seed ends it in another part of a second.
-            world.sleep(3 * SECOND + world.seed() as u32 * SECOND / 4).await;
+            world.sleep(3 * SECOND + (world.seed() % 4) as u32 * SECOND / 4).await;
             assert!(cluster.status().await.stalled);
             ask(&mut holder, "COMMIT").await;
         };

@@ -59,6 +59,10 @@ async fn scenario(world: World) {
     world.heal();
     let come_to_rest = async {
         rig.settled().await;
+        // With most vote disks blank, no epoch can say so.
+        while rig.life(1).membership.confirm().await.is_err() {
+            rig.settled().await;
+        }
         rig.stop_clients().await;
     };
     let outcome = match world.runtime().timeout(PATIENCE, come_to_rest).await {
