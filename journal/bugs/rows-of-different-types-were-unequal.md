@@ -10,7 +10,7 @@ of whole rows went by that. PostgreSQL gives 42804. `ctid IN ('(0,1)')` and `cti
 **Fix.** The binder follows the types of a row's fields through subqueries, arrays and aggregates (`bind/comparison.rs`). Every comparison asks there, and gets 0A000 if they are of different kinds.
 Integers of any width are one kind, and so are texts. Rows that are written out on both sides were always compared field by field.
 
-**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. Views and checks that are stored already are not refused, since their tables could not be loaded.
+**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. Checks that are stored already, and those of domains, are not refused, since they could then not be loaded.
 
 **Cost.** A comparison that PostgreSQL decides by an earlier field is refused too.
 

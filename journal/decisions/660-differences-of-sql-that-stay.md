@@ -15,6 +15,7 @@ Refusing all that is left was not chosen. Drivers and migrations ask for most of
 | The spelling of a view or an index; the text and order of `ctid`; `enumsortorder`, `log_cnt`, `relfilenode`, statistics, `EXPLAIN`, built-in objects in the catalog | It promises none of their values, and changes them itself. |
 | `is_updatable` of a view, `relpersistence`, `transaction_isolation`, rights on the catalog | They say truly what Conclave does, and that is a refusal or a stronger promise. |
 | Accepted: `VACUUM`, `CONCURRENTLY`, `FREEZE` or a new label within a transaction; options that we drop; a column `xmin`; `COPY` out of a view; a published table without a key; `to_json` of a literal; a cast that needs no work in a key of a group; a lossless conversion by `RETURN` | Each has one possible meaning, and gets that. What PostgreSQL rejects for its own storage's sake it does not promise to go on rejecting. |
+| A type or a `regclass` in a schema without `USAGE` can be named with that schema; a refusal by another code, as for a date beyond the range of timestamps or a role that changes the schema | PostgreSQL does not promise to hide names. The others are clear errors. |
 | Another code where both fail | No row is stored or shown by either. `known_issue_some_mistakes_get_another_error_than_in_postgresql` |
 | A whole row is described as `record`, a text of `information_schema` as `text`, and `xid8` as `bigint` | **PostgreSQL does promise these.** The values are the same. Views that are stored, and programs that follow our manual, rest on our types. `known_issue_some_results_are_described_by_other_types` |
 

@@ -415,6 +415,8 @@ bugs! {
     RestoreRepeatsMembers,
     /// Of several changes of a row in one batch, the applier keeps the first.
     ApplierKeepsFirstChange,
+    /// A restore leaves a new tree's leaf without the mark that has it defer to its first runs.
+    FirstRunsStayHidden,
 }
 
 impl Bug {

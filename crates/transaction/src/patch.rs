@@ -315,6 +315,7 @@ impl Database {
                 && leaf.marks().trimmed == Generation::NONE
         };
         if is_untouched
+            && !self.0.runtime.planted(Bug::FirstRunsStayHidden)
             && !self.is_kept(tree).await?
             && self.read_manifest(tree).await?.levels.runs().next().is_some()
         {

@@ -443,7 +443,8 @@ pub(super) fn formula(
         bound => bound?,
     };
     columns.retain(|(_, position)| read.contains(position));
-    Ok(Formula { text: text.to_owned(), columns, bound })
+    let formula = Formula { text: text.to_owned(), columns, bound };
+    conclave_plan::bind::trace_formula(&table.columns, &formula).map(|_| formula)
 }
 
 /// That of a column which is made of this output, with the collation that it has now.

@@ -4,7 +4,7 @@ use conclave_plan::catalog::Oid;
 use conclave_plan::memory::size_of_values;
 use conclave_syntax::ast::Deferral;
 use conclave_value::Value;
-use rpds::ListSync;
+use rpds::{ListSync, RedBlackTreeSetSync};
 
 /// The lists are persistent, so that a savepoint costs the same however long they are.
 #[derive(Clone, Default)]
@@ -15,6 +15,8 @@ pub struct Deferred {
     duty_bytes: usize,
     /// Channels and payloads, the latest first.
     notifications: ListSync<(String, String)>,
+    /// The same, to find repeats.
+    notified: Option<RedBlackTreeSetSync<(String, String)>>,
     notified_bytes: usize,
     /// Those of a draft that has come to its commit.
     pub(crate) of_draft: Option<std::sync::Arc<crate::notify::Notifications>>,
@@ -35,16 +37,21 @@ impl Deferred {
         self.duties.is_empty() && self.notifications.is_empty()
     }
 
-    /// Returns the size of them all.
+    /// Unless it is a repeat. Returns the size of them all.
     pub(crate) fn add_notification(&mut self, channel: &str, payload: &str) -> usize {
-        self.notifications.push_front_mut((channel.to_owned(), payload.to_owned()));
-        self.notified_bytes += 8 + channel.len() + payload.len();
+        let (new, known) =
+            ((channel.to_owned(), payload.to_owned()), self.notified.get_or_insert_default());
+        if !known.contains(&new) {
+            known.insert_mut(new.clone());
+            self.notifications.push_front_mut(new);
+            self.notified_bytes += 8 + channel.len() + payload.len();
+        }
         self.notified_bytes
     }
 
     /// In the order in which they were sent.
     pub(crate) fn take_notifications(&mut self) -> ListSync<(String, String)> {
-        self.notified_bytes = 0;
+        (self.notified, self.notified_bytes) = (None, 0);
         std::mem::take(&mut self.notifications).reverse()
     }
 

@@ -3,31 +3,54 @@
 use std::sync::Arc;
 
 use conclave_backup::{Goal, MemoryStore, Route, Series, Store, Time, encrypt_if_empty, unlock};
-use conclave_runtime::Watched;
+use conclave_instance::admin::Session;
+use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{World, simulate};
 
 use crate::archive_events::answer_at;
 use crate::archive_rules::{Reader, run, start};
-use crate::archives::Archive;
-use crate::backups::take_into;
+use crate::archives::{Archive, restore};
+use crate::backups::{elsewhere, take_into};
 use crate::drains::{self, increment};
 use crate::run::{PATIENCE, SECOND};
 
+async fn back_up_within_a_load(world: &World) -> Archive {
+    const LATE: &str = "bulk load: a tree defers to its first runs late";
+    let cluster = &start(world, 1, |_| {}).await;
+    let archive = Archive::begin(cluster).await;
+    world.force_buggify("bulk load: small runs", 1.0);
+    world.force_buggify(LATE, 1.0);
+    let back_up = async {
+        world.until(PATIENCE, || world.probe_count(LATE) > 0).await;
+        take_into(cluster, &archive.files, &Watched::default()).await.unwrap();
+        world.force_buggify(LATE, 0.0);
+    };
+    tokio::join!(biased; run(cluster, 1, "CREATE INDEX ON counts (filler)"), back_up);
+    archive
+}
+
 #[test]
 fn a_backup_between_the_two_records_of_a_new_trees_runs_leads_to_all_its_rows() {
-    const LATE: &str = "bulk load: a tree defers to its first runs late";
     simulate(0..3, async |world: World| {
-        let cluster = &start(&world, 1, |_| {}).await;
-        let archive = Archive::begin(cluster).await;
-        world.force_buggify("bulk load: small runs", 1.0);
-        world.force_buggify(LATE, 1.0);
-        let back_up = async {
-            world.until(PATIENCE, || world.probe_count(LATE) > 0).await;
-            take_into(cluster, &archive.files, &Watched::default()).await.unwrap();
-            world.force_buggify(LATE, 0.0);
-        };
-        tokio::join!(biased; run(cluster, 1, "CREATE INDEX ON counts (filler)"), back_up);
+        let archive = back_up_within_a_load(&world).await;
         archive.verify(archive.base().await).await;
+    });
+}
+
+#[test]
+fn a_check_finds_the_runs_that_an_earlier_releases_restore_has_left_hidden() {
+    simulate(0..1, async |world: World| {
+        let archive = back_up_within_a_load(&world).await;
+        archive.catch_up().await;
+        let files = archive.files.clone();
+        let route = Route::plan(&*files, None, Goal::Latest).await.unwrap();
+        let report = elsewhere(world.runtime().random(), |world| async move {
+            world.plant(Bug::FirstRunsStayHidden);
+            let run = restore(world, files, route).await;
+            let session = Session::attach(&run.runtime, &run.cluster.deployment, None).await;
+            format!("{:?}", session.unwrap().check(false).await.unwrap().problems)
+        });
+        assert!(report.contains("has runs whose rows its leaves hide"), "{report}");
     });
 }
 

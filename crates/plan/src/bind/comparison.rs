@@ -87,12 +87,13 @@ impl Binder<'_> {
         }
     }
 
-    /// PostgreSQL fails once it comes to two fields of different types. Stored text has been accepted before.
+    /// PostgreSQL fails once it comes to two fields of different types. A formula is traced as it is defined.
     pub(super) fn require_comparable<'e>(
         &self,
         values: impl IntoIterator<Item = &'e Expression>,
     ) -> Result<()> {
-        if !self.is_in_view && self.shape_of(values) == Shape::Mixed {
+        let is_loading = self.is_in_formula && self.trace.is_none();
+        if !is_loading && self.shape_of(values) == Shape::Mixed {
             unsupported!("comparing rows whose fields differ in type or number");
         }
         Ok(())
@@ -106,6 +107,16 @@ impl Binder<'_> {
     ) -> Result<Resolved<&'static Function>> {
         let resolved = resolve_operator(symbol, Some(left.base()), right_type)?;
         if resolved.result == Type::Bool {
+            // Earlier releases could not load it.
+            let types = [left.base(), right_type];
+            if self.is_in_formula
+                && types.contains(&Type::Record)
+                && types.iter().any(|it| it.fields().is_some())
+            {
+                unsupported!(
+                    "comparing a composite value with a row of no type, in a constraint or an index,"
+                );
+            }
             self.require_comparable([left, right])?;
         }
         Ok(resolved)

@@ -77,6 +77,8 @@ pub struct Binder<'a> {
     uses: Uses,
     /// Within a view or other stored text, which may read what its user may not.
     is_in_view: bool,
+    /// That text is a check or a part of an index, without which its table cannot be loaded.
+    is_in_formula: bool,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
     stored: StoredText,
@@ -231,6 +233,7 @@ impl<'a> Binder<'a> {
             preludes: Vec::new(),
             uses: Uses::default(),
             is_in_view: false,
+            is_in_formula: false,
             view_owner: None,
             stored: StoredText::default(),
             read_at: None,
@@ -244,7 +247,8 @@ impl<'a> Binder<'a> {
     }
 
     fn of_formula(catalog: &'a Catalog, columns: &[Column], names: &[(String, usize)]) -> Self {
-        let mut binder = Self { is_in_view: true, ..Self::new(catalog, Vec::new()) };
+        let mut binder =
+            Self { is_in_view: true, is_in_formula: true, ..Self::new(catalog, Vec::new()) };
         binder.allocate(columns.len() + 1);
         binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
         binder

@@ -314,10 +314,13 @@ impl Deparser<'_> {
     /// The query is wrapped if it would not give the view's columns by itself.
     pub fn view(&self, view: &View) -> Result<String> {
         let text = self.catalog.respell(&view.text, |key| self.catalog.spell(key))?;
-        let fields = match conclave_syntax::parse(&text)?.pop().map(|statement| statement.tree) {
-            Some(conclave_syntax::ast::Statement::Query(query)) => bind_view(self.catalog, &query)?,
-            _ => Vec::new(),
+        let bound = match conclave_syntax::parse(&text)?.pop().map(|statement| statement.tree) {
+            Some(conclave_syntax::ast::Statement::Query(query)) => bind_view(self.catalog, &query),
+            _ => Ok(Vec::new()),
         };
+        conclave_value::fuel::burn(0)?;
+        // What only an earlier release accepted must not keep the whole database from being dumped.
+        let fields = bound.unwrap_or_default();
         if fields.iter().map(|it| &it.name).eq(view.columns.iter().map(|it| &it.name)) {
             return Ok(format!(" {text};"));
         }
@@ -396,5 +399,24 @@ impl Deparser<'_> {
             Some(format!("AS {tag}{}{tag}", it.body)),
         ];
         lines.into_iter().flatten().map(|line| line + "\n").collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::ViewColumn;
+
+    #[test]
+    fn a_view_that_is_no_longer_accepted_can_be_shown() {
+        let (name, text) = ("v".to_owned(), "SELECT trunc('1') AS v".to_owned());
+        let column =
+            ViewColumn { name: name.clone(), source: name.clone(), declared: Type::Float8.into() };
+        let (columns, (uses, grants)) = (vec![column], Default::default());
+        let deparser = Deparser { catalog: &Catalog::default(), is_pretty: false };
+        assert_eq!(
+            deparser.view(&View { oid: 0, name, text, columns, uses, grants }).as_deref(),
+            Ok(" SELECT v AS v FROM (SELECT trunc('1') AS v) v;")
+        );
     }
 }

@@ -24,6 +24,11 @@ with recursive r (n, seen, is_cycle) as (select 1, array[row(1, 0)], false union
 -- A row of a declared type can be compared with one of none.
 select t = '(1,2,2020-01-01)'::t, '(1,3,2020-01-01)'::t > t, t.* in (values (t.*::t)) from t
 do $$ declare x t := (1, 2, '2020-01-01'); r record; begin select * into r from t; assert x = r and x = row(1, 2, date '2020-01-01') and exists (select from t where t is not distinct from x); end $$
+-- Nor is such a comparison stored, or made by a change of type.
+refused: alter table t add check ((a, b) <> all (array[(1.0, 2.0)]))
+refused: create table c (r t check (r <> row(1, 2, date '2020-01-01')))
+create table same (like t); create view equal as select t = same from t, same
+refused: alter table same alter b type numeric; table equal
 -- A place in a file was simply equal to no ctid.
 refused: delete from t where ctid in ('(0,1)', '(0,2)')
 refused: delete from t where ctid = any ('{"(0,1)"}')

@@ -68,3 +68,5 @@ select collname, collprovider, collcollate, collctype from pg_collation where oi
 create schema other; create table other.k (id int primary key check (id > 0), p int references other.k); insert into other.k values (1, 1), (2, 1)
 create function outcome(sql text) returns text language plpgsql as 'begin execute sql; exception when others then return sqlerrm; end'
 select outcome('delete from other.k where id = 1'), outcome('insert into other.k values ' || r) from unnest('{(null),(0),"(3, 9)"}'::text[]) r
+-- A notification that is repeated is sent once, and counts once towards the limit.
+select count(pg_notify('changed', repeat('x', 7000))) from generate_series(1, 1000)
