@@ -6,4 +6,4 @@
 
 **Mended:** whoever applies the stream first marks each such tree. That also mends the backups that exist. `check` reports a tree with runs and no marks, until its first flush hides that. It costs nothing.
 
-**Test.** `a_backup_between_the_two_records_of_a_new_trees_runs_leads_to_all_its_rows`.
+**Test.** `a_backup_between_the_two_records_of_a_new_trees_runs_leads_to_all_its_rows`, `a_check_finds_the_runs_that_an_earlier_releases_restore_has_left_hidden`.

@@ -53,12 +53,11 @@ impl Engine {
         self.feed().slots.get().map(Box::as_ref).ok_or_else(not_serving)
     }
 
-    /// Fails unless this handle's role may read the feed, and these publications exist, at some instant during the call.
-    pub async fn admit_to_feed(&self, publications: &[String]) -> Result<()> {
+    /// Fails unless this handle's role may read the feed at some instant during the call.
+    pub async fn admit_to_feed(&self) -> Result<()> {
         let catalog = self.serving(self.current_catalog()).await?;
         let may = |oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate);
-        self.role().is_none_or(may).then_some(()).ok_or_else(lacks_right)?;
-        publications.iter().try_for_each(|name| catalog.publication(name).map(drop))
+        self.role().is_none_or(may).then_some(()).ok_or_else(lacks_right)
     }
 }
 
@@ -107,12 +106,7 @@ async fn change_slot_once(
     match executor.rights() {
         Rights::None => return Err(lacks_right().into()),
         rights => {
-            executor
-                .engine
-                .clone()
-                .for_role(rights.role().map(|it| it.oid))
-                .admit_to_feed(&[])
-                .await?
+            executor.engine.clone().for_role(rights.role().map(|it| it.oid)).admit_to_feed().await?
         }
     }
     let (slots, pid) = (executor.engine.slots()?, executor.identity()?.pid().0);

@@ -313,6 +313,10 @@ impl Decoder {
             Record::Truncate { tables, .. } => {
                 tables.iter().find_map(|&it| self.selection.missing_for(it))
             }
+            Record::Relation(new) if self.raises_horizon(new) => {
+                self.select();
+                self.selection.missing_for(new.oid)
+            }
             Record::Relation(_) | Record::Unpublished(_) => None,
         };
         if let (Some(name), false) = (missing, self.transaction.is_repeated) {
@@ -358,13 +362,19 @@ impl Decoder {
         Ok(())
     }
 
+    fn raises_horizon(&self, new: &Relation) -> bool {
+        let old = self.tables.get(&new.oid).or(self.removed.get(&new.oid));
+        new.retained_from.is_some()
+            && old.is_some_and(|it| it.relation.retained_from != new.retained_from)
+    }
+
     fn redefine(&mut self, new: &Arc<Relation>) {
+        let has_risen = self.raises_horizon(new);
         self.remove(new.oid);
         self.enter(new.clone());
         Arc::make_mut(&mut self.relations).insert(new.oid, new.clone());
-        let has_risen = |old: &Table| old.relation.retained_from != new.retained_from;
         if let Some(horizon) = &new.retained_from
-            && self.removed.get(&new.oid).is_some_and(has_risen)
+            && has_risen
             && self.options.wants_messages
             && !self.transaction.is_repeated
         {

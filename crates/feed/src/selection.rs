@@ -18,6 +18,8 @@ use crate::slot::Relations;
 #[derive(Default)]
 pub(crate) struct Selection {
     meant: Vec<Oid>,
+    /// With those that have since been renamed, by whose new name the client may go on.
+    ever_meant: BTreeSet<Oid>,
     /// A name that means none.
     pub missing: Option<String>,
     /// Without a roster, a name that has no table may still mean one. These have none,
@@ -78,8 +80,11 @@ impl Selection {
                 None => self.doubtful.push(name.clone()),
             }
         }
-        let is_meant =
-            |it: &&Arc<Relation>| it.publications.iter().any(|it| self.meant.contains(&it.oid));
+        self.ever_meant.retain(|&oid| known.iter().any(|it| it.oid == oid) || roster.is_none());
+        self.ever_meant.extend(&self.meant);
+        let is_meant = |it: &&Arc<Relation>| {
+            it.publications.iter().any(|it| self.ever_meant.contains(&it.oid))
+        };
         self.concerned.extend(relations.values().filter(is_meant).map(|it| it.oid));
     }
 
@@ -119,6 +124,18 @@ impl Selection {
         let meant = || relation.publications.iter().filter(|it| self.meant.contains(&it.oid));
         Action::ALL.map(|action| meant().any(|it| it.actions.contains(&action)))
     }
+}
+
+/// A name that has been given up still reads the backlog from before that.
+pub(crate) fn require_known_names(
+    options: &FeedOptions,
+    relations: &Relations,
+) -> Result<(), SqlError> {
+    let was_taken = |name: &String| {
+        relations.values().flat_map(|it| &it.publications).any(|it| it.name == *name)
+    };
+    let mut others = options.publications.iter().filter(|name| !was_taken(name));
+    others.try_for_each(|name| options.catalog.publication(name).map(drop))
 }
 
 pub(crate) fn did_not_exist(name: &str, position: Lsn) -> SqlError {

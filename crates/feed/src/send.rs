@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::decode::Decoder;
-use crate::selection::Selection;
+use crate::selection::{Selection, require_known_names};
 use crate::slot::{Progress, Relations, Slot};
 use crate::source::{Boundary, Source};
 use crate::tenure::Tenure;
@@ -96,6 +96,7 @@ pub(crate) async fn start(
     let claimed = target.unwrap_or(options.from);
     let stored =
         Stored { progress, relations: feed.relations_of(name).await?, since: runtime.now() };
+    require_known_names(&options, &stored.relations)?;
     let selection = Selection::new(&options, feed.masters_tree().await?);
     let ((chunks, mut receiver), (end, ended)) = (mpsc::channel(CHUNKS_AHEAD), oneshot::channel());
     let confirmed = Watched::new(progress.confirmed);

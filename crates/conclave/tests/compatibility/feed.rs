@@ -435,6 +435,56 @@ fn a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication() {
 }
 
 #[test]
+fn a_backlog_is_read_by_a_name_that_has_been_given_up() {
+    let cluster = &start_cluster(false);
+    for sql in [
+        "CREATE TABLE t (id int); CREATE TABLE u (id int); CREATE TABLE added (id int)",
+        "CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION next FOR TABLE t, u",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        "SELECT pg_create_logical_replication_slot('misspelt', 'pgoutput')",
+        "INSERT INTO t VALUES (1); INSERT INTO u VALUES (2)",
+        "DROP PUBLICATION p; ALTER PUBLICATION next RENAME TO p",
+        "ALTER PUBLICATION p ADD TABLE added; INSERT INTO added VALUES (3)",
+    ] {
+        ask(cluster, sql);
+    }
+    assert_eq!(read_slot(cluster, "s", "next"), "12 42704");
+    assert_eq!(read_slot(cluster, "misspelt", "nest"), " 42704");
+}
+
+#[test]
+fn no_horizon_and_no_kept_load_is_passed_over_while_a_publication_is_missing() {
+    let cluster = &start_cluster(false);
+    let rise = "ALTER TABLE t SET (retain_from = 5)";
+    let load = "INSERT INTO t SELECT g, repeat('x', 1500), 7 FROM generate_series(1, 20000) g";
+    let cases = [
+        ("SELECT", rise),
+        ("BEGIN", rise),
+        ("CREATE PUBLICATION other FOR TABLE t", rise),
+        ("BEGIN", load),
+    ];
+    for (number, (first, change)) in cases.into_iter().enumerate() {
+        let mut job = Peer::log_in(cluster, 1);
+        for sql in [
+            "DROP PUBLICATION IF EXISTS p; DROP TABLE IF EXISTS t",
+            "CREATE TABLE t (id int PRIMARY KEY, note text, day int NOT NULL)
+                WITH (retention_column = day, retire_silently); CREATE PUBLICATION p FOR TABLE t",
+            &format!("SELECT pg_create_logical_replication_slot('s{number}', 'pgoutput')"),
+            first,
+            "DROP PUBLICATION p",
+            change,
+            "CREATE PUBLICATION p FOR TABLE t",
+        ] {
+            assert!(!job.query(sql).is_error(), "{sql}");
+        }
+        // An open transaction then runs again.
+        ask(cluster, &format!("CREATE TABLE unrelated{number} ()"));
+        assert!(!job.query("COMMIT; INSERT INTO t VALUES (0, '', 9)").is_error());
+        assert_eq!(read_slot(cluster, &format!("s{number}"), "p"), " 42704", "{first}; {change}");
+    }
+}
+
+#[test]
 fn the_staging_table_of_large_work_is_not_taken_for_anothers_new_table() {
     let cluster = &start_cluster(false);
     ask(cluster, "CREATE TABLE spare (); CREATE PUBLICATION p FOR ALL TABLES");

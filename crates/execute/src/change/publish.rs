@@ -159,6 +159,16 @@ impl Work {
                 self.log_record(&Record::Relation(new.into()))
             }
             (Some(old), None) => self.log_record(&Record::Unpublished(old.oid)),
+            // As with a truncation, no row is written.
+            (None, None)
+                if let (Some(Object::Table(old)), Some(Object::Table(new))) = (old, new)
+                    && new.retained_from().is_some()
+                    && old.horizon() != new.horizon()
+                    && !new.is_temporary()
+                    && self.transaction.level() >= Level::V0_4 =>
+            {
+                self.log_unlogged(Some(new.oid))
+            }
             (None, None) => Ok(()),
         }
     }

@@ -36,7 +36,7 @@ impl Replication {
         match asked.as_deref().map(|it| (it, parse_bool(it))) {
             None | Some((_, Some(false))) => return Ok(None),
             Some(("database", _)) if !admission.is_for_maintenance => {
-                engine.admit_to_feed(&[]).await?
+                engine.admit_to_feed().await?
             }
             Some(("database", _)) => {
                 return Err(SqlError::unsupported("replication from the maintenance database"));
@@ -66,7 +66,7 @@ impl Connection {
         self.replication().exported = None;
         self.session.canceller().reset();
         let engine = match self.engine.clone() {
-            Some(engine) => engine.admit_to_feed(&[]).await.map(|()| engine),
+            Some(engine) => engine.admit_to_feed().await.map(|()| engine),
             None => Err(not_serving()),
         };
         let outcome = match (command, engine) {

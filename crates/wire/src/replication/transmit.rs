@@ -33,10 +33,10 @@ impl Connection {
         name: &str,
         options: FeedOptions,
     ) -> Result<Result<()>, End> {
-        let (publications, pid) = (options.publications.clone(), self.session.list_in(engine).0);
+        let pid = self.session.list_in(engine).0;
         let mut options = FeedOptions { context: self.session.context(), ..options };
         let start = async {
-            engine.admit_to_feed(&publications).await?;
+            engine.admit_to_feed().await?;
             options.catalog = engine.latest_catalog();
             engine.slots()?.start(name, pid, options).await
         };
@@ -49,7 +49,7 @@ impl Connection {
         // Its silence is judged here. The kernel would also give up one that only reads slowly.
         let keepalive = self.session.keepalive();
         self.socket.set_keepalive(Keepalive { user_timeout: Some(Duration::ZERO), ..keepalive })?;
-        let outcome = self.copy_both_ways(engine, &mut transmission, &publications).await?;
+        let outcome = self.copy_both_ways(engine, &mut transmission).await?;
         self.socket.set_keepalive(keepalive)?;
         if let Err(error) = outcome {
             return Ok(Err(error));
@@ -64,7 +64,6 @@ impl Connection {
         &mut self,
         engine: &Engine,
         transmission: &mut Transmission,
-        publications: &[String],
     ) -> Result<Result<()>, End> {
         let runtime = self.runtime.clone();
         let (mut sent, mut heard_at, mut next_look) =
@@ -83,7 +82,7 @@ impl Connection {
                 biased;
                 () = self.registration.signal.notified() => self.catch_up(),
                 () = runtime.sleep_until(next_look) => {
-                    let admitted = engine.admit_to_feed(publications).await;
+                    let admitted = engine.admit_to_feed().await;
                     // What it has sent while it was being written to has yet to be looked at.
                     let silence = if self.socket.backlog() == 0 { runtime.now() - heard_at } else { Duration::ZERO };
                     if admitted.is_err() && !runtime.planted(Bug::FeedOutlivesRight) {
