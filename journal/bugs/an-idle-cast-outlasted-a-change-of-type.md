@@ -8,4 +8,6 @@
 
 **Fix.** `keep_types` takes such casts out of each formula over the column, before it writes in those that PostgreSQL has added. It costs nothing. Those of an earlier change stay.
 
+The first form of this fix also cut out a subscript or a field after the cast, since they share its position. An independent test found that before any release.
+
 **Test.** `written::a_cast_that_did_nothing_ends_with_a_change_of_type`.

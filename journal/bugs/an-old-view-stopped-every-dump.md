@@ -6,3 +6,4 @@
   **Test:** `deparse::a_view_that_is_no_longer_accepted_can_be_shown`.
 - One notification that a trigger sent for each row was delivered once, but counted each time towards the 4 MiB of a transaction. Repeats are now dropped as they are made, which doubles the memory of the others.
   **Test:** the last statement of `written::refusals`.
+- A running feed was an `idle` client in `pg_stat_activity`, so a job that ends idle sessions would end it. It is an `active` `walsender`. **Test:** `feed::a_client_that_is_far_behind_is_heard`.

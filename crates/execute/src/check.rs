@@ -244,6 +244,7 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
     let parts =
         visit_in_parts(engine, &mut transaction, table.tree_of(Path::Primary), rows).await?;
     let mut problems = Vec::from_iter(parts.iter().find_map(|part| part.first_problem.clone()));
+    problems.extend(unsound_formulas(table));
     let bad_rows: u64 = parts.iter().map(|part| part.bad_rows).sum();
     problems.extend((bad_rows > 1).then(|| format!("table {name} has {bad_rows} bad rows")));
     for (number, ForeignKey { name: key, parent, .. }) in keys.enumerate() {
@@ -275,6 +276,16 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
     }
     transaction.confirm().await?;
     Ok(problems)
+}
+
+/// Those that only an earlier release accepted, and that do not mean what they say.
+fn unsound_formulas(table: &Table) -> impl Iterator<Item = String> {
+    let parts = table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+    let generated = table.live_columns().filter_map(|(_, it)| it.formula());
+    table.checks.iter().map(|it| &it.condition).chain(parts).chain(generated).filter_map(|it| {
+        let error = conclave_plan::bind::trace_formula(&table.columns, it).err()?;
+        Some(format!("table {} has {}, but {}", table.name, it.text, error.message))
+    })
 }
 
 fn read_row(

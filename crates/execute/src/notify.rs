@@ -10,7 +10,7 @@
 //! | `15`, `FE`, 12 bits of a channel's hash | the position of the last trimmed row that had such a channel |
 //! | `15`, `FF` | the position of the next row |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_plan::configuration::Configuration;
@@ -168,6 +168,10 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
     } else if payload.len() > PAYLOAD_BYTES_MAX {
         fail!(INVALID_PARAMETER_VALUE, "payload string too long");
     }
+    let configuration = &executor.work.attempt.configuration;
+    if configuration.is_read_only && !configuration.is_in_recovery {
+        conclave_plan::stop::unsupported!("NOTIFY in a read-only transaction");
+    }
     executor.refuse_if_read_only("NOTIFY")?;
     conclave_plan::catalog::require_finalized(
         executor.engine.database().membership().view().level,
@@ -188,9 +192,7 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
 
 /// Just before the commit.
 pub(crate) async fn enqueue(executor: &mut Executor<'_>) -> Flow<()> {
-    let (pending, mut seen) =
-        (executor.work.attempt.deferred.take_notifications(), BTreeSet::new());
-    let sent = Vec::from_iter(pending.iter().filter(|it| seen.insert(*it)).cloned());
+    let sent = Vec::from_iter(executor.work.attempt.deferred.take_notifications().iter().cloned());
     let work = &mut *executor.work;
     let all = Notifications { pid: work.locks.session().pid, sent };
     if !work.is_draft() {

@@ -109,7 +109,7 @@ async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> 
             query_start: shown.map(|it| ago(it.statement_age)),
             state_change: shown.map(|it| ago(it.state_age)),
             wait_event_type: event.map(|(kind, _)| kind), wait_event: event.map(|(_, name)| name),
-            state: shown.map(|it| it.state()), backend_type: shown.map(|_| "client backend"),
+            state: shown.map(|it| it.state()), backend_type: shown.map(|it| it.backend_type()),
             backend_xid: report.writer,
             stage: progress.map(|it| it.stage.name()),
             rows_read: progress.map(|it| it.rows_read as i64),

@@ -242,7 +242,9 @@ impl Decoder {
         // Where there is a roster, the commit that gives a table a new tree logs any change of its rows.
         let is_copied =
             |tree| self.fresh_trees.contains(&tree) || has_roster && kept.contains(&tree);
+        // A published table has been judged by its records.
         match written_trees(source, commit)?
+            .filter(|it| !(has_roster && self.trees.contains_key(it)))
             .any(|it| !is_copied(it) && self.selection.may_concern(it))
         {
             true => Err(did_not_exist(name, position)),
@@ -306,16 +308,23 @@ impl Decoder {
             self.select();
         }
         let missing = match &record {
+            &Record::Row { table, action, .. }
+                if self.selection.missing.is_some() && self.wants(table, action) =>
+            {
+                None
+            }
             &(Record::Row { table, .. } | Record::Unlogged(table)) => {
                 self.selection.missing_for(table)
             }
             Record::Truncate { tables, .. } if tables.is_empty() => self.selection.missing.as_ref(),
             Record::Truncate { tables, .. } => {
-                tables.iter().find_map(|&it| self.selection.missing_for(it))
+                let mut unsent = tables.iter().filter(|&&it| !self.wants(it, Action::Truncate));
+                unsent.find_map(|&it| self.selection.missing_for(it))
             }
             Record::Relation(new) if self.raises_horizon(new) => {
                 self.select();
-                self.selection.missing_for(new.oid)
+                let is_sent = Action::ALL.iter().any(|&it| self.wants(new.oid, it));
+                self.selection.missing_for(new.oid).filter(|_| !is_sent)
             }
             Record::Relation(_) | Record::Unpublished(_) => None,
         };
@@ -360,6 +369,10 @@ impl Decoder {
             Record::Unlogged(_) => {}
         }
         Ok(())
+    }
+
+    fn wants(&self, table: Oid, action: Action) -> bool {
+        self.tables.get(&table).is_some_and(|it| it.is_wanted[action as usize])
     }
 
     fn raises_horizon(&self, new: &Relation) -> bool {

@@ -232,6 +232,10 @@ impl Session {
         self.identity.pid()
     }
 
+    pub fn note_feeding(&self, is_feeding: bool) {
+        self.identity.activity.note_feeding(is_feeding);
+    }
+
     /// Between transactions, notes whether the cluster is still the primary, or has become it.
     #[inline]
     fn follow_role(&mut self, engine: &Engine) {

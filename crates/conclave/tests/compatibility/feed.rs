@@ -354,6 +354,8 @@ fn a_client_that_is_far_behind_is_heard() {
             (ask(cluster, confirmed) == end).then_some(())
         });
     }
+    let shown = "SELECT state || ' ' || backend_type FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid";
+    assert_eq!(ask(cluster, shown), "active walsender");
 }
 
 /// The last byte of each row that a slot gives, up to a `9` or an error's code.
@@ -450,6 +452,20 @@ fn a_backlog_is_read_by_a_name_that_has_been_given_up() {
     }
     assert_eq!(read_slot(cluster, "s", "next"), "12 42704");
     assert_eq!(read_slot(cluster, "misspelt", "nest"), " 42704");
+}
+
+#[test]
+fn a_new_publication_stops_no_change_that_another_sends() {
+    let cluster = &start_cluster(false);
+    for sql in [
+        "CREATE TABLE t (id serial PRIMARY KEY); CREATE TABLE fees (id int); CREATE PUBLICATION p FOR TABLE t",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        "INSERT INTO t DEFAULT VALUES",
+        "CREATE PUBLICATION added FOR TABLE fees; INSERT INTO fees VALUES (9)",
+    ] {
+        ask(cluster, sql);
+    }
+    assert_eq!(read_slot(cluster, "s", "p,added"), "19");
 }
 
 #[test]

@@ -122,6 +122,8 @@ struct State {
     application: String,
     client: String,
     is_running: bool,
+    /// It is sending the changes of a slot. So it is reported as not idle, although it has no transaction.
+    is_feeding: bool,
     status: TransactionStatus,
     statement: Vec<u8>,
     blockage: Option<Blockage>,
@@ -190,6 +192,10 @@ impl Activity {
     pub fn end(&self, status: TransactionStatus, now: Instant) {
         let state = &mut *self.state.lock();
         (state.is_running, state.status, state.changed_at) = (false, status, now);
+    }
+
+    pub fn note_feeding(&self, is_feeding: bool) {
+        self.state.lock().is_feeding = is_feeding;
     }
 
     pub fn note_hold(&self, token: Option<u64>) {
@@ -282,7 +288,7 @@ impl Activity {
             database: self.database.clone(),
             application: state.application.clone(),
             client: state.client.clone(),
-            idle: (!state.is_running).then_some(state.status),
+            idle: (!state.is_running && !state.is_feeding).then_some(state.status),
             statement: statement.replace('\0', ""),
             blockage: state.blockage,
             blocked_by: Vec::new(),
@@ -411,6 +417,13 @@ impl Report {
             Some(TransactionStatus::Idle) => "idle",
             Some(TransactionStatus::Open) => "idle in transaction",
             Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
+        }
+    }
+
+    pub fn backend_type(&self) -> &'static str {
+        match (self.idle, self.transaction_age) {
+            (None, None) => "walsender",
+            _ => "client backend",
         }
     }
 

@@ -181,7 +181,7 @@ impl Binder<'_> {
         self.count_relation()?;
         let (node, mut relation, alias) = match item {
             FromItem::Join(join) => return self.descend(2, |it| it.join(join, earlier, locking)),
-            FromItem::Table { schema, name, alias, position } => {
+            FromItem::Table { schema, name, alias, position: ast::Position(position) } => {
                 let own = alias.as_ref().map_or(name, |alias| &alias.name);
                 let locking = locking.filter(|l| l.tables.is_empty() || l.tables.contains(own));
                 let bound = self.named_relation(schema.as_deref(), name, locking);

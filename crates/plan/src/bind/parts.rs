@@ -218,8 +218,12 @@ impl Binder<'_> {
             Some(Comparison::NotEqual) => all,
             _ => false,
         };
-        let array =
-            if array.base() == Type::Unknown { array } else { self.compared_with(&left, array)? };
+        let compares = resolved.function.comparison().is_some();
+        let array = if !compares || array.base() == Type::Unknown {
+            array
+        } else {
+            self.compared_with(&left, array)?
+        };
         if let (true, Some(items)) = (is_membership, listed(&array)) {
             let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));
             let operands = std::iter::once(Ok(left)).chain(items).collect::<Result<_>>()?;
@@ -228,7 +232,7 @@ impl Binder<'_> {
         }
         let was_unknown = array.base() == Type::Unknown;
         let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
-        let array = if was_unknown { self.compared_with(&left, array)? } else { array };
+        let array = if compares && was_unknown { self.compared_with(&left, array)? } else { array };
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
             let operation = Operation::Quantified(function, all);

@@ -238,7 +238,7 @@ impl Binder<'_> {
                     columns.push((self.expression(expr)?, name.to_owned()));
                 }
                 SelectItem::Wildcard { table, position } => {
-                    columns.extend(self.wildcard(table.as_deref(), *position)?)
+                    columns.extend(self.wildcard(table.as_deref(), position.0)?)
                 }
             }
             limit_list(columns.len())?;

@@ -394,6 +394,9 @@ impl Binder<'_> {
         };
         self.require_one_meaning(symbol, &[left.base(), right.base()])?;
         let resolved = self.operator_between(symbol, [&left, &right], right.base())?;
+        if resolved.function.comparison().is_none() {
+            return self.apply(resolved, vec![left, right]);
+        }
         let left = self.compared_with(&right, left)?;
         let right = self.compared_with(&left, right)?;
         self.apply(resolved, vec![left, right])
@@ -450,7 +453,22 @@ impl Binder<'_> {
     }
 
     fn is_distinct(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
+        let are_written = [left, right].iter().all(|it| matches!(it.kind, ExprKind::Row(_)));
         let (left, right) = (self.expression(left)?, self.expression(right)?);
+        // A formula must go on meaning what its table's rows were admitted and indexed by.
+        if are_written
+            && !self.is_in_formula
+            && left.operands.len() == right.operands.len()
+            && self.require_comparable([&left, &right]).is_err()
+        {
+            let pairs = left.operands.into_iter().zip(right.operands);
+            let tests = pairs.map(|(left, right)| self.distinction(left, right));
+            return Ok(Expression::condition(Operation::Or, tests.collect::<Result<_>>()?));
+        }
+        self.distinction(left, right)
+    }
+
+    fn distinction(&mut self, left: Expression, right: Expression) -> Result<Expression> {
         let equality = self.equality(left, right)?;
         if equality.as_comparison().is_none() {
             unsupported!("IS DISTINCT FROM between values of different types");

@@ -203,7 +203,12 @@ impl Binder<'_> {
         trace.meaning.items.push(Item {
             alias: alias.map_or(&relation.alias, |alias| &alias.name).clone(),
             relation: match item {
-                FromItem::Table { schema: Some(schema), name, position, .. } => {
+                FromItem::Table {
+                    schema: Some(schema),
+                    name,
+                    position: ast::Position(position),
+                    ..
+                } => {
                     let key = self.catalog.resolve(&ast::qualified(schema, name)).into_owned();
                     Some((*position, key))
                 }

@@ -147,7 +147,8 @@ impl Catalog {
         let searched = self.path.as_deref().filter(|_| schema_of(name).is_none());
         let schema = || self.unaliased(schema_name(name));
         let only = searched.is_none().then(|| key_in(schema(), unqualified(name)));
-        searched.into_iter().flatten().map(|schema| key_in(schema, name)).chain(only)
+        let open = searched.into_iter().flatten().filter(|it| super::rights::is_open(it));
+        open.map(|schema| key_in(schema, name)).chain(only)
     }
 
     /// A temporary routine is found only by its full name.

@@ -27,6 +27,10 @@ fn reopened(schema: &str) -> &str {
     schema.strip_prefix(CLOSED).unwrap_or(schema)
 }
 
+pub(super) fn is_open(schema: &str) -> bool {
+    !schema.starts_with(CLOSED)
+}
+
 /// All that the path names, whoever may use them.
 pub(crate) fn schemas_of(path: &SearchPath) -> impl Iterator<Item = &str> {
     let listed = path.iter().flat_map(|it| it.iter()).map(|it| reopened(it));
@@ -73,7 +77,7 @@ impl Catalog {
                 && (self.schema_of_user(name))
                     .is_some_and(|schema| !rights.allow(&schema.grants, Privilege::Usage))
         };
-        if path.as_ref()?.iter().all(|it| it.starts_with(CLOSED) == is_closed(reopened(it))) {
+        if path.as_ref()?.iter().all(|it| is_open(it) != is_closed(reopened(it))) {
             return path.clone();
         }
         let entry = |name| [if is_closed(name) { CLOSED } else { "" }, name].concat();

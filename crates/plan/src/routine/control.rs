@@ -667,7 +667,7 @@ fn elements_of(array: &Expr, is_spread: bool) -> Statement {
     });
     let (item, from) = match is_spread {
         true => (
-            ast::SelectItem::Wildcard { table: None, position: 0 },
+            ast::SelectItem::Wildcard { table: None, position: ast::Position(0) },
             vec![ast::FromItem::Function { call, with_ordinality: false, alias: None }],
         ),
         false => (

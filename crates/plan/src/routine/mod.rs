@@ -236,7 +236,9 @@ impl Source {
 
     /// PostgreSQL binds a body in SQL as it is created, so no mistake replaces a routine that works.
     pub fn validate_names(self, catalog: &Catalog) -> Result<()> {
-        let catalog = self.routine.own_view(catalog);
+        // It is an administrator who creates it.
+        let catalog =
+            catalog.with_path(catalog.path_for(Rights::All, &self.routine.own_view(catalog).path));
         let (program, _) = compile::compile(&catalog, Arc::new(self), &Findings::new());
         program.instructions.into_iter().try_for_each(|instruction| match instruction {
             Instruction::Fail(error) if error.state.as_str().starts_with("42") => Err(error),

@@ -71,6 +71,16 @@ pub enum Distinct {
     On(Vec<Expr>),
 }
 
+/// In the text. All are equal, since two queries are if they say the same.
+#[derive(Clone, Copy, Debug)]
+pub struct Position(pub u32);
+
+impl PartialEq for Position {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum SelectItem {
     Expr {
@@ -80,7 +90,7 @@ pub enum SelectItem {
     /// `*` or `table.*`.
     Wildcard {
         table: Option<String>,
-        position: u32,
+        position: Position,
     },
 }
 
@@ -118,7 +128,7 @@ pub enum LockWait {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum FromItem {
-    Table { schema: Option<String>, name: String, alias: Option<Alias>, position: u32 },
+    Table { schema: Option<String>, name: String, alias: Option<Alias>, position: Position },
     Subquery { query: Box<Query>, alias: Alias, lateral: bool },
     Function { call: Box<FunctionCall>, with_ordinality: bool, alias: Option<Alias> },
     Join(Box<Join>),

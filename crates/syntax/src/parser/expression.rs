@@ -123,7 +123,11 @@ impl Parser<'_> {
             Some(Precedence::OtherOperator) if self.peek().kind == Kind::Operator => {
                 Precedence::OtherOperator
             }
-            _ => return self.operand().and_then(|kind| self.indirection(Expr { kind, position })),
+            _ => {
+                let (first, kind) = (self.next, self.operand()?);
+                self.note_span(first, position);
+                return self.indirection(Expr { kind, position });
+            }
         };
         let symbol = self.advance().text;
         let right = self.expression_above(precedence)?;
@@ -423,6 +427,7 @@ impl Parser<'_> {
         self.allow_copies(size, if symmetric { 3 } else { 1 })?;
         if let (Some(spans), None) = (&self.spans, &self.between) {
             let spans = [&left.expr, &low, &high].map(|it| spans[&it.position].clone());
+            let spans = spans.map(|[_, whole]| whole);
             let [value, low, high] = spans.clone().map(|it| &self.source[it]);
             let within = |low, high| format!("({value}) >= ({low}) AND ({value}) <= ({high})");
             let other =

@@ -44,8 +44,9 @@ pub(crate) struct Parser<'a> {
     enclosing: Vec<procedural::Enclosing>,
     /// The names met so far, by where they start, if anyone wants them.
     references: Option<BTreeMap<usize, Reference>>,
-    /// The bytes of each expression met so far, by its position, if anyone wants them.
-    spans: Option<BTreeMap<u32, Range<usize>>>,
+    /// The bytes of each expression met so far, by its position, if anyone wants them: without the subscripts
+    /// and fields that follow it and share its position, and with them.
+    spans: Option<BTreeMap<u32, [Range<usize>; 2]>>,
     /// With those: the first `BETWEEN` that has ended, and what it stands for.
     between: Option<(Range<usize>, String)>,
     /// The entries of `WITH` that are in sight, which hide relations.
@@ -109,7 +110,7 @@ impl<'a> Parser<'a> {
         self.expression()?;
         let (spans, mut insertions) = (self.spans.take().unwrap_or_default(), Vec::new());
         for (position, name) in types {
-            let span =
+            let [_, span] =
                 spans.get(position).ok_or_else(|| self.unsupported("a cast of this part"))?;
             insertions.push((span.start, usize::MAX, "(".to_owned()));
             // A word may follow at once, and must not become a part of the type's name.
@@ -129,7 +130,10 @@ impl<'a> Parser<'a> {
         self.expression()?;
         let (spans, text) = (self.spans.take().unwrap_or_default(), self.source);
         match positions.map(|it| spans.get(&it).cloned()) {
-            [Some(cast), Some(operand)] if operand.len() < cast.len() => {
+            [Some([cast, _]), Some([_, operand])]
+                if let Some(rest) = text.get(operand.end..cast.end).map(crate::words_of)
+                    && (rest.starts_with(":: ") || rest.starts_with("as ")) =>
+            {
                 Ok(format!("{}({}){}", &text[..cast.start], &text[operand], &text[cast.end..]))
             }
             _ => Err(self.unsupported("dropping this cast")),
@@ -140,7 +144,8 @@ impl<'a> Parser<'a> {
     fn note_span(&mut self, first: usize, position: u32) {
         if let Some(spans) = &mut self.spans {
             let (start, end) = (self.tokens[first].start, self.tokens[self.next - 1].end);
-            spans.insert(position, start as usize..end as usize);
+            let span = start as usize..end as usize;
+            spans.entry(position).or_insert_with(|| [span.clone(), span.clone()])[1] = span.clone();
         }
     }
 

@@ -245,9 +245,10 @@ impl Parser<'_> {
         }
         let mut items: Vec<SelectItem> = columns.into_iter().map(item).collect();
         if items.is_empty() {
-            items.push(SelectItem::Wildcard { table: None, position: star });
+            items.push(SelectItem::Wildcard { table: None, position: Position(star) });
         }
-        let from = vec![FromItem::Table { schema, name, alias: None, position }];
+        let from =
+            vec![FromItem::Table { schema, name, alias: None, position: Position(position) }];
         Ok(QueryBody::Select(Box::new(Select { items, from, ..Select::default() })).into())
     }
 
@@ -309,7 +310,7 @@ impl Parser<'_> {
         let (first, position) = (self.next, self.peek().position);
         if self.eat("*") {
             self.note(Referent::Star, first, "");
-            return Ok(SelectItem::Wildcard { table: None, position });
+            return Ok(SelectItem::Wildcard { table: None, position: Position(position) });
         }
         let expr = self.expression()?;
         let is_bare_label = matches!(self.peek().kind, Kind::Word | Kind::QuotedName)
@@ -319,7 +320,7 @@ impl Parser<'_> {
         // Neither parentheses nor an alias make one column of it.
         if let ExprKind::WholeRow(table) = expr.kind {
             self.note(Referent::Star, first, "");
-            return Ok(SelectItem::Wildcard { table: Some(table), position });
+            return Ok(SelectItem::Wildcard { table: Some(table), position: Position(position) });
         }
         Ok(SelectItem::Expr { expr, alias })
     }
@@ -419,7 +420,7 @@ impl Parser<'_> {
         self.eat("*");
         let (end_of_name, alias) = (self.tokens[self.next - 1].end, self.alias()?);
         self.note_from(end_of_name, Referent::Alias, "", position);
-        Ok(FromItem::Table { schema, name, alias, position })
+        Ok(FromItem::Table { schema, name, alias, position: Position(position) })
     }
 
     fn read_relation(&mut self) -> Result<(Option<String>, String)> {

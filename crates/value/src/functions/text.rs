@@ -109,7 +109,9 @@ const END_OF_KEY: char = '.';
 fn require_own_ctid(text: &str, context: &Context) -> Result<()> {
     if text.trim_start().starts_with('(') {
         Err(SqlError::unsupported("comparing ctid with a place in a file"))
-    } else if !(context.is_ctid_just_the_key || text.is_empty() || text.contains(END_OF_KEY)) {
+    } else if !(context.is_ctid_just_the_key || text.is_empty())
+        && text.bytes().all(|it| it.is_ascii_hexdigit())
+    {
         Err(SqlError::unsupported("a ctid from before the upgrade was finalized"))
     } else {
         Ok(())

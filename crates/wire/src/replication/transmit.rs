@@ -49,7 +49,9 @@ impl Connection {
         // Its silence is judged here. The kernel would also give up one that only reads slowly.
         let keepalive = self.session.keepalive();
         self.socket.set_keepalive(Keepalive { user_timeout: Some(Duration::ZERO), ..keepalive })?;
+        self.session.note_feeding(true);
         let outcome = self.copy_both_ways(engine, &mut transmission).await?;
+        self.session.note_feeding(false);
         self.socket.set_keepalive(keepalive)?;
         if let Err(error) = outcome {
             return Ok(Err(error));

@@ -21,6 +21,7 @@ select current_schema(), current_schemas(true), to_regclass('secret'), 'public.f
 execute fee
 table secret
 table closed.secret
+do $$ begin perform from absent; exception when others then assert sqlerrm not like '%closed%'; end $$
 select plain(), pinned(), lent(), of_clerk(), pinned_of_clerk(), plain()
 select pinned()
 select lent()

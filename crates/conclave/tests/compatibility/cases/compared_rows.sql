@@ -35,3 +35,7 @@ refused: delete from t where ctid = any ('{"(0,1)"}')
 refused: delete from t where ctid <> all (array['(0,1)'])
 refused: delete from t where ctid is distinct from '(0,1)'
 select a from t where ctid = any (array(select ctid from t)) and ctid in (select ctid from t)
+select length('a' || ctid) > 1, ctid::text like 'a', ctid::text like any ('{a}'), ctid::text = 'none' from t
+-- Rows that are written out are told apart field by field.
+select (a, b) is distinct from (1, 2), (a, d) is not distinct from (1.0, '2020-01-01'), (b, null) is distinct from (2, 1) from u
+refused: alter table u add check ((a, b) is distinct from (0, 0))

@@ -17,3 +17,11 @@ create table r (a numeric, b numeric, check (a / b > 0))
 alter table r alter a type int, alter b type int; insert into r values (1, 2); delete from r
 alter table r alter a type numeric, alter b type numeric
 alter table r alter a type int, alter b type int; insert into r values (1, 2)
+-- A subscript or a field stays, on either side of the cast.
+create type pair as (a int, b int); create table m (mail varchar(9) check ((string_to_array(mail, '@')::text[])[2] is not null), n int, p pair, l int[], check (n > 0 and (p::pair).a::int > 0 and (cast(l as int[]))[1]::int > 0))
+create unique index on m (((string_to_array(mail, '@')::text[])[1])); alter table m alter mail type varchar(20), alter n type int8
+insert into m values ('x@a', 1, (1, null), '{1}')
+insert into m (mail) values ('x@b')
+insert into m (mail) values ('y')
+insert into m values ('z@a', 1, (0, 1), '{1}')
+insert into m values ('z@a', 1, (1, 1), '{0, 1}')

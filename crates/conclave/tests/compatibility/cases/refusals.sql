@@ -39,6 +39,7 @@ set transaction read only; delete from t
 select '[]'::jsonb #- '{a}', jsonb_set('[]', '{a}', '1', false), jsonb_set('{}', '{a}', '1')
 create function second(anyelement, anyelement) returns anyelement language sql immutable as 'select $2'
 select second(a, b), (select a), count(*) from t group by second(a, b), (select a)
+select (select o.b from t o where o.a = t.a and exists (select * from t)), count(*) from t group by (select o.b from t o where o.a = t.a and exists (select * from t))
 -- A handler closes only the cursors that were opened since its block was last entered.
 do $$ declare c cursor for select 1; x int; begin for i in 1..2 loop begin if i = 1 then open c; else raise 'no'; end if; exception when others then end; end loop; fetch c into x; assert x = 1; end $$
 do $$ declare c cursor for select 1; x int; begin begin begin open c; exception when others then end; begin raise 'no'; exception when others then end; fetch c into x; raise 'no'; exception when raise_exception then end; assert x = 1; fetch c into x; end $$
