@@ -7,6 +7,7 @@
 **Cause.** A flush went on at a tree's old home until two slices were trimmed. It took each leaf from the new home, which the hub took for a fight. One that was still waiting for another's trim flushed the whole tree from there.
 
 **Fix.** A flush looks at the map five times a second. It ends if its keys have gone, and begins again with any that are left.
+On tight disks it goes on. The first version did not, and with a hub that changed each second, tombstones that were flushed again and again used up the headroom for good.
 
 **Cost.** Up to two slices of rows are in the runs twice, until they are merged. The run on separate machines was not repeated.
 

@@ -54,4 +54,11 @@ With it 5 of 100 payments read a page, and 0 to 3 afterwards. Without it 41 do, 
 
 Ten minutes with 60,000 a second offered, side by side: the old program fell from 18,000 to 7,000 within a minute, and stayed there. The new one began at 16,000, kept 12,700 to 18,100 in every 45 s, and read no page. Both books verified.
 
+Ten minutes more, with the new program twice. The second cluster had 600 plain connections, which never overload it, and shows what the machine gave meanwhile. Both books verified.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | p99 at 6,000 a second, 30 s before and after |
+|---|---|---|---|---|---|---|---|---|---|---|
+| thousands a second, with 45 offered | 25 | 27 | 21 | 25 | 16 | 15 | 10 | 16 | 17 | 139 and 145 ms |
+| the second cluster | 14 | 14 | 13 | 12 | 10 | 11 | 9 | 10 | 10 | 75 and 112 ms |
+
 **Not run:** the full size, at 200,000 a second; several homes; caches that the accounts alone overflow. A tree whose runs lie 24 deep is still not flushed, and nothing holds payments back for merges.
