@@ -28,6 +28,7 @@ struct Ledger {
     _cluster: Cluster<(Router, Compactor)>,
     /// Payments wait at its door, if there is one.
     router: Option<Router>,
+    are_whole: bool,
     database: Database,
     accounts: TreeId,
     transfers: TreeId,
@@ -96,6 +97,7 @@ impl Ledger {
             world,
             _cluster: cluster,
             router,
+            are_whole: true,
             database,
             accounts,
             transfers,
@@ -108,7 +110,7 @@ impl Ledger {
         let account = self.world.random_in(0..busy_accounts).to_be_bytes();
         let reference = self.world.random_in(0..1 << 62).to_be_bytes();
         let mut payment = self.database.begin();
-        let terms = Terms { calls: 1, is_new: true, ..Terms::default() };
+        let terms = Terms { calls: 1, is_new: self.are_whole, ..Terms::default() };
         while let Some(router) = self.router.as_ref().filter(|it| it.is_behind())
             && router.give_way(&mut payment, terms).await.is_err()
         {}
@@ -184,10 +186,10 @@ fn flushes_catch_up_although_a_thousand_clients_are_missing_the_cache() {
 }
 
 /// Four runs can be written in a second, which hold about 2,000 transfers.
-async fn more_is_offered_than_flushes_can_carry(world: World) {
+async fn more_is_offered_than_flushes_can_carry(world: World, are_whole: bool) {
     const BUSY_ACCOUNTS: u64 = 1000;
     let settings = Settings { slice_bytes: 64 << 10, least_admitted: 100.0, ..Settings::default() };
-    let ledger = Ledger::start_with(&world, settings).await;
+    let ledger = Ledger { are_whole, ..Ledger::start_with(&world, settings).await };
     ledger.router.as_ref().unwrap().serve_forwarded(|_| unreachable!("there is one instance"));
     let slow_writing = async {
         loop {
@@ -207,13 +209,23 @@ async fn more_is_offered_than_flushes_can_carry(world: World) {
         [usual, offer(4000, 30_000).await, offer(1500, 15_000).await]
     };
     let phases = tokio::select! { biased; it = phases => it, it = slow_writing => it };
-    assert!(phases.iter().all(|it| it.0 >= phases[0].0 * 9 / 10 && it.1 < 10), "{phases:?}");
+    assert!(
+        phases.iter().all(|it| it.0 >= phases[0].0 * 9 / 10 && it.1 < 10),
+        "rates and misses: {phases:?}"
+    );
     ledger.verify().await;
 }
 
 #[test]
 fn what_flushes_cannot_carry_waits_and_does_not_outgrow_the_cache() {
-    simulate(0..2, more_is_offered_than_flushes_can_carry)
-        .assert_reached(&["flush: work was held to its pace"]);
-    catch_bug(Bug::AdmissionIgnoresFlushes, 0..1, more_is_offered_than_flushes_can_carry);
+    let scenario = |world| more_is_offered_than_flushes_can_carry(world, true);
+    simulate(0..2, scenario).assert_reached(&["flush: work was held to its pace"]);
+    catch_bug(Bug::AdmissionIgnoresFlushes, 0..1, scenario);
+}
+
+/// Others may be waiting for one that has begun, and the hub cannot tell its first statement from the rest.
+#[test]
+#[should_panic(expected = "rates and misses")]
+fn known_issue_open_transactions_do_not_outgrow_the_cache_beside_slow_flushes() {
+    simulate(0..1, |world| more_is_offered_than_flushes_can_carry(world, false));
 }

@@ -483,8 +483,7 @@ fn a_roles_dear_calls_get_no_more_than_its_share_of_the_hubs_time() {
         let before = counts_at(300);
         let after = counts_at(before[1] + 1000);
         let [cheap, dear] = [0, 1].map(|role| after[role] - before[role]);
-        eprintln!("{cheap} cheap calls beside {dear} dear ones");
-        assert!(cheap > 3 * dear);
+        assert!(cheap > 3 * dear, "{cheap} cheap calls beside {dear} dear ones");
     });
 }
 
