@@ -10,4 +10,4 @@
 
 **Cost.** Two readings of the clock for each request. A worker that loses its processor costs its role up to 5 ms.
 
-**Tests.** `a_roles_dear_calls_get_no_more_than_its_share_of_the_hubs_time` (real processes); `dear_calls_get_no_more_of_the_time_than_cheap_ones` (routing).
+**Tests.** `a_roles_dear_calls_get_no_more_than_its_share_of_the_hubs_time` (real processes: 28 cheap calls for each dear one, and 1.2 before); `dear_calls_get_no_more_of_the_time_than_cheap_ones` (routing).
