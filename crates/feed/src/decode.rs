@@ -241,7 +241,7 @@ impl Decoder {
         self.fresh_trees.retain(|tree| !kept.contains(tree));
         // Where there is a roster, the commit that gives a table a new tree logs any change of its rows.
         let is_copied =
-            |tree| self.fresh_trees.contains(&tree) || has_roster && kept.contains(&tree);
+            |tree| has_roster && (self.fresh_trees.contains(&tree) || kept.contains(&tree));
         // A published table has been judged by its records.
         match written_trees(source, commit)?
             .filter(|it| !(has_roster && self.trees.contains_key(it)))

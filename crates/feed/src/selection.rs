@@ -1,8 +1,8 @@
 //! Which publications a client's names mean at each position of the stream.
 //!
 //! As in PostgreSQL, a name means the publication that had it then. Failing that, it means the one that has it now,
-//! which may have been renamed since. While it means neither, no change may be passed over of a table that it has now,
-//! or has been seen to have.
+//! which may have been renamed since. While it means neither, a change is passed over only if its table is known
+//! to stay out of the publication that takes the name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,8 +26,12 @@ pub(crate) struct Selection {
     doubtful: Vec<String>,
     /// and these are known to have been dropped or renamed.
     given_up: BTreeSet<String>,
-    /// The tables that the names have had, or will have.
-    concerned: BTreeSet<Oid>,
+    /// The tables of the client's catalog that the names neither have there, nor have been seen to have.
+    unconcerned: BTreeSet<Oid>,
+    /// The publications of that catalog which the stream has come to.
+    reached: BTreeSet<Oid>,
+    /// Whether that catalog is from after each missing name's return. Otherwise any table may yet be published.
+    is_foreseen: bool,
     /// The present trees, with the table whose rows are in each. That is none for an index or a sequence.
     owners: BTreeMap<TreeId, Option<Oid>>,
 }
@@ -43,8 +47,8 @@ impl Selection {
         selection.owners.extend(all.chain(TreeId::FIXED).map(|tree| (tree, None)));
         for table in catalog.tables() {
             selection.owners.insert(table.storage_id(), Some(table.oid));
-            if table.publishing.publications.iter().any(|it| publications.contains(&it.name)) {
-                selection.concerned.insert(table.oid);
+            if !table.publishing.publications.iter().any(|it| publications.contains(&it.name)) {
+                selection.unconcerned.insert(table.oid);
             }
         }
         selection
@@ -52,14 +56,16 @@ impl Selection {
 
     /// The missing name that keeps a change of this table from being passed over.
     pub fn missing_for(&self, table: Oid) -> Option<&String> {
-        self.missing.as_ref().filter(|_| self.concerned.contains(&table))
+        self.missing.as_ref().filter(|_| self.concerns(table))
+    }
+
+    fn concerns(&self, table: Oid) -> bool {
+        !self.is_foreseen || !self.unconcerned.contains(&table)
     }
 
     /// A tree that is gone may have been any table's.
     pub fn may_concern(&self, tree: TreeId) -> bool {
-        self.owners
-            .get(&tree)
-            .is_none_or(|owner| owner.is_some_and(|it| self.concerned.contains(&it)))
+        self.owners.get(&tree).is_none_or(|owner| owner.is_some_and(|it| self.concerns(it)))
     }
 
     pub fn follow(&mut self, options: &FeedOptions, relations: &Relations) {
@@ -69,6 +75,16 @@ impl Selection {
             None => relations.values().flat_map(|it| &it.publications).collect(),
         };
         (self.meant, self.missing, self.doubtful) = Default::default();
+        self.is_foreseen = roster.is_some();
+        for present in
+            options.catalog.publications().filter(|it| options.publications.contains(&it.name))
+        {
+            if known.iter().any(|it| it.oid == present.oid) {
+                self.reached.insert(present.oid);
+            } else if self.reached.contains(&present.oid) {
+                self.is_foreseen = false;
+            }
+        }
         for name in &options.publications {
             let now = options.catalog.publications().find(|it| it.name == *name).map(|it| it.oid);
             let then = known.iter().find(|it| it.name == *name);
@@ -85,7 +101,9 @@ impl Selection {
         let is_meant = |it: &&Arc<Relation>| {
             it.publications.iter().any(|it| self.ever_meant.contains(&it.oid))
         };
-        self.concerned.extend(relations.values().filter(is_meant).map(|it| it.oid));
+        for relation in relations.values().filter(is_meant) {
+            self.unconcerned.remove(&relation.oid);
+        }
     }
 
     /// Stands in for a roster, at the start and at the end of a commit. `keeps` says of a row of the catalog that

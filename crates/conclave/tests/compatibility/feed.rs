@@ -360,7 +360,11 @@ fn a_client_that_is_far_behind_is_heard() {
 
 /// The last byte of each row that a slot gives, up to a `9` or an error's code.
 fn read_slot(cluster: &Testbed, slot: &str, publication: &str) -> String {
-    let (mut reader, mut seen) = (start_reading(cluster, slot, publication), String::new());
+    read_on(start_reading(cluster, slot, publication))
+}
+
+fn read_on(mut reader: Peer) -> String {
+    let mut seen = String::new();
     while !seen.ends_with('9') {
         match reader.receive().unwrap() {
             (b'E', body) => {
@@ -497,6 +501,24 @@ fn no_horizon_and_no_kept_load_is_passed_over_while_a_publication_is_missing() {
         ask(cluster, &format!("CREATE TABLE unrelated{number} ()"));
         assert!(!job.query("COMMIT; INSERT INTO t VALUES (0, '', 9)").is_error());
         assert_eq!(read_slot(cluster, &format!("s{number}"), "p"), " 42704", "{first}; {change}");
+    }
+}
+
+#[test]
+fn a_connected_client_misses_no_row_of_a_table_that_its_publication_comes_back_with() {
+    let cluster = &start_cluster(false);
+    let (fill, create) = ("INSERT INTO u# VALUES (2)", "CREATE PUBLICATION p# FOR TABLE u#");
+    let rebuild = format!("DROP TABLE u#; CREATE TABLE u# (id text); {fill}");
+    let cases = [fill, &rebuild].into_iter().flat_map(|it| [(it, ";"), (it, "\n")]);
+    for (number, (change, separator)) in cases.enumerate() {
+        let run = |sql: &str| ask(cluster, &sql.replace('#', &number.to_string()));
+        run("CREATE TABLE u# (id text); CREATE PUBLICATION p#");
+        run("SELECT pg_create_logical_replication_slot('s#', 'pgoutput')");
+        let mut reader = start_reading(cluster, &format!("s{number}"), &format!("p{number}"));
+        reader.receive().unwrap();
+        let migration = ["DROP PUBLICATION p#", change, create].join(separator);
+        migration.lines().chain(["INSERT INTO u# VALUES (9)"]).for_each(|sql| drop(run(sql)));
+        assert_eq!(read_on(reader), " 42704", "{migration}");
     }
 }
 
