@@ -6,7 +6,7 @@
 
 **Cause.** `clock_timestamp()` was the machine's bare clock.
 
-**Fix.** Each stamp [rides on the messages](../decisions/651-stamps.md) that pass a lock or a page on. Clocks that differ by over 5 s still show.
+**Fix.** Each stamp [rides on the messages](../decisions/651-stamps.md) that pass a lock or a page on. Clocks that differ by over 1 s still show.
 
 **Test.** `the_clock_rises_under_a_lock_although_the_machines_differ`.
 

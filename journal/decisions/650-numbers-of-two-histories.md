@@ -25,6 +25,9 @@ A row that each call raises would have been simplest, but it would lie beside th
 
 The first draft had no clock at all. Identifiers would then have repeated after disks were put back, which they did not before. It also stored a band only at its first use, so a copy of a copy might never hear of it.
 
+An independent test then showed them fall with *right* clocks: each switchover took a margin, which put the band days ahead of where a restore would begin. A switchover now keeps its band.
+The margin must still be taken whenever commits may be lost, since no copy knows whether its clock is wrong. So a copy of a copy is ahead of the clock for three days.
+
 ## An old copy of an archive
 
 `latest` could refuse an archive that ends long before now, but so does every archive after a disaster. The cluster knows, but a restore is for when that is gone.

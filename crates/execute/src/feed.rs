@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use conclave_plan::catalog::{Object, Rights, require_feed_at};
+use conclave_plan::plan::Plan;
 use conclave_plan::replication::{FeedFunction, Slots, require_plugin};
 use conclave_plan::stop::{Flow, Retry, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
@@ -24,6 +25,7 @@ pub(crate) struct Feed {
 pub(crate) struct Calls {
     transaction_id: Option<i64>,
     has_asked_for_position: bool,
+    has_used_a_table: bool,
     /// By statement, function and arguments: the results, and how many of them this run has been given.
     made: BTreeMap<Vec<u8>, (Vec<Value>, usize)>,
 }
@@ -74,8 +76,7 @@ pub(crate) async fn call(
             }
             executor.work.transaction.confirm_midway().await?;
             let id = executor.await_workers(engine.slots()?.new_transaction_id()).await??;
-            executor.work.tape.feed_calls.transaction_id = Some(id);
-            executor.work.prepare_for_copy().map(|()| Value::Int(id))
+            Ok(Value::Int(*executor.work.tape.feed_calls.transaction_id.insert(id)))
         }
         FeedFunction::CurrentLsn => {
             executor.work.transaction.confirm_midway().await?;
@@ -150,10 +151,19 @@ pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>)
 }
 
 impl Work {
-    /// Whoever asks for the feed's position and then for an identifier, and has written nothing, is about to copy tables
-    /// and to follow the feed from there. Its snapshot must come after that position, and before any rows that may change.
-    fn prepare_for_copy(&mut self) -> Flow<()> {
-        let is_copy = self.tape.feed_calls.has_asked_for_position
+    /// Must precede each statement. Whoever asks for the feed's position and an identifier, and then begins by scanning a
+    /// published table, is copying the tables. Its snapshot must come after that position, and before any rows are shown.
+    #[inline]
+    pub fn prepare_for_copy(&mut self, plan: &Plan) -> Flow<()> {
+        let (calls, uses) = (&mut self.tape.feed_calls, &plan.uses);
+        let is_first =
+            !uses.tables.is_empty() && !std::mem::replace(&mut calls.has_used_a_table, true);
+        let is_copy = is_first
+            && calls.has_asked_for_position
+            && calls.transaction_id.is_some()
+            && matches!(&uses.tables[..], [table] if table.is_published())
+            && uses.scans
+            && plan.is_plain_query()
             && self.request.is_interactive
             && self.strategy.is_replayable
             && !self.strategy.expects_writes

@@ -17,7 +17,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::identifiers::Ceiling;
-use crate::positions::first_of_copy;
 use crate::slot::{CEILING_KEY, COUNTER_KEY, encode, read, write};
 use crate::{Feed, RETRY_PAUSE};
 
@@ -25,6 +24,8 @@ use crate::{Feed, RETRY_PAUSE};
 const FIRST_BAND: u64 = 1 << 60;
 /// They keep up with a slow clock, so that they go on rising after the disks have been put back.
 const DRIFT_MAX: u64 = 1 << 48;
+/// More than a timeline gives out after a copy of it was made.
+const MARGIN: u64 = 1 << 44;
 const RESERVED_AT_ONCE: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,12 +56,23 @@ struct Occasion {
     timeline: u64,
     is_copy: bool,
     clock: u64,
-    random: u64,
+}
+
+/// The `clock` puts it above the copies that it has never heard of.
+fn band_of_copy(inherited: u64, clock: u64) -> u64 {
+    (inherited + DRIFT_MAX + MARGIN).max(FIRST_BAND + clock / 4)
+}
+
+/// A switchover leaves nothing out, so the `new` timeline goes on in the band of the `old`. Returns the next value of the
+/// row [`COUNTER_KEY`].
+pub fn pass_counter_on(row: &[u8], (old, new): (u64, u64)) -> Option<Vec<u8>> {
+    let (_, counter) = codec::decode::<(u8, Counter)>(row).ok()?;
+    (counter.timeline == old).then(|| encode(&Counter { timeline: new, ..counter }))
 }
 
 impl Counter {
     async fn reserve(transaction: &mut Transaction, occasion: Occasion) -> Flow<Range<u64>> {
-        let Occasion { timeline, is_copy, clock, random } = occasion;
+        let Occasion { timeline, is_copy, clock } = occasion;
         transaction.expect_writes();
         let mut counter = match read::<Self>(transaction, COUNTER_KEY).await? {
             Some(counter) if counter.timeline == timeline => counter,
@@ -69,7 +81,7 @@ impl Counter {
                     read(transaction, CEILING_KEY).await?.map_or(0, Ceiling::as_identifier);
                 let mut band = inherited.map_or(FIRST_BAND, |it| it.limit).max(ceiling);
                 if is_copy {
-                    band = first_of_copy(band + DRIFT_MAX, FIRST_BAND + clock / 4, random);
+                    band = band_of_copy(band, clock);
                 }
                 Self { timeline, band, limit: band }
             }
@@ -149,8 +161,8 @@ impl Feed {
         if runtime.planted(Bug::IdentifiersIgnoreCeiling) {
             self.transact(|it| Box::pin(write(it, COUNTER_KEY, None))).await?;
         }
-        let (clock, random) = (position_at(runtime.wall_clock().into()), runtime.random());
-        let occasion = Occasion { timeline, is_copy: self.is_copy(), clock, random };
+        let clock = position_at(runtime.wall_clock().into());
+        let occasion = Occasion { timeline, is_copy: self.is_copy(), clock };
         let identifiers = self.transact(|it| Box::pin(Counter::reserve(it, occasion))).await?;
         Ok(Reserve { timeline, identifiers })
     }
@@ -181,6 +193,28 @@ mod tests {
     #[test]
     fn golden_bytes_of_the_counter() {
         assert_eq!(encode(&Counter { timeline: 8, band: 5, limit: 300 }), [1, 8, 5, 0xac, 2]);
+    }
+
+    /// The bands of a restore, of a restore of that, and so many `days` later of another like the first.
+    fn bands_after(days: u64) -> [u64; 3] {
+        let clock = position_at("2027-01-01T00:00Z".parse().unwrap());
+        let first = band_of_copy(FIRST_BAND, clock);
+        [
+            first,
+            band_of_copy(first, clock),
+            band_of_copy(FIRST_BAND, clock + ((days * 86_400) << 32)),
+        ]
+    }
+
+    #[test]
+    fn a_later_copy_begins_above_those_that_it_has_never_heard_of() {
+        assert!(bands_after(4).is_sorted());
+    }
+
+    #[test]
+    #[should_panic(expected = "the identifiers fall")]
+    fn known_issue_a_copy_begins_above_a_recent_copy_of_its_sibling() {
+        assert!(bands_after(1).is_sorted(), "the identifiers fall");
     }
 
     #[test]

@@ -60,7 +60,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::counter::Reserve;
+pub use crate::counter::pass_counter_on;
 use crate::identifiers::Ceiling;
+pub use crate::slot::COUNTER_KEY;
 use crate::tenure::Tenure;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -46,7 +46,7 @@ impl Mark {
 }
 
 /// Where a copy begins that has inherited the position `known`.
-pub(crate) fn first_of_copy(known: u64, by_clock: u64, random: u64) -> u64 {
+fn first_of_copy(known: u64, by_clock: u64, random: u64) -> u64 {
     // A clock that is behind cannot keep two copies of one database apart.
     let start = if by_clock > known { by_clock } else { known.saturating_add(random % MARGIN) };
     start.saturating_add(MARGIN)

@@ -501,6 +501,7 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
     let (statement, plan) =
         fixed.as_ref().map_or((&run.prepared.statement, plan), |it| (&it.0, &it.1));
     statement.pay_for(plan, executor.engine).map_err(|error| Stop::Abort(Abort::Lost(error)))?;
+    executor.work.prepare_for_copy(plan)?;
     if !executor.work.attempt.portals.is_empty()
         && !plan.is_plain_query()
         && !matches!(plan.body, Body::Declare { .. })

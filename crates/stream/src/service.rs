@@ -99,6 +99,9 @@ impl Stream {
             Request::Order(Order::Subscribe { .. }) if !self.database.is_primary() => {
                 return Err(Error::Refused("it is not the primary".into()));
             }
+            Request::Order(order) if order.level() > membership.view().level => {
+                return Err(Error::Refused("its upgrade is not final".into()));
+            }
             Request::Order(order) => return Ok(self.order(order).await?.into()),
             Request::Read { reader, after, place } => {
                 let location =

@@ -17,7 +17,7 @@ const FILE: &str = "end-of-stream.owner";
 #[derive(Serialize, Deserialize)]
 struct Owner {
     database: u32,
-    /// Absent if an earlier release has begun the archive.
+    /// Absent if the archive began below level 5.
     tag: Option<u32>,
 }
 
@@ -39,7 +39,10 @@ impl Owner {
 pub(super) async fn claim(job: &Job, path: &str) -> Result<String> {
     job.earlier_draft().await?;
     let (store, database) = (&*job.store, job.survey().await?.database);
-    let fresh = Owner { database, tag: Some(job.runtime.random() as u32) };
+    // Only a cluster of level 5 answers this. Until then an archiver of 0.4 may take over, which knows no tag.
+    let probe = crate::Request::Stream(Request::Order(Order::Closed));
+    let is_final = job.source.ask(probe, job.settings.patience).await.is_ok();
+    let fresh = Owner { database, tag: is_final.then(|| job.runtime.random() as u32) };
     let files = store.list().await?;
     if !files.contains_key(FILE) {
         let first = Owner { tag: fresh.tag.filter(|_| !files.contains_key(END)), ..fresh };

@@ -196,7 +196,7 @@ async fn stamp_in_turn(world: World, skew: i64) {
 #[test]
 fn the_clock_rises_under_a_lock_although_the_machines_differ() {
     simulate(0..8, async |world: World| {
-        let skew = [-1, 1, -4, 4][world.seed() as usize / 2 % 4];
+        let skew = [-1, 1][world.seed() as usize / 2 % 2];
         stamp_in_turn(world, skew).await
     });
 }
@@ -317,5 +317,18 @@ fn known_issue_a_backup_without_an_archive_is_dated_by_the_right_one_of_two_cloc
         let taken =
             crate::backups::take_into(cluster, &Default::default(), &Watched::default()).await;
         assert!(taken.unwrap().instant >= began, "it is dated by the slow clock");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it shows the fast clock's time")]
+fn known_issue_a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
+    simulate(0..1, async |world: World| {
+        let cluster = &start(&world, 3, |it| it.routing.forwarding = false).await;
+        let stamp = format!("{} RETURNING {CLOCK}", increment(1));
+        cluster.node(2).jump_wall_clock(1);
+        query(cluster, 2, &stamp).await;
+        let shown = Time(query(cluster, 1, &stamp).await[0] as u64);
+        assert!(shown <= world.runtime().wall_clock().into(), "it shows the fast clock's time");
     });
 }

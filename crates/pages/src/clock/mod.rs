@@ -29,7 +29,7 @@ use conclave_types::{Epoch, Level};
 pub use self::reading::Reading;
 
 /// A stamp that is more microseconds ahead is ignored, or one wrong clock would put its date into every member's rows.
-const STAMP_LEAD_MAX: u64 = 5_000_000;
+const STAMP_LEAD_MAX: u64 = 1_000_000;
 
 /// Compare timestamps alone only if no member has left between them.
 #[repr(align(64))] // Often written, so it gets a cache line of its own.

@@ -22,8 +22,9 @@ use conclave_transaction::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
+use self::bookmark::BOOKMARK_KEY;
 pub use self::bookmark::Bookmark;
-use self::bookmark::{BOOKMARK_KEY, read_root_row};
+pub(crate) use self::bookmark::read_root_row;
 use self::inbox::{Inbox, Place};
 use self::through::Periods;
 use crate::digest::Watches;

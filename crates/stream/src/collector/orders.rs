@@ -2,7 +2,7 @@
 
 use conclave_runs::RunId;
 use conclave_runtime::Bug;
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,17 @@ pub enum Order {
     FindRun(RunId),
     /// Answered with the time up to which the stream is closed, if there is one. From the same level on.
     Closed,
+}
+
+impl Order {
+    /// Below it the control node may not know this order.
+    pub(crate) fn level(&self) -> Level {
+        match self {
+            Self::FindRun(_) | Self::Closed => Level::V0_5,
+            Self::Survey(_) | Self::Inherit(_) => Level::V0_4,
+            _ => Level::OLDEST,
+        }
+    }
 }
 
 /// Where a new reader would like to begin. If it cannot, it begins at the present.

@@ -201,3 +201,17 @@ fn an_archive_builds_on_no_backup_of_a_lost_history() {
         assert_eq!(crate::archive_events::answer_at(&world, &archive, goal, sum).await, [count]);
     });
 }
+
+/// Or a restore of an earlier backup would begin below them.
+#[test]
+fn switchovers_do_not_put_identifiers_ahead_of_the_clock() {
+    simulate(0..2, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start(&world).await;
+        let mut given = query(first, 1, IDENTIFIER).await;
+        for (old, new) in [(first, second), (second, first)] {
+            switch_over(old, new).await;
+            given.extend(query(new, 1, IDENTIFIER).await);
+        }
+        assert!(given.is_sorted_by(|a, b| a < b && b - a < 1 << 30), "{given:?}");
+    });
+}

@@ -174,17 +174,39 @@ fn an_imported_snapshot_lasts_for_just_its_transaction() {
 fn a_copy_that_begins_at_the_present_position_is_not_ended_by_payments() {
     simulate(0..4, async |world: World| {
         let cluster = archive_rules::start(&world, 2, |_| {}).await;
+        run(&cluster, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
         let mut copier = connect(&cluster, 1).await.unwrap();
         for sql in ["BEGIN; SELECT count(*) FROM pg_class", "SELECT FROM pg_current_wal_lsn()"] {
             run(&cluster, 2, &increment(1)).await;
             assert_eq!(ask(&mut copier, sql).await.error, None);
         }
         assert_eq!(ask(&mut copier, "SELECT txid_current()").await.error, None);
-        for sql in ["SELECT n FROM counts WHERE id = 1", "SELECT sum(n)::bigint FROM counts"] {
+        for sql in ["SELECT max(n) FROM counts", "SELECT sum(n)::bigint FROM counts"] {
             let reply = ask(&mut copier, sql).await;
             assert_eq!((code(&reply), reply.results.concat().concat()), (None, vec![2]));
             run(&cluster, 2, &increment(1)).await;
         }
         assert_eq!(ask(&mut copier, "COMMIT").await.error, None);
+    });
+}
+
+#[test]
+fn a_payment_that_asks_for_the_position_is_not_taken_for_a_copy() {
+    simulate(0..2, async |world: World| {
+        let (cluster, _) = start(&world, 2).await;
+        let (asks, reads) = (
+            "SELECT FROM pg_current_wal_lsn(), txid_current()",
+            "SELECT n FROM counts WHERE id = 1",
+        );
+        let (mut client, pays) = (connect(&cluster, 1).await.unwrap(), increment(1));
+        for [first, rest @ ..] in
+            [[asks, reads, &pays, "COMMIT"], [reads, asks, "SELECT 1", "COMMIT"]]
+        {
+            assert_eq!(ask(&mut client, &format!("BEGIN; {first}")).await.error, None);
+            run(&cluster, 2, &increment(1)).await;
+            for sql in rest {
+                assert_eq!(ask(&mut client, sql).await.error, None, "{sql}");
+            }
+        }
     });
 }
