@@ -89,12 +89,19 @@ fn hash_row(hasher: &mut Hasher, query: &Query, row: &[Value], frame: &Frame) {
     }
 }
 
-fn has_one_row_at_most(node: &Node) -> bool {
+fn has_one_row_at_most(node: &Node, catalog: &Catalog) -> bool {
+    let have_inputs = || node.inputs().into_iter().all(|it| has_one_row_at_most(it, catalog));
     match node {
         _ if node.is_single() || node.is_limited_to_one() => true,
         Node::Aggregate(grouping) => grouping.keys.is_empty(),
-        Node::Adaptive(adaptive) => has_one_row_at_most(&adaptive.by_rules),
-        Node::Filter { input, .. } | Node::Project { input, .. } => has_one_row_at_most(input),
+        Node::Routine { call, .. } => {
+            catalog.routine(call.routine).is_some_and(|it| !it.returns_set)
+        }
+        Node::Adaptive(adaptive) => has_one_row_at_most(&adaptive.by_rules, catalog),
+        Node::Join(_) => have_inputs(),
+        Node::Filter { .. } | Node::Project { .. } | Node::Sort(_) | Node::Limit { .. } => {
+            have_inputs()
+        }
         _ => false,
     }
 }
@@ -193,7 +200,7 @@ impl Executor<'_> {
             || !plan.uses.tables.is_empty() || !self.reach().stable_routines(&plan.uses).is_empty();
         frame.as_of.is_some()
             && !plan.uses.locks_rows
-            && !(fidelity.given > 0 && has_one_row_at_most(&query_of(plan).node))
+            && !(fidelity.given > 0 && has_one_row_at_most(&query_of(plan).node, self.catalog()))
             && reads_rows()
     }
 

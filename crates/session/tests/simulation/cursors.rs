@@ -192,6 +192,27 @@ fn what_its_transaction_changes_after_reading_it_ahead_fails_no_cursor() {
     });
 }
 
+/// So asyncpg asks for a single row. On a snapshot, a payment would go on to read old balances.
+#[test]
+fn a_portal_that_has_given_its_only_row_needs_no_snapshot() {
+    simulate(0..1, async |world| {
+        world.configure(|settings| settings.buggify = false);
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        for query in [
+            "SELECT n FROM t WHERE id = 1",
+            "SELECT b.n FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id = 1",
+            "SELECT * FROM balance(1)",
+        ] {
+            other.run(FILL).await;
+            client.run("BEGIN").await;
+            Kind::Portal.open(&mut client, query).await;
+            other.run(CREDIT).await;
+            assert_eq!(client.run("SELECT n FROM t WHERE id = 20; COMMIT").await, "1", "{query}");
+        }
+    });
+}
+
 #[test]
 fn a_twin_sends_no_notices() {
     simulate(0..1, async |world| {
