@@ -318,6 +318,7 @@ fn a_write_that_was_rolled_back_waits_for_no_later_lock() {
     for undone in [
         "SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s",
         "SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; CREATE TABLE new (); ROLLBACK TO s",
+        "LOCK payments; SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s",
         "CREATE TABLE new (); SAVEPOINT s; INSERT INTO accounts VALUES (3, 0); ROLLBACK TO s",
     ] {
         pay_beside_a_lock_after(undone);
@@ -401,8 +402,11 @@ fn a_commit_that_times_out_ends_its_block_whatever_shares_its_request() {
 #[test]
 #[should_panic(expected = "its block has outlived its commit")]
 fn known_issue_a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended() {
-    simulate(0..1, async |world| {
-        let (_cluster, mut client, mut other) = crate::remote_sessions::hot_table(&world).await;
+    simulate(0..2, async |world| {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, _, mut other) = crate::remote_sessions::hot_table(&world).await;
+        let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+        let mut client = connect(&cluster, hub % 2 + 1).await;
         client.run(&format!("{SCHEMA}; {ENTRIES}; SET lock_timeout = 500")).await;
         other.run("BEGIN; SELECT FROM accounts FOR UPDATE").await;
         let block =
