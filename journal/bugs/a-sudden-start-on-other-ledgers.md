@@ -38,3 +38,4 @@ payment of the first moments took real locks, and they queued for the busiest ac
 
 **Left.** Such a start can still crawl: one later run on the saturated machine fell to about 20 a second, with waits of 9 s. Three on the quiet machine did not. The suspect is a crowd that waits for
 the sequence's ceiling to be raised. Keeping the headroom through slow raises settled 11,000 to 15,000 in three runs, against 12,000 to 17,000 without. None of the six crawled, so that change was dropped.
+Nor did seven more starts on the way to 0.5.0, on a machine with three times as much work as processors. They settled 14,600 to 22,000, and in two of them a straggler waited about 4 s.

@@ -61,4 +61,7 @@ Ten minutes more, with the new program twice. The second cluster had 600 plain c
 | thousands a second, with 45 offered | 25 | 27 | 21 | 25 | 16 | 15 | 10 | 16 | 17 | 139 and 145 ms |
 | the second cluster | 14 | 14 | 13 | 12 | 10 | 11 | 9 | 10 | 10 | 75 and 112 ms |
 
-**Not run:** the full size, at 200,000 a second; several homes; caches that the accounts alone overflow. A tree whose runs lie 24 deep is still not flushed, and nothing holds payments back for merges.
+Once each, side by side. *Even*, as in 540: 7,400 a second before and 6,900 now, with the door binding in 5 of 327 ticks. Tenants in 3,000 pipelines, with caches of 128 MiB: 31,500 and a longest wait of 17.7 s before,
+and 34,800 and 2.5 s now. Both gathered their homes twice.
+
+**Not run:** the full size, at 200,000 a second; separate machines. A tree whose runs lie 24 deep is still not flushed, and nothing holds payments back for merges.

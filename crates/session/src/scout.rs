@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_execute::Engine;
 use conclave_execute::notify::{self, Notifications, Stretch};
+use conclave_execute::{Engine, WeakEngine};
 use conclave_plan::memory::Charge;
 use conclave_plan::stop::Flow;
 use conclave_runtime::Task;
@@ -28,7 +28,8 @@ const BATCHES_FOR_A_STUCK_LISTENER: u64 = 2;
 type Channels = Arc<BTreeMap<String, u64>>;
 
 pub(crate) struct Scout {
-    engine: Engine,
+    /// A session outlives its engine, and must not keep that one's cache.
+    engine: WeakEngine,
     finds: Arc<Mutex<Finds>>,
     _task: Task<()>,
 }
@@ -69,11 +70,11 @@ impl Scout {
         channels: &Channels,
         start: u64,
     ) -> &'a Self {
-        let earlier = scout.take_if(|it| !it.engine.is(engine));
+        let earlier = scout.take_if(|it| !it.engine.upgrade().is_some_and(|it| it.is(engine)));
         let scout = scout.get_or_insert_with(|| {
             let finds = earlier.map(|it| it.finds).unwrap_or_default();
             let _task = engine.runtime().spawn_owned(keep_looking(engine.clone(), finds.clone()));
-            Self { engine: engine.clone(), finds, _task }
+            Self { engine: engine.downgrade(), finds, _task }
         });
         scout.finds.lock().narrow(engine, channels, start);
         scout
