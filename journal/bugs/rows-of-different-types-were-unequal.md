@@ -10,7 +10,7 @@ of whole rows went by that. PostgreSQL gives 42804. `ctid IN ('(0,1)')` and `cti
 **Fix.** The binder follows the types of a row's fields through subqueries, arrays and aggregates (`bind/comparison.rs`). Every comparison asks there, and gets 0A000 if they are of different kinds.
 Integers of any width are one kind, and so are texts. Rows that are written out on both sides are compared field by field, now also by `IS DISTINCT FROM`, except in a check or an index.
 
-**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. Checks that are stored already, and those of domains, are not refused, since they could then not be loaded. `conclave check` names those of tables.
+**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. A `ctid` that a subquery or a view hands on is any text. Checks that are stored already are not refused, since they could then not be loaded. `conclave check` names those of tables.
 
 **Cost.** A comparison that PostgreSQL decides by an earlier field is refused too.
 

@@ -101,6 +101,17 @@ fn closed_schemas() {
 }
 
 #[test]
+fn a_call_that_another_role_has_made_often_passes_over_a_closed_schema() {
+    let calls = "select rounded(1.25)\n".repeat(12);
+    compare(&format!(
+        "create role bank; create schema closed; create domain closed.amount as numeric(9); create domain amount as numeric
+        create function rounded(x numeric) returns numeric language plpgsql set search_path = closed, public as 'begin return x::amount; end'
+        {calls}set role bank
+        {calls}"
+    ));
+}
+
+#[test]
 fn trigger_moments() {
     compare(include_str!("cases/trigger_moments.sql"));
 }
@@ -311,6 +322,21 @@ fn regression() {
 #[test]
 fn compared_rows() {
     compare(include_str!("cases/compared_rows.sql"));
+}
+
+/// One from before `upgrade finalize` fares the same.
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_a_ctid_that_a_subquery_hands_on_is_compared_with_no_place_in_a_file() {
+    compare(
+        "create table t as select 1\nrefused: select from (select ctid c from t) q where c = '(0,1)'",
+    );
+}
+
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_unlike_rows_within_rows_are_not_compared() {
+    compare("refused: select array[row(row(1))] = array[row(row(1.0))]");
 }
 
 #[test]

@@ -87,6 +87,7 @@ impl TypeDefiner<'_, '_> {
                 let invent = || invent_name(&[unqualified(&domain.name)], "check", is_taken);
                 let (name, is_unproven) = (name.clone().unwrap_or_else(invent), *is_unproven);
                 let condition = domain.formula(&condition.text, context)?;
+                conclave_plan::bind::trace_formula(&[domain.column()], &condition)?;
                 domain.checks.push(Check { oid: NEW_OID, name, condition, is_unproven });
                 domain.checks.sort_by(|a, b| a.name.cmp(&b.name));
             }

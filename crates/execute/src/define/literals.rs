@@ -46,6 +46,11 @@ pub(super) fn keep_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Res
                 Err(error) => conclave_syntax::spell_out_between(&formula.text)?.ok_or(error)?,
             };
         }
+        if let Err(error) = trace_formula(&columns, formula)
+            && error.state == conclave_value::SqlState::FEATURE_NOT_SUPPORTED
+        {
+            return Err(error);
+        }
     }
     for (was, column) in old.columns.iter().zip(&mut new.columns) {
         if let Some(ColumnDefault::Text(text)) = &mut column.default

@@ -150,6 +150,16 @@ impl Lowering<'_, '_> {
         self.code.parts += program.instructions.len().min(self.parts_max);
         let is_excused =
             routine.security_definer && matches!(executor.authority.principal, Principal::Session);
+        // A role that passes over a schema of the routine's own path may find other names.
+        if routine.search_path.is_some()
+            && !routine.security_definer
+            && matches!(executor.authority.principal, Principal::Session)
+        {
+            let schemas = program.path.iter().flat_map(|it| it.iter());
+            let usage =
+                |it: &String| executor.catalog().usage_for(&conclave_plan::catalog::key_in(it, ""));
+            self.code.lowered.needs.extend(schemas.filter_map(usage));
+        }
         let outside = Outside::enter(self.executor, callee.routine, &program, (None, false))
             .map_err(|_| Unfit::Instruction)?;
         let outcome = require(program.is_for(self.executor.catalog()))

@@ -417,7 +417,9 @@ impl Binder<'_> {
     /// than PostgreSQL's, so its names are left to their use.
     fn require_object(&self, kind: Type, name: &str) -> Result<()> {
         let is_of_catalog = ["pg_", "information_schema"].iter().any(|it| name.contains(it));
-        if self.is_in_view || self.trace.is_some() || is_of_catalog {
+        // A routine is compiled anew as it runs, also for the statements that it has passed.
+        let is_stored = self.is_in_view || self.trace.is_some() || self.variables.is_some();
+        if is_stored || is_of_catalog || name.starts_with('_') {
             return Ok(());
         }
         match kind {

@@ -716,6 +716,9 @@ impl Binder<'_> {
             tests.push(
                 resolved.function.collated(operand.collation.max(output.collation.implied())),
             );
+            if resolved.function.comparison().is_some() {
+                *output = self.compared_with(&operand, std::mem::take(output))?;
+            }
             operands.push(self.widen(operand, resolved.arguments[0])?);
             *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
         }

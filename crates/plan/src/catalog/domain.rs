@@ -31,7 +31,7 @@ impl Domain {
     }
 
     /// What its checks call `VALUE`.
-    pub(super) fn column(&self) -> Column {
+    pub fn column(&self) -> Column {
         Column {
             oid: NEW_OID,
             name: Self::VALUE.to_owned(),

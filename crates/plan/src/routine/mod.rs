@@ -49,7 +49,7 @@ pub struct Program {
     pub source: Arc<Source>,
     pub basis: Basis,
     /// By which its names were found.
-    path: SearchPath,
+    pub path: SearchPath,
     pub instructions: Vec<Instruction>,
     /// For each instruction, what its expressions use, if they use anything.
     pub uses: Vec<Option<Box<Uses>>>,

@@ -39,3 +39,7 @@ select length('a' || ctid) > 1, ctid::text like 'a', ctid::text like any ('{a}')
 -- Rows that are written out are told apart field by field.
 select (a, b) is distinct from (1, 2), (a, d) is not distinct from (1.0, '2020-01-01'), (b, null) is distinct from (2, 1) from u
 refused: alter table u add check ((a, b) is distinct from (0, 0))
+refused: create domain amount as numeric check ((value, 1) is distinct from (0, 1))
+create table kept (a int, n int, check ((a, n) is distinct from (0, 0)))
+refused: alter table kept alter n type numeric
+refused: delete from t where ctid not in (select '(0,1)')

@@ -71,3 +71,5 @@ create function outcome(sql text) returns text language plpgsql as 'begin execut
 select outcome('delete from other.k where id = 1'), outcome('insert into other.k values ' || r) from unnest('{(null),(0),"(3, 9)"}'::text[]) r
 -- A notification that is repeated is sent once, and counts once towards the limit.
 select count(pg_notify('changed', repeat('x', 7000))) from generate_series(1, 1000)
+-- A loop outlives the name that its query has looked up.
+do $$ declare r record; begin for r in select relname from pg_class where oid = 'nest'::regclass loop drop table nest; assert r.relname = 'nest'; end loop; end $$
