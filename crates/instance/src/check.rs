@@ -77,7 +77,18 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         report.note("storage", problem, false);
     }
 
-    let pages = stack.pages.check(repair).await.map_err(unfinished("pages", repair))?;
+    let check_pages = async || stack.pages.check(repair).await.map_err(unfinished("pages", repair));
+    let mut pages = check_pages().await?;
+    done("pages");
+    let mut forest = stack.forest.check_all().await;
+    if repair && !(pages.is_sound() && forest.as_ref().is_ok_and(|it| it.problems.is_empty())) {
+        let lost = pages.problems.iter().filter(|it| !it.is_repaired).map(|it| it.page);
+        // What keeps it from that is among the problems.
+        if let Ok(count @ 1..) = stack.forest.mend_space(&Vec::from_iter(lost)).await {
+            report.note("trees", format!("{count} pages without rows were lost or leaked"), true);
+            (pages, forest) = (check_pages().await?, stack.forest.check_all().await);
+        }
+    }
     report.pages = pages.pages_checked;
     for problem in &pages.problems {
         let description = conclave_pages::Problem { is_repaired: false, ..*problem }.to_string();
@@ -87,9 +98,6 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         report.note("pages", format!("{unlisted} more pages have such flaws"), pages.is_sound());
     }
 
-    done("pages");
-
-    let forest = stack.forest.check_all().await;
     let forest = report.unless_damaged(("trees", repair), forest)?.unwrap_or_default();
     (report.trees, report.entries) = (forest.trees, forest.entries);
     forest.problems.into_iter().for_each(|problem| report.note("trees", problem, false));

@@ -1,5 +1,7 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
@@ -7,7 +9,7 @@ use conclave_types::BLOCK_SIZE;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, DATA_FILE, PageId, Version};
+use crate::page::{self, Body, DATA_FILE, PageId, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
 
@@ -48,6 +50,8 @@ pub(crate) struct DataFile {
     file: File,
     witness: Witness,
     growing: tokio::sync::Mutex<()>,
+    /// What these pages are to hold, should a load find them lost. It takes out those that it stores.
+    pub stand_ins: parking_lot::Mutex<BTreeMap<PageId, Box<Body>>>,
 }
 
 impl DataFile {
@@ -68,6 +72,7 @@ impl DataFile {
             file: file?,
             witness: witness?,
             growing: Default::default(),
+            stand_ins: Default::default(),
         })
     }
 

@@ -27,7 +27,7 @@ const PROBLEMS_MAX: usize = 100;
 
 /// Leaks are looked for among so many pages at a time, which takes 64 MiB. So the trees are walked once
 /// for each 2 TiB.
-const LEAK_SEARCH_PAGES: u64 = 1 << 29;
+pub(crate) const LEAK_SEARCH_PAGES: u64 = 1 << 29;
 
 /// The counts are exact if nobody changed the tree during the check.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,13 +55,13 @@ pub struct ForestReport {
 }
 
 /// A bit for each page of a range. Those outside it count as present.
-struct PageSet {
+pub(crate) struct PageSet {
     pages: Range<u64>,
     words: Vec<AtomicU64>,
 }
 
 impl PageSet {
-    fn new(pages: Range<u64>) -> Self {
+    pub fn new(pages: Range<u64>) -> Self {
         let words = (0..(pages.end - pages.start).div_ceil(64)).map(|_| AtomicU64::new(0));
         Self { words: words.collect(), pages }
     }
@@ -75,7 +75,7 @@ impl PageSet {
         self.bit(page).map(|(word, bit)| word.fetch_or(bit, Ordering::Relaxed));
     }
 
-    fn contains(&self, page: PageId) -> bool {
+    pub fn contains(&self, page: PageId) -> bool {
         self.bit(page).is_none_or(|(word, bit)| word.load(Ordering::Relaxed) & bit != 0)
     }
 }
@@ -116,13 +116,11 @@ impl Forest {
         }
     }
 
-    /// Checks every tree, and looks for leaks among the `searched` pages.
-    async fn check_stretch(&self, searched: Range<u64>) -> Result<ForestReport> {
+    pub(crate) async fn check_trees(&self, seen: &Arc<PageSet>) -> Result<ForestReport> {
         let mut total = ForestReport::default();
-        let seen = Arc::new(PageSet::new(searched.clone()));
         let registered = self.trees().await?.into_iter().map(|entry| entry.id);
         for tree in TreeId::FIXED.into_iter().chain(registered) {
-            let report = match self.check_tree(tree, &seen).await {
+            let report = match self.check_tree(tree, seen).await {
                 Err(Error::Destroyed(_)) if tree.root.0 >= FIRST_ALLOCATED_PAGE => continue,
                 report => report?,
             };
@@ -132,6 +130,13 @@ impl Forest {
             total.pages_in_trees += report.leaves + report.inner_nodes;
             total.problems.extend(report.problems);
         }
+        Ok(total)
+    }
+
+    /// Checks every tree, and looks for leaks among the `searched` pages.
+    async fn check_stretch(&self, searched: Range<u64>) -> Result<ForestReport> {
+        let seen = Arc::new(PageSet::new(searched.clone()));
+        let mut total = self.check_trees(&seen).await?;
         if !total.problems.is_empty() {
             // Whatever lies beyond the damage would seem to have leaked.
             return Ok(total);
@@ -143,7 +148,7 @@ impl Forest {
             if suspects.is_empty() {
                 break;
             }
-            let leaked = self.leaked_among(&suspects).await?.into_iter();
+            let leaked = self.leaked_among(&suspects).await?.into_iter().map(|it| it.page());
             total
                 .problems
                 .extend(leaked.map(|page| format!("page {page} is neither used nor free")));
@@ -199,7 +204,7 @@ impl Forest {
 
     /// Marks every page that stays on some list of free pages throughout the call. Pages move only
     /// from the space page to the stack to a ledger, so the lists are read in that order.
-    async fn mark_listed(&self, listed: &PageSet) -> Result<()> {
+    pub(crate) async fn mark_listed(&self, listed: &PageSet) -> Result<()> {
         while !self.mark_stack(listed).await? {}
         for node in Space::of(self.borrow_page(SPACE_PAGE).await?.body()).ledgers {
             for batch in Ledger::of(self.borrow_page(Ledger::page(node)).await?.body()).batches {
@@ -235,8 +240,8 @@ impl Forest {
     }
 
     /// Those of `suspects` that nothing led to over a time in which they did not change.
-    async fn leaked_among(&self, suspects: &[PageId]) -> Result<Vec<PageId>> {
-        let borrows: Vec<_> = suspects.iter().map(|&page| self.borrow_page(page)).collect();
+    pub(crate) async fn leaked_among(&self, suspects: &[PageId]) -> Result<Vec<PageCopy>> {
+        let borrows: Vec<_> = suspects.iter().map(|&page| self.pages().borrow(page)).collect();
         let copies = try_join_all(borrows).await?;
         let mut trees: HashSet<_> = self.trees().await?.iter().map(|entry| entry.id).collect();
         trees.extend(TreeId::FIXED);
@@ -254,8 +259,10 @@ impl Forest {
                 self.mark_listed(listed).await?;
                 listed.contains(copy.page())
             };
-            if !is_accounted_for && self.version_of(copy.page()).await? == copy.version() {
-                leaked.push(copy.page());
+            if !is_accounted_for
+                && self.pages().borrow(copy.page()).await?.version() == copy.version()
+            {
+                leaked.push(copy.clone());
             }
         }
         Ok(leaked)

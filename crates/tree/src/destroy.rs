@@ -5,14 +5,14 @@
 //! and each record moves that level's start past what it frees. Someone with old cached nodes may still
 //! split or merge nodes further right, but those stay linked, and are reached in their turn.
 
-use conclave_pages::{Body, PageId};
+use conclave_pages::{Body, Error::Corrupt, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::key::Place;
 use crate::latches::{Changes, Latches};
 use crate::node::{Kind, Node};
 use crate::space::{SPACE_PAGE, Space, Stored};
-use crate::{Forest, Result, TreeId};
+use crate::{Error, Forest, Result, TreeId};
 
 /// What the root page holds while its tree is being freed.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +41,13 @@ impl Condemned {
     }
 }
 
+fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::Pages(Corrupt(_))) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 impl Forest {
     /// Frees every page of `tree`, and then takes it off [`Forest::trees`]. It may be called again
     /// after a failure, and by several instances at once. Whoever still uses the tree sees its last
@@ -50,7 +57,9 @@ impl Forest {
         // The level that is being freed, and a node above it whose children come next.
         let mut guide = (usize::MAX, None);
         loop {
-            let root = self.borrow_page(self.root_of(tree)).await?;
+            let Some(root) = unless_lost(self.borrow_page(self.root_of(tree)).await)? else {
+                break;
+            };
             if let Some(root) = Node::of(root.body(), tree) {
                 self.condemn(root).await?;
                 continue;
@@ -62,10 +71,22 @@ impl Forest {
                     guide = (level, condemned.starts.get(level + 1).copied().flatten());
                 }
                 pages.push(start);
-                pages.extend(self.nodes_after(tree, start, &mut guide.1).await?);
+                let after = self.nodes_after(tree, start, &mut guide.1).await;
+                pages.extend(unless_lost(after)?.unwrap_or_default());
             }
-            let free = |latches: &Latches, changes: &mut Changes| self.free(tree, latches, changes);
-            self.rewrite(&mut self.claim(), &pages, free).await?;
+            let mut lost = None;
+            loop {
+                let free = |latches: &Latches, changes: &mut Changes| {
+                    self.free(tree, lost, latches, changes)
+                };
+                match self.rewrite(&mut self.claim(), &pages, free).await {
+                    Err(Error::Pages(Corrupt(page))) if pages[2..].contains(&page) => {
+                        pages.truncate(pages.iter().take_while(|it| **it != page).count());
+                        lost = Some(page);
+                    }
+                    outcome => break outcome?,
+                }
+            }
         }
         self.0.inner_cache.forget(self.root_of(tree));
         self.unregister(tree).await
@@ -80,7 +101,7 @@ impl Forest {
             let Some(page) = start else { return Ok(()) };
             starts[level] = Some(page);
             if level > 0 {
-                let copy = self.borrow_page(page).await?;
+                let Some(copy) = unless_lost(self.borrow_page(page).await)? else { break };
                 start = Node::of(copy.body(), tree).map(|node| node.child(0));
             }
         }
@@ -124,18 +145,22 @@ impl Forest {
     }
 
     /// Frees nodes from the start of the lowest level for as long as they are latched, or the root
-    /// if no node is left.
-    fn free(&self, tree: TreeId, latches: &Latches, changes: &mut Changes) {
+    /// if no node is left. A level ends at a `lost` node, and a repair frees the rest.
+    fn free(&self, tree: TreeId, lost: Option<PageId>, latches: &Latches, changes: &mut Changes) {
         let Some(mut condemned) = Condemned::of(latches.body(self.root_of(tree)), tree) else {
             return;
         };
         let (mut space, batch) = (Space::of(latches.body(SPACE_PAGE)), self.0.settings.batch_pages);
         if let Some((level, _)) = condemned.next() {
             while let Some(page) = condemned.starts[level].filter(|&page| latches.holds(page)) {
-                let node = Node::of(latches.body(page), tree).expect("links lead to live nodes");
-                condemned.starts[level] = node.next().map(|(_, right)| right);
-                space.free(page, batch, changes);
+                let node = Node::of(latches.body(page), tree);
+                condemned.starts[level] = node.and_then(Node::next).map(|(_, right)| right);
+                // Otherwise it was lost, and has been replaced.
+                if node.is_some() {
+                    space.free(page, batch, changes);
+                }
             }
+            condemned.starts[level].take_if(|start| Some(*start) == lost);
             condemned.write(self.root_of(tree), changes);
         } else {
             space.free(self.root_of(tree), batch, changes);

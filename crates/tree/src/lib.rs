@@ -11,6 +11,7 @@
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
+//! | `mend` | doing without lost pages that hold no rows |
 //! | `registry`, `roots`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
 //!
 //! # Invariants
@@ -29,14 +30,14 @@
 //!    exclusive lock. Lists of free pages may therefore name too many pages without harm.
 //! 6. They never name too few. A page is listed in the record that frees it, and leaves the lists
 //!    only after it was seen in use. Every tree is in the registry from the record that makes its
-//!    root until its last page is free. So a crash leaks nothing.
+//!    root until its last page is free. So only a lost page leaks any.
 //! 7. A [`TreeId`] holds the version that its root page had before, and versions never restart, so
 //!    no id repeats. Once trees of another cluster have been adopted, it is raised above all of theirs.
 //!    While more may come, it is raised above all that any primary gives ([`TreeId::is_local`]).
 //! 8. Latches are awaited only in the order of their pages. Spare pages are merely tried.
 //! 9. No page is used, listed as a spare or pointed at before it has had a change, and the pages
 //!    that have had none are listed exactly. So one that has lost its contents is an error, even if
-//!    it reads as never written, and is never handed out again.
+//!    it reads as never written, and is not handed out again until a repair has shown that no tree needs it.
 //!
 //! [`Forest::check_all`] verifies 1, 3 and 6.
 
@@ -57,6 +58,7 @@ mod latched;
 mod latches;
 mod leaf;
 mod marks;
+mod mend;
 mod muster;
 mod node;
 mod pursuit;

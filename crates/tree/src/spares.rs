@@ -304,16 +304,18 @@ impl Forest {
 
     /// Takes one step towards having `wanted` more spares ready.
     async fn fill_pool(&self, filler: &mut Filler, wanted: usize) -> Result<()> {
-        if !filler.has_adopted_ledger {
-            self.adopt_ledger().await?;
-            filler.has_adopted_ledger = true;
-            Ok(())
+        let step = if !filler.has_adopted_ledger {
+            self.adopt_ledger().await.inspect(|()| filler.has_adopted_ledger = true)
         } else if !self.0.pool.state.lock().blank.is_empty() {
             self.mark_blank_spares_free().await
         } else if self.0.pool.state.lock().cold.is_empty() {
             self.take_batch(filler, wanted).await
         } else {
-            self.warm_spares().await
+            return self.warm_spares().await;
+        };
+        match step {
+            Ok(()) => Ok(()),
+            Err(error) => self.do_without_list(error).await,
         }
     }
 
@@ -342,6 +344,15 @@ impl Forest {
             (&self.0.pool.state, Ledger::page(Ledger::owner(self.0.me.node)));
         let blank: Vec<PageId> =
             state.lock().blank.iter().take(self.0.settings.batch_pages).map(|it| it.page).collect();
+        let mut claim = self.claim();
+        let is_listed =
+            |latches: &Latches, _: &mut Changes| Ledger::read(latches.body(ledger_page)).is_some();
+        if !self.rewrite(&mut claim, &[ledger_page], is_listed).await? {
+            // The ledger was lost, so a repair frees them.
+            state.lock().blank.clear();
+            return Ok(());
+        }
+        claim.release();
         self.pages().acquire_blank(&blank).await?;
         let mark = |latches: &Latches, changes: &mut Changes| {
             latches.require_written(ledger_page)?;
@@ -356,7 +367,7 @@ impl Forest {
             Ok::<_, Error>(())
         };
         let pages = [&blank[..], &[ledger_page]].concat();
-        self.rewrite_unchecked(&mut self.claim(), &pages, mark).await??;
+        self.rewrite_unchecked(&mut claim, &pages, mark).await??;
         let PoolState { ready, blank: listed, .. } = &mut *state.lock();
         ready.extend(listed.drain(..blank.len()));
         Ok(())
@@ -501,9 +512,12 @@ impl Forest {
         }
         self.rewrite(claim, &pages, |latches, changes| {
             let mut space = Space::of(latches.body(SPACE_PAGE));
-            pages[2..].iter().for_each(|&trunk| space.free(trunk, batch_pages, changes));
-            space.write(SPACE_PAGE, changes);
             let mut ledger = Ledger::of(latches.body(ledger_page));
+            // Those of a lost ledger are a repair's to free.
+            let listed =
+                pages[2..].iter().filter(|it| ledger.batches.contains(&Batch::Trunk(**it)));
+            listed.for_each(|&trunk| space.free(trunk, batch_pages, changes));
+            space.write(SPACE_PAGE, changes);
             ledger.batches.retain(|batch| !used_up.contains(batch));
             ledger.write(ledger_page, changes);
         })

@@ -125,6 +125,48 @@ fn a_lost_page_is_an_error_and_is_never_used_again() {
     });
 }
 
+/// Only the fixed trees cannot be done without.
+#[test]
+fn all_is_whole_again_once_the_tree_of_a_lost_page_is_dropped() {
+    simulate(0..64, |world| async move {
+        let cluster = start_unwatched(&world, |pages| Forest::open(pages, Settings::small())).await;
+        let tree = on_node(&cluster, prepare).await;
+        let pages = &stored_pages(&cluster)[1 + TreeId::FIXED.len()..];
+        assert!(pages.len() <= 64);
+        lose(&world, &pages[world.seed() as usize % pages.len()]);
+        cluster.node(1).restart();
+        world.sleep(Duration::from_secs(5)).await;
+
+        on_node(&cluster, async move |forest| {
+            let (mut kept, check) =
+                (vec![tree], async || forest.pages().check(true).await.unwrap());
+            for _ in 0..2 {
+                for _ in 0..3 {
+                    kept.push(forest.create_tree().await.unwrap());
+                    write(&forest, kept[kept.len() - 1], &rows(1)).await.unwrap();
+                }
+                let lost = Vec::from_iter(check().await.problems.iter().map(|it| it.page));
+                for entry in forest.trees().await.unwrap() {
+                    if !forest.check(entry.id).await.unwrap().problems.is_empty() {
+                        assert_eq!(forest.mend_space(&lost).await, Ok(0));
+                        forest.destroy(entry.id).await.unwrap();
+                        kept.retain(|tree| *tree != entry.id);
+                    }
+                }
+                forest.mend_space(&lost).await.unwrap();
+                assert!(check().await.is_sound());
+                assert_sound(&forest).await;
+            }
+            for tree in kept {
+                for (key, value) in rows(1) {
+                    assert_eq!(get(&forest, tree, &key).await, Ok(value));
+                }
+            }
+        })
+        .await;
+    });
+}
+
 #[test]
 fn a_database_that_has_turned_to_zeros_is_not_taken_for_a_new_one() {
     simulate(0..2, |world| async move {

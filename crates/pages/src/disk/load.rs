@@ -352,6 +352,17 @@ impl Loader {
         }
         // While a copy of the page or of its mark is away, that may be whole.
         let is_final = if stored.mark.is_in_doubt() { !is_mark_away } else { stored.is_complete };
+        let is_marked = stored.floor() > Version(0) && !stored.mark.is_in_doubt();
+        let may_replace = is_final && is_marked && logged.is_none() && !stored.is_beyond_its_mark();
+        if let Some(body) = may_replace.then(|| self.file.stand_ins.lock().remove(&page)).flatten()
+        {
+            // No log leads to it, so it is on the disks before anybody can change it.
+            let (version, mut block) = (stored.floor().next(), Vec::new());
+            page::append_block(&mut block, page, version, &body);
+            page::set_checksum(&mut block);
+            let stored = self.file.store(&[page], block, Priority::Read).await;
+            return Ok(stored.map(|()| PageCopy { page, version, body }));
+        }
         if is_final {
             self.file.note_loss(page);
         }

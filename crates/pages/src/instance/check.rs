@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use crate::cache::Round;
 use crate::error::Error;
 use crate::instance::Pages;
-use crate::page::{Block, Mode, PageId, Version};
+use crate::page::{Block, Body, Mode, PageId, Version};
 use crate::stored::StoredPage;
 use crate::witness::{Mark, Marks};
 
@@ -228,6 +228,20 @@ impl Pages {
             }
         }
         Ok(trusted)
+    }
+
+    /// For a page whose contents nobody needs. If it is lost for good, it gets this `body` as its next version. Returns whether it can be read now.
+    pub async fn replace_lost(&self, page: PageId, body: Box<Body>) -> Result<bool, Error> {
+        let stand_ins = &self.0.file.stand_ins;
+        stand_ins.lock().insert(page, body);
+        let _offer = scopeguard::guard((), |()| drop(stand_ins.lock().remove(&page)));
+        let mut claim = self.0.locks.claim(self.0.locks.age_now());
+        match claim.acquire(&[(page, Mode::Exclusive)]).await {
+            Err(Error::Corrupt(_)) => return Ok(false),
+            outcome => outcome?,
+        }
+        tracing::warn!(%page, "a lost page that held no rows has been given up");
+        Ok(true)
     }
 
     /// Deletes the redo that was kept for pages without a sound copy, if they have one again.
