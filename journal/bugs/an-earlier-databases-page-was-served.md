@@ -7,10 +7,12 @@
 **Cause.** No page names its database. The highest version won, and the mark was only a floor, although no page of this database can be above it.
 
 **Fix.** `StoredPage`, through which every page is read, disowns a copy above its mark, or beside the marked one at the same version. Marks are read again after such a copy, since a write may have come between.
-If no copy bears the mark out, the page is an error until `--trust-damaged-marks`. A rebuild begins with a copy from which the redo leads to the mark. A move keeps a sound copy as it is, in place of taking the higher version.
+If no copy bears the mark out, the page is an error until `--trust-damaged-marks`. A rebuild begins with a copy from which the redo leads to the mark.
 
-Believing two equal copies above the mark was rejected: a resync makes them equal. A tag of the database in each page would let storage tell too, but helps no existing database.
+The pages of a database that is formatted or restored at level 5 also name it, so that storage takes another's for junk.
 
-**Cost.** Marks that two failure groups have dropped now give XX001 where the page was served. **Open:** if the sound mirror is away before anything has read the page, and is then compared in full, the page is lost, with an error.
+**A wrong turn.** The first fix had only the marks, and let a move keep any sound copy as it was. A second independent test showed that a replaced disk then passed its dropped writes on, and that a resync still spread the stranger.
 
-**Tests.** `a_page_of_an_earlier_database_neither_is_served_nor_replaces_its_mirror` and the three after it (pages); `a_move_keeps_a_sound_copy_beside_a_higher_version` (storage).
+**Cost.** Marks that two failure groups have dropped now give XX001 where the page was served. **Open:** between two databases of earlier releases, a move or a full resync still takes the higher version. The page is then lost, with an error.
+
+**Tests.** `a_page_of_an_earlier_database_neither_is_served_nor_replaces_its_mirror` and the four after it (pages).

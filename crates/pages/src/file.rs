@@ -4,17 +4,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, Level};
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, Body, DATA_FILE, PageId, Version};
+use crate::page::{self, Body, DATA_FILE, PageId, Tag, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
-
-/// How it must be made, so that the storage manager can tell its sound blocks.
-const OPTIONS: Options = Options::database_of(BlockFormat::Versioned { tag: page::FORMAT });
 
 /// The most pages in one write. A disk lets redo go ahead only between writes.
 const WRITE_PAGES_MAX: usize = 32;
@@ -27,7 +24,19 @@ pub async fn format(group: &DiskGroup) -> Result<(), Error> {
 /// Makes a data file of `size` bytes, and its witness.
 pub(crate) async fn create(group: &DiskGroup, size: u64) -> Result<(), conclave_storage::Error> {
     witness::create(group, size).await?;
-    group.create(DATA_FILE, size, OPTIONS).await.map(drop)
+    let is_named = group.view()?.level >= Level::V0_5;
+    let Tag(tag) = if is_named { Tag::naming(group.identity()) } else { Tag::NAMELESS };
+    group
+        .create(DATA_FILE, size, Options::database_of(BlockFormat::Versioned { tag }))
+        .await
+        .map(drop)
+}
+
+pub(crate) fn tag_of(file: &File) -> Tag {
+    match file.format() {
+        Some(BlockFormat::Versioned { tag }) => Tag(tag),
+        _ => Tag::NAMELESS,
+    }
 }
 
 pub(crate) fn marks_of(blocks: &[u8]) -> Marks {
@@ -48,6 +57,7 @@ pub(crate) struct DataFile {
     context: Context,
     group: DiskGroup,
     file: File,
+    pub tag: Tag,
     witness: Witness,
     growing: tokio::sync::Mutex<()>,
     /// What these pages are to hold, should a load find them lost. It takes out those that it stores.
@@ -66,10 +76,12 @@ impl DataFile {
     pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
         let (file, witness) =
             tokio::join!(biased; group.open_file(DATA_FILE), Witness::open(context, group));
+        let file = file?;
         Ok(Self {
             context: context.clone(),
             group: group.clone(),
-            file: file?,
+            tag: tag_of(&file),
+            file,
             witness: witness?,
             growing: Default::default(),
             stand_ins: Default::default(),
@@ -118,7 +130,7 @@ impl DataFile {
             let again = self.witness.read(first.0..first.0 + count, priority);
             testimony = Box::pin(again).await?;
         }
-        Ok(Stored { first, copies, testimony })
+        Ok(Stored { tag: self.tag, first, copies, testimony })
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {

@@ -3,7 +3,8 @@
 //! | bytes  | field                                               |
 //! |--------|-----------------------------------------------------|
 //! | 0..4   | CRC-32C of the rest of the block                    |
-//! | 4..8   | format, now 1; 0 once marked a page that was lost   |
+//! | 4      | format, now 1; 0 once marked a page that was lost   |
+//! | 5..8   | its database, or zeros if that was made below level 5 |
 //! | 8..16  | the page's id                                       |
 //! | 16..24 | its version                                         |
 //! | 24..   | its body                                            |
@@ -28,6 +29,22 @@ pub const DATA_FILE: &str = "db/pages";
 
 pub(crate) const FORMAT: u32 = 1;
 const FORMAT_CONDEMNED: u32 = 0;
+
+/// The format and the database. A used device holds pages of another, should it drop the write of one of ours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tag(pub u32);
+
+impl Tag {
+    pub const NAMELESS: Self = Self(FORMAT);
+
+    pub fn naming(database: u32) -> Self {
+        Self((database >> 8).max(1) << 8 | FORMAT)
+    }
+
+    pub fn of(block: &[u8]) -> Self {
+        Self(u32::from_le_bytes(block[4..8].try_into().expect("four bytes")))
+    }
+}
 
 /// Bytes of each block that hold its checksum, format, identity and version.
 const HEADER_SIZE: usize = 24;
@@ -93,17 +110,16 @@ pub(crate) enum Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    pub fn parse(page: PageId, block: &'a [u8]) -> Self {
+    pub fn parse(tag: Tag, page: PageId, block: &'a [u8]) -> Self {
         let (header, body) = (&block[..HEADER_SIZE], body_of(block));
         let (found, version) = label_of(block);
-        let is_sound = header[4..8] == FORMAT.to_le_bytes()
-            && found == page
-            && header[..4] == crc32c::crc32c(&block[4..]).to_le_bytes();
+        let is_ours = Tag::of(block) == tag && found == page;
+        let is_sound = is_ours && header[..4] == crc32c::crc32c(&block[4..]).to_le_bytes();
         if is_sound {
             Self::Sound(version, body)
         } else if header == [0; HEADER_SIZE] && *body == BLANK {
             Self::Zeros
-        } else if found == page && conclave_storage::is_set_aside(block) {
+        } else if is_ours && conclave_storage::is_set_aside(block) {
             Self::SetAside
         } else {
             Self::Damaged
@@ -127,7 +143,7 @@ impl<'a> Block<'a> {
     }
 }
 
-/// Appends a block that [`set_checksum`] has yet to finish, which it can do outside the latch.
+/// Appends a block that [`seal`] has yet to finish, which it can do outside the latch.
 pub(crate) fn append_block(blocks: &mut Vec<u8>, page: PageId, version: Version, body: &Body) {
     blocks.extend([0; 4]);
     blocks.extend(FORMAT.to_le_bytes());
@@ -139,7 +155,7 @@ pub(crate) fn append_block(blocks: &mut Vec<u8>, page: PageId, version: Version,
 /// The format of a block that is sound, but not in this program's. It must not pass for damage,
 /// which is overwritten.
 pub(crate) fn unknown_format(page: PageId, block: &[u8]) -> Option<u32> {
-    let format = u32::from_le_bytes(block[4..8].try_into().expect("four bytes"));
+    let format = u32::from(block[4]);
     let is_foreign = ![FORMAT, FORMAT_CONDEMNED].contains(&format) && label_of(block).0 == page;
     (is_foreign && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()).then_some(format)
 }
@@ -154,7 +170,8 @@ pub(crate) fn body_of(block: &[u8]) -> &Body {
     block[HEADER_SIZE..].try_into().expect("a whole block")
 }
 
-pub(crate) fn set_checksum(block: &mut [u8]) {
+pub(crate) fn seal(tag: Tag, block: &mut [u8]) {
+    block[4..8].copy_from_slice(&tag.0.to_le_bytes());
     let checksum = crc32c::crc32c(&block[4..]);
     block[..4].copy_from_slice(&checksum.to_le_bytes());
 }
@@ -166,8 +183,16 @@ mod tests {
     fn block(page: u64, version: u64) -> Vec<u8> {
         let mut block = Vec::new();
         append_block(&mut block, PageId(page), Version(version), &[7; BODY_SIZE]);
-        set_checksum(&mut block);
+        seal(Tag::NAMELESS, &mut block);
         block
+    }
+
+    #[test]
+    fn golden_bytes_of_a_tag() {
+        let mut block = block(5, 9);
+        seal(Tag::naming(0x0403_02ff), &mut block);
+        assert_eq!(block[4..8], [1, 2, 3, 4]);
+        assert_eq!(Block::parse(Tag::NAMELESS, PageId(5), &block), Block::Damaged);
     }
 
     #[test]
@@ -181,20 +206,23 @@ mod tests {
     #[test]
     fn any_changed_byte_is_noticed() {
         let sound = block(5, 9);
-        assert_eq!(Block::parse(PageId(5), &sound), Block::Sound(Version(9), &[7; BODY_SIZE]));
+        assert_eq!(
+            Block::parse(Tag::NAMELESS, PageId(5), &sound),
+            Block::Sound(Version(9), &[7; BODY_SIZE])
+        );
         for offset in 0..BLOCK_SIZE {
             let mut damaged = sound.clone();
             damaged[offset] ^= 1;
-            assert_eq!(Block::parse(PageId(5), &damaged), Block::Damaged);
+            assert_eq!(Block::parse(Tag::NAMELESS, PageId(5), &damaged), Block::Damaged);
         }
     }
 
     #[test]
     fn misplaced_and_condemned_blocks_are_damaged() {
-        assert_eq!(Block::parse(PageId(6), &block(5, 9)), Block::Damaged);
+        assert_eq!(Block::parse(Tag::NAMELESS, PageId(6), &block(5, 9)), Block::Damaged);
         let mut condemned = block(0, 0);
         condemned[4..8].copy_from_slice(&FORMAT_CONDEMNED.to_le_bytes());
-        assert_eq!(Block::parse(PageId(0), &condemned), Block::Damaged);
+        assert_eq!(Block::parse(Tag::NAMELESS, PageId(0), &condemned), Block::Damaged);
     }
 
     #[test]
@@ -214,7 +242,7 @@ mod tests {
         conclave_simulator::fuzz("pages", &[&sound, &zeros], |input| {
             let mut block = input.to_vec();
             block.resize(BLOCK_SIZE, 0);
-            match Block::parse(PageId(5), &block) {
+            match Block::parse(Tag::NAMELESS, PageId(5), &block) {
                 Block::Sound(..) => assert_eq!(block, sound),
                 Block::Zeros => assert_eq!(block, zeros),
                 Block::Damaged | Block::SetAside => return None,

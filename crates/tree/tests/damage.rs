@@ -23,7 +23,7 @@ fn stored_pages<T: Clone + Send + 'static>(cluster: &Cluster<T>) -> Vec<Vec<(Dri
     for drive in (1..=cluster.shape.disks).map(|disk| cluster.drive(disk)) {
         for offset in drive.used_blocks() {
             let header = drive.peek(offset, 16);
-            if header[4..8] == 1u32.to_le_bytes() && header[10..] == [0; 6] {
+            if header[4] == 1 && header[10..] == [0; 6] {
                 let page = u64::from_le_bytes(*header.last_chunk().unwrap());
                 pages.entry(page).or_default().push((drive.clone(), offset));
             }

@@ -129,8 +129,9 @@ impl Loader {
         self.context.counters.pages_read.add(run.len());
         for ((page, redo), mark) in run.into_iter().zip(marks) {
             let stored = copies.as_ref().ok().zip(mark);
-            let stored =
-                stored.map(|(copies, mark)| StoredPage::among((first, copies), page, mark));
+            let stored = stored.map(|(copies, mark)| {
+                StoredPage::among((self.file.tag, first, copies), page, mark)
+            });
             self.take_in(page, Job::Rebuild(redo), stored);
         }
         Ok(())
@@ -223,7 +224,7 @@ impl Loader {
     fn leads_to(&self, page: PageId, start: (Version, &Body), redo: &LostRedo, mark: Mark) -> bool {
         let mut copy = PageCopy::new(page, start.0, start.1);
         redo.replay_up_to(mark.version, self.apply, &mut copy)
-            && mark.names(page, copy.version, &copy.body)
+            && mark.names((self.file.tag, page), copy.version, &copy.body)
     }
 
     /// The current page, if any copy and `redo` give it. A copy that is set aside counts only if that leads
@@ -359,7 +360,7 @@ impl Loader {
             // No log leads to it, so it is on the disks before anybody can change it.
             let (version, mut block) = (stored.floor().next(), Vec::new());
             page::append_block(&mut block, page, version, &body);
-            page::set_checksum(&mut block);
+            page::seal(self.file.tag, &mut block);
             let stored = self.file.store(&[page], block, Priority::Read).await;
             return Ok(stored.map(|()| PageCopy { page, version, body }));
         }

@@ -119,7 +119,7 @@ impl PageWriter {
 
     /// Returns the batch's blocks once they may leave.
     async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
-        batch.blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
+        batch.blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(self.file.tag, block));
         if !self.context.runtime.planted(Bug::WriteBeforeRedo) {
             self.redo.durable(batch.logged_at).await?;
         }

@@ -164,7 +164,8 @@ impl Pages {
                 self.0.context.runtime.sleep(WRITE_PATIENCE).await;
                 suspects = self.unchanged(suspects).await?;
             }
-            if !suspects.is_empty() {
+            if suspects.iter().any(|it| !matches!(it.flaw, Flaw::DamagedCopy | Flaw::MirrorsDiffer))
+            {
                 return Ok(false);
             }
         }

@@ -119,7 +119,8 @@ impl Import {
         for copy in &pages {
             page::append_block(&mut blocks, copy.page, copy.version, &copy.body);
         }
-        blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
+        let tag = file::tag_of(&self.file);
+        blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(tag, block));
         let (marks, ids) = (marks_of(&blocks), Vec::from_iter(pages.into_iter().map(|it| it.page)));
         self.file.fill(join_neighbours(&ids, blocks.into()), Priority::Background).await?;
         self.book.lock().await.record_all(&marks).await

@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut};
 use conclave_storage::{Edition, Heard, Options, PART_BYTES, PARTS};
 use serde::{Deserialize, Serialize};
 
-use crate::page::{self, Body, PageId, Version};
+use crate::page::{self, Body, PageId, Tag, Version};
 
 /// How the witness is stored.
 pub const OPTIONS: Options = Options::register(u32::from_le_bytes(*b"wit2"));
@@ -60,10 +60,10 @@ impl Mark {
     }
 
     /// Whether this is the mark of a write with these contents.
-    pub fn names(self, page: PageId, version: Version, body: &Body) -> bool {
+    pub fn names(self, (tag, page): (Tag, PageId), version: Version, body: &Body) -> bool {
         let mut block = Vec::new();
         page::append_block(&mut block, page, version, body);
-        page::set_checksum(&mut block);
+        page::seal(tag, &mut block);
         version > Version(0) && Self::of(&block) == self
     }
 

@@ -34,7 +34,7 @@ pub async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
     for (disk, drive) in (1..=4).map(|disk| (disk, rig.cluster.drive(disk))) {
         for offset in drive.used_blocks() {
             let old = drive.peek(offset, BLOCK_SIZE);
-            if old[4..8] == 1u32.to_le_bytes() && old[8..24] == identity {
+            if old[4] == 1 && old[8..24] == identity {
                 mirrors.push(Mirror { disk, drive: drive.clone(), offset, old });
             }
         }

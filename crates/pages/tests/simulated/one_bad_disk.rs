@@ -257,7 +257,7 @@ fn is_page_or_sheet(block: &[u8]) -> bool {
 }
 
 pub fn is_page(block: &[u8]) -> bool {
-    block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
+    block[4] == 1 && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
 /// The pages whose latest version is on `bad` alone.

@@ -55,7 +55,7 @@ impl Scene {
         let offsets = [offset(page) + at % extent_size, offset(sheet)];
         let tags =
             offsets.map(|at| rig.cluster.drive(page.disk.0).peek(at, BLOCK_SIZE).slice(4..8));
-        assert_eq!(tags, [&[1, 0, 0, 0], b"wit2"].map(|it| &it[..]));
+        assert_eq!((tags[0][0], &tags[1][..]), (1, &b"wit2"[..]));
         Self { rig, bad: page.disk.0, offsets, others }
     }
 
@@ -439,7 +439,7 @@ fn a_mirror_that_has_gone_back_a_moment_brings_back_no_page_that_has_rotted_else
     simulate(0..2, |world| async move {
         let scene = Scene::prepare(&world, 3).await;
         let drive = scene.rig.cluster.drive(scene.others[0]);
-        let is_hit = |(_, it): &(u64, Bytes)| it[4..8] == *b"wit2" || it[4..9] == [1, 0, 0, 0, 32];
+        let is_hit = |(_, it): &(u64, Bytes)| it[4..8] == *b"wit2" || (it[4], it[8]) == (1, 32);
         let blocks = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         let old = Vec::from_iter(blocks.filter(is_hit));
         change(&scene.rig, 1, PAGE).await.unwrap();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Flaw, PageId, WITNESS_FILE, export};
-use conclave_simulator::{Drive, LinkQuality, Process, simulate};
+use conclave_simulator::{Drive, LinkQuality, Process, World, simulate};
 use conclave_storage::{Priority, invert_checksum};
 use conclave_types::BLOCK_SIZE;
 
@@ -397,19 +397,28 @@ fn nor_is_it_served_while_its_mirror_is_away() {
     });
 }
 
-/// Storage knows nothing of marks, and takes the higher version.
+async fn resync_beside_a_stranger(world: World, has_our_tag: bool) {
+    let (rig, mirrors) = prepare(&world).await;
+    let [good, bad] = roles(&rig, &mirrors);
+    stop(&rig, good.disk).await;
+    leave_a_strangers_page(bad, 50);
+    bad.drive
+        .poke(bad.offset, &resealed(bad.block().to_vec(), |it| it[5] ^= u8::from(!has_our_tag)));
+    resync_in_full(&rig, good.disk).await;
+    assert_ne!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)), "the resync has spread it");
+    rig.verify_on(2).await;
+}
+
+#[test]
+fn a_full_resync_spreads_no_page_of_an_earlier_database() {
+    simulate(0..2, |world| resync_beside_a_stranger(world, false));
+}
+
+/// Their pages name no database. Storage knows nothing of marks, and takes the higher version.
 #[test]
 #[should_panic(expected = "the resync has spread it")]
-fn known_issue_a_full_resync_spreads_no_page_of_an_earlier_database() {
-    simulate(0..1, |world| async move {
-        let (rig, mirrors) = prepare(&world).await;
-        let [good, bad] = roles(&rig, &mirrors);
-        stop(&rig, good.disk).await;
-        leave_a_strangers_page(bad, 50);
-        resync_in_full(&rig, good.disk).await;
-        let outcome = change(&rig, 1, PAGE).await;
-        assert_ne!(outcome, Err(Error::Corrupt(PAGE)), "the resync has spread it");
-    });
+fn known_issue_a_resync_tells_two_databases_of_earlier_releases_apart() {
+    simulate(0..1, |world| resync_beside_a_stranger(world, true));
 }
 
 #[test]

@@ -21,14 +21,13 @@ use std::time::Duration;
 use conclave_cluster::{Awaited, Job, JobKind, View};
 use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::{BLOCK_SIZE, DiskId};
+use conclave_types::DiskId;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::MutexGuard;
 
 use super::Control;
 use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
-use crate::blocks::UNREADABLE;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
 use crate::mirror::{ChunkMask, Chunks, Span};
@@ -71,7 +70,7 @@ enum Copied {
     Intact,
     /// Some block was damaged on every source.
     WithDamage,
-    /// The copy that is to be freed has a block that could not be read. It may be the only good one.
+    /// The copy that is to be freed has a block that could not be read aright. It may be the only good one.
     Unread,
     Not,
 }
@@ -239,7 +238,11 @@ impl Mover<'_> {
                 }
                 node.runtime.probe("storage: step move copied some");
                 for (piece, copied) in window.iter().zip(copied) {
-                    if copied == Copied::Unread && piece.failed_reads < FAILED_READS_MAX {
+                    let chunks = piece.chunks & written.of(target.extent + piece.row);
+                    if copied == Copied::Unread
+                        && chunks != piece.chunks
+                        && piece.failed_reads < FAILED_READS_MAX
+                    {
                         let index = self.planned.rows.index_of(piece.row);
                         if !self.control.vouches_for(&self.file, index).await? {
                             self.hold(piece.row, self.replaced_by(target).map(|it| it.disk));
@@ -256,7 +259,6 @@ impl Mover<'_> {
                         pieces.push_back(Piece { was_damaged: true, ..*piece });
                         continue;
                     }
-                    let chunks = piece.chunks & written.of(target.extent + piece.row);
                     if chunks != 0 && !node.runtime.planted(Bug::MoveIgnoresRaces) {
                         node.runtime.probe("storage: a move raced with a write");
                         pieces.push_back(Piece { chunks, races: piece.races + 1, ..*piece });
@@ -388,13 +390,16 @@ impl Mover<'_> {
             return Ok(Copied::Not);
         };
         let index = self.planned.rows.index_of(row);
+        let old = self.replaced_by(target).map(|it| it.disk);
+        // A disk that is to leave may be failing. Junk on any other is rot, or a lost block would stop all mending.
+        let may_misread = old.is_some_and(|it| self.control.leaving().contains(&it));
         let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
             Ok(match disks.fill(target.plus(row), (&span, &verifier), priority).await? {
                 Some(sources)
-                    if self.replaced_by(target).is_some_and(|it| self.view.is_online(it.disk))
-                        && sources.current[0].chunks(BLOCK_SIZE).any(|it| it == UNREADABLE) =>
+                    if old.is_some_and(|it| self.view.is_online(it))
+                        && verifier.may_need_the_first(&sources, may_misread) =>
                 {
                     Copied::Unread
                 }

@@ -285,7 +285,8 @@ impl Control {
         let (now, settings) = (self.node.runtime.now(), &self.node.settings);
         self.unvouched.lock().retain(|_, (disk, found_at)| {
             let is_as_it_was = self.node.disks.steady_for(*disk) >= now - *found_at;
-            let is_settled = is_offline(&view, *disk) || view.is_online(*disk);
+            let is_settled = view.disks.contains_key(disk)
+                && (is_offline(&view, *disk) || view.is_online(*disk));
             is_as_it_was && is_settled && !goal.given_up.contains(disk)
         });
         let needed_back = self.unvouched.lock().values().next().map(|(disk, _)| *disk);

@@ -136,6 +136,11 @@ impl File {
         self.cached.id.seed(self.node.root.salt)
     }
 
+    /// `None` once the file is deleted.
+    pub fn format(&self) -> Option<crate::BlockFormat> {
+        self.cached.map().map(|map| map.options.format)
+    }
+
     pub fn kind(&self) -> Kind {
         self.cached.kind
     }

@@ -150,9 +150,14 @@ impl Sums {
     }
 
     /// The right contents of the file's block `place`, which is at `index` of `copies`: those of the
-    /// first copy that matches.
+    /// first copy that matches, unless an old sum cannot tell it from another.
     pub fn pick<'a>(&self, place: u64, copies: &'a Copies, index: usize) -> Option<&'a [u8]> {
-        copies.of_block(index).find(|copy| self.entry(place).admits(copy))
+        let entry = self.entry(place);
+        let first = copies.of_block(index).find(|copy| entry.admits(copy))?;
+        let is_rival =
+            |it: &[u8]| it != first && crc(it) == crc(first) && entry.0.contains(&crc(it));
+        let is_being_written = entry.0[0] != entry.0[1];
+        (is_being_written || !copies.of_block(index).any(is_rival)).then_some(first)
     }
 }
 

@@ -71,6 +71,22 @@ impl Verifier<'_> {
         })
     }
 
+    /// Whether a read of the first copy has failed in a block that no other is sure to have. Only the owner can
+    /// tell whether a sound version is the last.
+    pub fn may_need_the_first(&self, copies: &Copies, may_misread: bool) -> bool {
+        let in_file = self.end.saturating_sub(self.first) as usize;
+        (0..in_file.min(copies.current[0].len() / BLOCK_SIZE)).any(|index| {
+            let mut qualities = copies.of_block(index).map(|block| self.quality(index, block));
+            let is_alone = |it: &[u8]| copies.of_block(index).skip(1).all(|other| other != it);
+            let is_failed_read = |it: &[u8]| {
+                it == UNREADABLE || may_misread && is_alone(it) && it != MISSED && !is_stray(it)
+            };
+            qualities.next() == Some(Quality::Junk)
+                && copies.of_block(index).next().is_some_and(is_failed_read)
+                && (self.format.is_labelled() || !qualities.any(Quality::is_sound))
+        })
+    }
+
     /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
     /// the block without the disk.
     fn remedy<'a>(
@@ -163,12 +179,8 @@ impl Verifier<'_> {
     /// What a new copy of a block should hold.
     fn for_new_copy<'a>(&self, sources: &'a Copies, index: usize) -> &'a [u8] {
         let (best, quality) = self.best(sources, index);
-        // The first is the copy that a move replaces. Only the owner knows whether a higher version is a later one.
+        // The first is the copy that a move replaces, and its zeros stay as they do in a resync.
         let first = sources.of_block(index).next().expect("there is one");
-        if self.format.is_labelled() && self.quality(index, first).is_sound() {
-            return first;
-        }
-        // Its zeros stay as they do in a resync.
         if quality == Quality::SetAside && first == ZEROS {
             return &ZEROS;
         }

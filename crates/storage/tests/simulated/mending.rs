@@ -253,34 +253,26 @@ fn an_extent_that_needs_a_dead_disk_keeps_no_other_there() {
     });
 }
 
-/// The higher version may have been left by an earlier database.
 #[test]
-fn a_move_keeps_a_sound_copy_beside_a_higher_version() {
-    let of_version = |version: u64| {
-        let mut block =
-            [&[0; 4][..], &1u32.to_le_bytes(), &[0; 8], &version.to_le_bytes()].concat();
-        block.resize(BLOCK_SIZE, 7);
-        Bytes::from([&crc32c::crc32c(&block[4..]).to_le_bytes(), &block[4..]].concat())
-    };
+fn a_bad_sector_beside_a_sound_copy_of_a_run_holds_up_no_move() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
-        let (group, format) = (cluster.group(1).await, BlockFormat::Versioned { tag: 1 });
+        let (group, format) = (cluster.group(1).await, BlockFormat::WriteOnce { seed: 1 });
         let file = group.create("file", BLOCK, Options::database_of(format)).await.unwrap();
-        file.write(0, of_version(2), Priority::Read).await.unwrap();
-        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
-        let [bad, good] = [0, 1].map(|it| copies[(it + world.seed() as usize) % 2]);
-        cluster.drive(bad.disk.0).poke(device_offset(&group, bad), &of_version(50));
-        group.reshape(Reshape { remove: Some(good.disk), ..Reshape::default() }).await.unwrap();
-        world.until(PATIENCE, || !group.view().unwrap().disks.contains_key(&good.disk)).await;
-        let copies = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap();
-        assert!(copies.of_block(0).any(|copy| copy == of_version(2)));
+        let rows = block_of(7).slice(4..);
+        let block = [&rows[..], &conclave_storage::write_once_checksum(1, 0, &rows)].concat();
+        file.write(0, block.into(), Priority::Read).await.unwrap();
+        let bad = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+        cluster.drive(bad.disk.0).spoil_sector(device_offset(&group, bad));
+        group.reshape(Reshape { remove: Some(bad.disk), ..Reshape::default() }).await.unwrap();
+        world.until(PATIENCE, || !group.view().unwrap().disks.contains_key(&bad.disk)).await;
     });
 }
 
 /// The read error passes, or else the operator stops that disk and gives it up.
 #[test]
 fn a_move_frees_no_copy_that_it_could_not_read_beside_a_rotten_one() {
-    simulate(0..4, |world| async move {
+    simulate(0..8, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
         let group = cluster.group(1).await;
         write_block(&group.create("file", BLOCK, Options::plain()).await.unwrap(), 0, 7).await;
@@ -288,7 +280,11 @@ fn a_move_frees_no_copy_that_it_could_not_read_beside_a_rotten_one() {
         let [rotten, good] = [0, 1].map(|it| copies[(it + world.seed() as usize) % 2]);
         let (drive, offset) = (cluster.drive(good.disk.0), device_offset(&group, good));
         cluster.drive(rotten.disk.0).poke(device_offset(&group, rotten), b"rot");
-        drive.spoil_sector(offset);
+        if world.seed() / 4 % 2 == 0 {
+            drive.spoil_sector(offset)
+        } else {
+            drive.corrupt(offset)
+        }
         let removal = Reshape { remove: Some(good.disk), ..Reshape::default() };
         group.reshape(removal.clone()).await.unwrap();
         world.sleep(COPY_PATIENCE).await;

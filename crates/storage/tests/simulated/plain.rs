@@ -70,12 +70,29 @@ fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
     });
 }
 
+fn with_trailer(byte: u64) -> Bytes {
+    let rest = block_of(byte).slice(4..);
+    Bytes::from([&rest[..], &crc32c::crc32c(&rest).to_le_bytes()].concat())
+}
+
+#[test]
+fn an_old_sum_that_fits_two_copies_chooses_neither() {
+    simulate(0..1, |world| async move {
+        let mut shape = five_votes();
+        shape.settings.first_level = conclave_types::Level::V0_4;
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", BLOCK, Options::plain()).await.unwrap();
+        file.write(0, with_trailer(2), Priority::Read).await.unwrap();
+        let copy = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+        cluster.drive(copy.disk.0).poke(device_offset(&group, copy), &with_trailer(1));
+        assert!(first_block(&file).await.is_err());
+        assert!(!group.check(true).await.unwrap().is_sound());
+    });
+}
+
 #[test]
 fn a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc() {
-    let with_trailer = |byte| {
-        let rest = block_of(byte).slice(4..);
-        Bytes::from([&rest[..], &crc32c::crc32c(&rest).to_le_bytes()].concat())
-    };
     simulate(0..2, |world| async move {
         let (cluster, file, copies) = prepare(&world, Options::plain()).await;
         for byte in [1, 2] {
