@@ -207,6 +207,9 @@ impl Round {
         let has = |fault| self.faults.contains(&fault);
         let (disks, failure_groups) = if has(Fault::OldVoteMajority) {
             (4, 3)
+        } else if has(Fault::LoseSite) {
+            // Each site needs spare disks for the other's two votes.
+            (8, u16::MAX)
         } else if has(Fault::LoseDisksInTurn) {
             // Five must be left for the votes.
             (7, u16::MAX)
@@ -217,6 +220,9 @@ impl Round {
         } else {
             (6, u16::MAX)
         };
+        // Several trades keep the pages moving. The hub would gather them for minutes, and leave no home to strike.
+        let keeps_homes = self.placement == Placement::Ranges
+            || self.placement == Placement::Homes && self.load.trades.len() > 1;
         Options {
             instances: self.instances,
             disks,
@@ -233,7 +239,7 @@ impl Round {
                 split_rate: Some(
                     matches!(self.placement, Placement::Homes | Placement::Ranges).into(),
                 ),
-                always_divide: (self.placement == Placement::Ranges).then_some(true),
+                always_divide: keeps_homes.then_some(true),
                 delta: Some(ByteSize(MIB / 4)),
                 move_votes_after_seconds: self
                     .has_any(Fault::OF_A_SITE)

@@ -387,11 +387,14 @@ impl Stage<'_> {
     /// In a round with tenants, raises the load until two homes flush one table at once. Returns false if it gives up.
     pub fn bring_on_flushes_side_by_side(&self) -> bool {
         let count = || self.cluster.trail().iter().filter(|it| *it == SIDE_BY_SIDE).count();
-        let (before, deadline) = (count(), self.crowd.now() + conclave_testbed::PATIENCE / 2);
-        let is_over =
-            || (count() > before || self.crowd.now() > deadline).then_some(count() > before);
-        !self.crowd.load.has_tenants
-            || self.crowd.in_a_rush(|| self.cluster.await_until("homes flush", is_over))
+        let before = count();
+        let attempt = |_| {
+            let deadline = self.crowd.now() + conclave_testbed::PATIENCE / 2;
+            let is_over =
+                || (count() > before || self.crowd.now() > deadline).then_some(count() > before);
+            self.cluster.await_until("homes flush", is_over)
+        };
+        !self.crowd.load.has_tenants || self.crowd.in_a_rush(|| (0..ATTEMPTS_MAX / 2).any(attempt))
     }
 
     /// Inflicts `fault` until it has led to `probe`. Every attempt is judged.

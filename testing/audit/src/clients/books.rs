@@ -66,12 +66,14 @@ pub fn draw_payment(
     (payer != payee).then_some(attempt)
 }
 
-/// Payments of one tenant, of which none is refused. A refusal would have their chain wait for the vote
+/// Payments within their tenants, of which none is refused. A refusal would have their chain wait for the vote
 /// disks, which hides whether it waits for the log.
 pub fn draw_chain(client: &Client, references: impl Iterator<Item = i64>) -> Vec<Transfer> {
     let tenants = if client.crowd.load.has_tenants { TENANTS } else { 1 };
-    let (own, each) = (2 * i64::from(client.instance) % tenants, ACCOUNTS / tenants);
+    let (usual, each) = (2 * i64::from(client.instance) % tenants, ACCOUNTS / tenants);
+    let mixes = client.crowd.do_rushes_mix.load(Ordering::Relaxed);
     let draw = |reference| {
+        let own = if mixes { random_range(0..tenants) } else { usual };
         let (key, payer) = (((own << 32) + i64::from(client.id), reference), random_range(0..each));
         let [payer, payee] =
             [payer, (payer + random_range(1..each)) % each].map(|it| own * each + it);

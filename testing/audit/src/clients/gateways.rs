@@ -18,6 +18,9 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// So many payments are a chain that spans several writes of the log.
 const RUSHED_PAYMENTS: usize = 300;
 
+/// The most of a payment's wait that each one before it in its pipeline accounts for.
+const TURN: Duration = Duration::from_millis(20);
+
 /// Says whether the run still goes on.
 async fn rest(client: &mut Client, usual: Duration) -> bool {
     let is_rushing = client.crowd.is_rushing.load(Ordering::Relaxed) && client.session.is_some();
@@ -52,11 +55,11 @@ pub async fn pay(mut client: Client) {
             Some(_) => Outcome::Unknown,
         };
         let outcomes = answers.into_iter().map(|it| it.0).chain(std::iter::repeat(unanswered));
-        for (transfer, outcome) in transfers.into_iter().zip(outcomes) {
+        for (ahead, (transfer, outcome)) in (0..).zip(transfers.into_iter().zip(outcomes)) {
             crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
-            client.longest_wait =
-                arrivals.next().map_or(Duration::ZERO, |at| at - crowd.origin - answered);
-            answered += client.longest_wait;
+            let (turn, arrival) = (answered.min(sent + ahead * TURN), arrivals.next());
+            answered = arrival.map_or(answered, |at| at - crowd.origin);
+            client.longest_wait = arrival.map_or(Duration::ZERO, |_| answered - turn);
             client.note_span(Form::Routine, sent..answered, outcome, Work::Transfer(transfer));
         }
     }

@@ -103,6 +103,8 @@ pub struct Crowd {
     pub role_changes: AtomicU32,
     /// It is odd from the start of a fault that may lose a slot until the start of one that must not.
     pub slot_hazards: AtomicU32,
+    /// Whether the pipelines of a rush mix tenants, and so homes. They are far slower then.
+    pub do_rushes_mix: AtomicBool,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -141,6 +143,7 @@ impl Crowd {
             pauses: Pauses::default(),
             role_changes: AtomicU32::new(0),
             slot_hazards: AtomicU32::new(0),
+            do_rushes_mix: AtomicBool::new(false),
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),

@@ -1,5 +1,6 @@
 //! A hub that dies in the middle of chains.
 
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use super::{LINGER, sleep_up_to};
 use crate::stage::Stage;
 
 /// Its chains have commits whose answers never arrive, or else commits that never reach the log.
+/// Each is done first to chains that mix tenants, and then to those of one tenant.
 pub fn kill_hub(stage: &mut Stage) {
     let crowd = stage.crowd.clone();
     for (index, kill) in
@@ -18,6 +20,7 @@ pub fn kill_hub(stage: &mut Stage) {
         if index > 0 {
             stage.repeat();
         }
+        crowd.do_rushes_mix.store(index < 2, Ordering::Relaxed);
         crowd.with_schema_at_rest(|| {
             crowd.in_a_rush(|| {
                 sleep(2 * LINGER);

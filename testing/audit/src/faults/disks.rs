@@ -11,7 +11,7 @@ use conclave_testbed::Process;
 use super::{LINGER, OUTAGE, sleep_up_to};
 use crate::Claim;
 use crate::draws::{chance, random_range};
-use crate::stage::{Stage, list_files};
+use crate::stage::{Stage, any, list_files};
 
 /// What a disk holds when it comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,12 +32,16 @@ pub fn outlast(stage: &mut Stage, disk: u16) {
 
 /// The disk that shares its pages.
 pub fn mirror_of(stage: &Stage, disk: u16) -> u16 {
+    find_mirror(stage, disk).expect("every disk has a mirror")
+}
+
+/// A vote disk may be so full of logs that no extent shows its mirror.
+fn find_mirror(stage: &Stage, disk: u16) -> Option<u16> {
     let files = list_files(stage.cluster);
     let extents = files.iter().flat_map(|file| file.extents());
     let mut pairs = extents.map(|copies| Vec::from_iter(copies.iter().map(|copy| copy.disk.0)));
     let pair = pairs.find(|disks| disks.len() == 2 && disks.contains(&disk));
-    let mirror = pair.into_iter().flatten().find(|&other| other != disk);
-    mirror.expect("every disk has a mirror")
+    pair.into_iter().flatten().find(|&other| other != disk)
 }
 
 fn image_path(stage: &Stage, disk: u16) -> PathBuf {
@@ -99,8 +103,11 @@ pub fn restart_without_mirror(stage: &mut Stage, disk: u16) {
     stage.cluster.launch(Process::Disk(mirror));
 }
 
-pub fn lose_in_turn(stage: &mut Stage, first: u16) {
-    let (cluster, pair) = (stage.cluster, [first, mirror_of(stage, first)]);
+pub fn lose_in_turn(stage: &mut Stage) {
+    let cluster = stage.cluster;
+    let voters = cluster.config().disks.into_iter().filter(|disk| disk.vote);
+    let pairs = voters.filter_map(|disk| Some([disk.id.0, find_mirror(stage, disk.id.0)?]));
+    let pair = any(&Vec::from_iter(pairs));
     let holds_a_copy = |disk: u16| {
         let files = list_files(cluster);
         files.iter().flat_map(|file| file.extents()).flatten().any(|copy| copy.disk.0 == disk)
@@ -113,7 +120,7 @@ pub fn lose_in_turn(stage: &mut Stage, first: u16) {
             it.rebalancing.is_none() && !holds_a_copy(disk)
         });
     }
-    outlast(stage, first);
+    outlast(stage, pair[0]);
     pair.iter().for_each(|&disk| cluster.launch(Process::Disk(disk)));
     cluster.await_status("both have a share again", |_| pair.into_iter().all(holds_a_copy));
 }

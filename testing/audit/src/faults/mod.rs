@@ -254,7 +254,7 @@ pub enum Fault {
     RemoveVoteDisk,
     ReplaceVoteDisk,
     ReplaceDeadVoteDisk,
-    /// A disk dies, and once the cluster has mended itself, its mirror. Both return blank
+    /// A vote disk dies, and once the cluster has mended itself, its mirror. Both return blank
     LoseDisksInTurn,
     /// A disk is being added, and the control node dies
     AddDiskKillingControl,
@@ -539,7 +539,7 @@ impl Fault {
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
             Self::KillAheadOfVoteDisk => logs::kill_ahead_of_a_vote_disk(stage),
-            Self::LoseDisksInTurn => disks::lose_in_turn(stage, plain_disk),
+            Self::LoseDisksInTurn => disks::lose_in_turn(stage),
             Self::DiskRestartsAlone => disks::restart_without_mirror(stage, plain_disk),
             Self::AddDisk => reshaping::add(stage, Mishap::None),
             Self::RemoveVoteDisk => reshaping::remove(stage, vote_disk, Mishap::None),

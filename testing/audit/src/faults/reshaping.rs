@@ -67,7 +67,12 @@ fn reshape<'a>(stage: &mut Stage, mishap: Mishap, command: impl Fn(&[&str]) -> R
     stage.strike(&[], None);
     let first = command(SLOWLY);
     stage.await_probe("storage: step move switched");
-    sleep_up_to(1500);
+    // A disk that is full of logs has little to move.
+    let left = cluster
+        .status()
+        .rebalancing
+        .map_or(0, |it| it.total_bytes.saturating_sub(it.moved_bytes) * 1000 / it.bytes_per_second);
+    sleep_up_to((left / 3).clamp(1, 1500));
     if cluster.status().rebalancing.is_none() {
         stage.crowd.object(Claim::Exercised, "the data had moved before the failure");
     }

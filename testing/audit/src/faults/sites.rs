@@ -57,7 +57,7 @@ pub(super) fn isolate(stage: &Stage, site: u16) {
     stage.cluster.partition(&all_at(stage, site), &Vec::from_iter(others));
 }
 
-/// Its connections do not close, as when it loses power. It returns once the other's spare disk has a vote.
+/// Its connections do not close, as when it loses power. It returns once its votes have gone to the other.
 pub fn lose(stage: &mut Stage) {
     settle(stage);
     let site = site_of_hub_or_control(stage);
@@ -65,8 +65,8 @@ pub fn lose(stage: &mut Stage) {
     isolate(stage, site);
     stage.cluster.kill_all(&all_at(stage, site));
     stage.await_eviction();
-    stage.cluster.await_status("one of its votes has left", |status| {
-        status.sites.iter().any(|it| it.id == site && it.votes < 2)
+    stage.cluster.await_status("its votes have left", |status| {
+        status.sites.iter().any(|it| it.id == site && it.votes == 0)
     });
     heal(stage);
     all_at(stage, site).into_iter().for_each(|process| stage.cluster.launch(process));

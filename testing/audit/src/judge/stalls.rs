@@ -30,9 +30,10 @@ fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
     {
         let start = *waiting_since.entry(exchange.client).or_insert(exchange.sent);
         if !exchange.outcome.is_inconclusive() {
-            // In a pipeline, the last answer came after this one was sent.
-            let start = start
-                .max(last_answers.insert(exchange.client, exchange.answered).unwrap_or_default());
+            // In a pipeline, the answers before this one account for some of its time.
+            let last = last_answers.insert(exchange.client, exchange.answered).unwrap_or_default();
+            let start =
+                start.max(last.min(exchange.answered.saturating_sub(exchange.longest_wait)));
             gaps.push(Gap { instance: exchange.instance, span: start..exchange.answered });
             waiting_since.remove(&exchange.client);
         }
@@ -208,5 +209,21 @@ mod tests {
         let mut findings = Findings::default();
         stalls.check(&mut findings);
         assert_eq!(findings.broken(), [Claim::Prompt]);
+    }
+
+    #[test]
+    fn nor_does_a_trickle_of_answers_to_a_pipeline() {
+        let pipelined = |wait| {
+            let payment = Work::Transfer(Transfer { key: (1, 1), payer: 0, payee: 1, amount: 1 });
+            Exchange {
+                longest_wait: seconds(wait),
+                ..exchange(10, 10 + wait, Outcome::Committed, payment)
+            }
+        };
+        let episode = Episode { began: seconds(10), repaired: seconds(20), ..Episode::default() };
+        let exchanges = Vec::from_iter((1..=5).map(pipelined));
+        let stalls =
+            Stalls::of(&Record { exchanges, episodes: vec![episode], ..Record::default() });
+        assert_eq!(stalls.episodes[0].payments, Some(seconds(5)));
     }
 }
