@@ -314,8 +314,8 @@ fn nothing_is_run_after_an_unknown_outcome() {
         if is_chained {
             assert_eq!(code(&second), Some("08007"));
             world.runtime().probe("test: both outcomes were unknown");
+            assert_eq!(code(&connection.reply().await.unwrap()), Some(DRAINED));
         }
-        assert_eq!(code(&connection.reply().await.unwrap()), Some(DRAINED));
         world.sleep(SECOND).await;
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         world.sleep(3 * SECOND).await;
@@ -344,7 +344,9 @@ fn a_call_that_is_sent_again_keeps_its_deadline() {
         }
         let has_died = Watched::new(false);
         let told = has_died.clone();
-        world.observe(move |_, Probe(name)| told.update(|it| *it |= *name == DIED));
+        // The call may also have been forwarded by itself.
+        let signs = [DIED, "forward: the dead hub's log showed no effect"];
+        world.observe(move |_, Probe(name)| told.update(|it| *it |= signs.contains(name)));
         let freeze = || {
             (1..=4).for_each(|id| cluster.drive(id).fail(conclave_simulator::DeviceFailure::Frozen))
         };

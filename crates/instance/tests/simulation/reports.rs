@@ -456,9 +456,10 @@ fn the_last_row_of_a_growing_table_is_found() {
 
 /// No parent shows the way, and the reader is slow, so the last leaf has split again each time that its lock arrives.
 async fn chase_the_last_leaf(world: World) {
-    let (cluster, mut connection) = start(&world, 20).await;
+    // On a hub it would have nothing to chase.
+    let (cluster, mut connection) =
+        start_with(&world, (20, 8192), |it| it.routing.forwarding = false).await;
     world.force_buggify(UNPOSTED, 1.0);
-    cluster.node(1).overload(3 * MILLISECOND);
     let ask_until_outrun = async {
         // A reader that catches up by itself is made slower.
         for lag in 3.. {
