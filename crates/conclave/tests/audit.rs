@@ -141,6 +141,14 @@ fn a_slot_that_begins_after_its_snapshot_is_caught() {
 }
 
 #[test]
+#[ignore = "`make audit` runs it"]
+fn a_feed_that_ignores_the_times_of_commits_is_caught() {
+    let mut round = Round::new(&[Fault::SlowLinksOfAll]);
+    (round.load.trades, round.load.changes_schema) = (&[Trade::Followers], false);
+    assert_caught_in(&round, Bug::StreamIgnoresTimes, Claim::Feed);
+}
+
+#[test]
 fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized() {
     let verdict = run(&Round::new(&[Fault::UpgradeBackAndFinalize]));
     println!("{verdict}");

@@ -34,6 +34,8 @@ pub struct Record {
     pub tabs: Vec<conclave_rivals::tabs::Tab>,
     /// The payments that the feed gave, in its order.
     pub fed: Vec<TransferKey>,
+    /// Likewise the legs of a relay, each with the last that had been answered before it was sent.
+    pub relayed: Vec<(i64, i64)>,
     pub hearings: Vec<Hearing>,
     pub instalments: Vec<Instalments>,
     /// The payments that were loaded before the run, as if settled at its first moment.

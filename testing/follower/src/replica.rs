@@ -20,8 +20,8 @@ pub struct Replica {
     applied: BTreeMap<u64, u64>,
     /// The tag of each change that it has applied.
     pub tags: String,
-    /// The rows that are inserted into the table of this name are also listed, in their order.
-    pub watched: Option<(&'static str, Vec<Row>)>,
+    /// The rows that are inserted into the tables of these names are also listed, in their order.
+    pub watched: Option<(&'static [&'static str], Vec<Row>)>,
 }
 
 #[derive(Default)]
@@ -148,7 +148,7 @@ impl Replica {
             b'R' => self.tables.entry(body.get_u32()).or_default().describe(body),
             b'I' | b'U' | b'D' => {
                 let table = self.tables.entry(body.get_u32()).or_default();
-                let watched = self.watched.as_mut().filter(|it| *it.0 == *table.name);
+                let watched = self.watched.as_mut().filter(|it| it.0.contains(&&*table.name));
                 table.change(tag, body, watched.map(|it| &mut it.1))?
             }
             b'T' => body[5..]

@@ -20,6 +20,8 @@ const RUSHED_PAYMENTS: usize = 300;
 
 /// The most of a payment's wait that each one before it in its pipeline accounts for.
 const TURN: Duration = Duration::from_millis(20);
+/// A rush is meant to saturate the cluster.
+const RUSHED_TURN: Duration = Duration::from_millis(100);
 
 /// Says whether the run still goes on.
 async fn rest(client: &mut Client, usual: Duration) -> bool {
@@ -34,7 +36,8 @@ pub async fn pay(mut client: Client) {
         if client.log_in().await.is_err() {
             continue;
         }
-        let transfers = if crowd.is_rushing.load(Ordering::Relaxed) {
+        let is_rushing = crowd.is_rushing.load(Ordering::Relaxed);
+        let transfers = if is_rushing {
             draw_chain(&client, references.by_ref().take(RUSHED_PAYMENTS))
         } else {
             let references = references.by_ref().take(random_range(1..=CALLS_MAX));
@@ -57,7 +60,8 @@ pub async fn pay(mut client: Client) {
         let outcomes = answers.into_iter().map(|it| it.0).chain(std::iter::repeat(unanswered));
         for (ahead, (transfer, outcome)) in (0..).zip(transfers.into_iter().zip(outcomes)) {
             crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
-            let (turn, arrival) = (answered.min(sent + ahead * TURN), arrivals.next());
+            let excused = ahead * if is_rushing { RUSHED_TURN } else { TURN };
+            let (turn, arrival) = (answered.min(sent + excused), arrivals.next());
             answered = arrival.map_or(answered, |at| at - crowd.origin);
             client.longest_wait = arrival.map_or(Duration::ZERO, |_| answered - turn);
             client.note_span(Form::Routine, sent..answered, outcome, Work::Transfer(transfer));

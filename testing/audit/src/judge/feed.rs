@@ -1,6 +1,6 @@
 //! The order in which the feed gave the payments, against the order in which they were sent and answered.
 
-use conclave_types::HashMap;
+use conclave_types::{HashMap, HashSet};
 
 use super::books;
 use crate::record::{Exchange, Record, Work};
@@ -15,6 +15,13 @@ pub fn check(record: &Record, findings: &mut Findings) {
             Work::Transfer(transfer) => Some((transfer.key, exchange)),
             _ => None,
         }));
+    let mut followed = HashSet::default();
+    for (leg, last) in &record.relayed {
+        if followed.contains(leg) {
+            findings.note(Claim::Feed, format!("it gave leg {leg} of the relay after a later one"));
+        }
+        followed.insert(last);
+    }
     let mut latest: Option<&Exchange> = None;
     for key in &record.fed {
         match (booked.get(key), latest) {

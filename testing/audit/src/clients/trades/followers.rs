@@ -11,28 +11,56 @@ use rand::random_range;
 use super::Charter;
 use crate::Claim;
 use crate::clients::{CHORE_PATIENCE, Client, Crowd, RETRY_PERIOD};
+use crate::record::Outcome;
+use crate::session::Request;
 
 pub const FOLLOWERS: Charter = Charter {
     setup: "DROP PUBLICATION IF EXISTS audit;
-        CREATE PUBLICATION audit FOR TABLE audit_accounts, audit_transfers, audit_entries, audit_keyless, audit_moving",
+        DROP TABLE IF EXISTS audit_relay_1, audit_relay_2;
+        CREATE TABLE audit_relay_1 (leg bigint PRIMARY KEY, last bigint);
+        CREATE TABLE audit_relay_2 (LIKE audit_relay_1 INCLUDING ALL);
+        CREATE PUBLICATION audit FOR TABLE audit_accounts, audit_transfers, audit_entries, audit_keyless, audit_moving,
+            audit_relay_1, audit_relay_2",
     tickets: None,
     flaws: &[],
-    staff: |at| vec![follow(at(1)).boxed()],
+    staff: |at| vec![follow(at(1)).boxed(), relay([at(1), at(2)]).boxed()],
 };
 
 const LIFE_MAX: Duration = Duration::from_secs(3);
+const RELAY_PAUSE: Duration = Duration::from_millis(50);
 const LIVES_PER_COMPARISON: u32 = 8;
 
-fn note_payments(crowd: &Crowd, follower: &mut Follower) {
+/// Two instances take turns at tables of their own, so that nothing but time orders their commits. Payments
+/// exchange so many messages that the logical clocks alone would.
+async fn relay(mut clients: [Client; 2]) {
+    let mut last = 0;
+    for leg in 1.. {
+        let client = &mut clients[leg % 2];
+        if !client.rest(if leg % 3 == 0 { RELAY_PAUSE } else { Duration::ZERO }).await {
+            return;
+        }
+        let insert = format!("INSERT INTO audit_relay_{} VALUES ({leg}, {last})", client.instance);
+        let patience = client.crowd.load.patience;
+        if client.attempt(&Request::script(insert), patience).await.0 == Outcome::Committed {
+            last = leg;
+        }
+    }
+}
+
+fn note_inserts(crowd: &Crowd, follower: &mut Follower) {
     let Some(replica) = &mut follower.replica else { return };
-    let (_, rows) = replica.watched.get_or_insert(("audit_transfers", Vec::new()));
-    let keys = rows.drain(..).map(|row| {
+    let tables = &["audit_transfers", "audit_relay_1", "audit_relay_2"];
+    let ((_, rows), mut record) =
+        (replica.watched.get_or_insert((tables, Vec::new())), crowd.record.lock());
+    for row in rows.drain(..) {
         let number = |column| {
             row[column].as_ref().and_then(|it| it.parse().ok()).expect("a key is a number")
         };
-        (number("bank"), number("reference"))
-    });
-    crowd.record.lock().fed.extend(keys);
+        match row.contains_key("leg") {
+            true => record.relayed.push((number("leg"), number("last"))),
+            false => record.fed.push((number("bank"), number("reference"))),
+        }
+    }
 }
 
 async fn follow(mut client: Client) {
@@ -63,7 +91,7 @@ async fn follow(mut client: Client) {
         let role_changes = || crowd.role_changes.load(Ordering::SeqCst);
         let before = role_changes();
         let outcome = runtime.timeout(crowd.load.patience, step).await;
-        note_payments(&crowd, &mut follower);
+        note_inserts(&crowd, &mut follower);
         match outcome {
             Ok(Ok(true)) => break,
             // The faults that damage or fill disks, or set clocks, may lose a slot. It has then said so.
