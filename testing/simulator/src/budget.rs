@@ -8,6 +8,7 @@
 //! | at most one | any number | the right answer, a wait or an error |
 //! | more | any number | nothing |
 //!
+//! A disk whose server starts on an earlier copy counts in both columns, since it must then catch up.
 //! A cold start may also wait while two of five groups are missing, or one of fewer.
 
 use std::collections::BTreeSet;

@@ -422,3 +422,21 @@ fn a_misplaced_block_is_damage_like_any_other() {
         });
     }
 }
+
+/// The two that deny the next block would do, if the sealer knew that the liar is another.
+#[test]
+#[should_panic(expected = "the outcome is Stops")]
+fn known_issue_five_seats_outlast_one_that_has_gone_back_beside_a_blank_and_a_rotten_one() {
+    simulate(0..1, |world| async move {
+        let mut scene = Scene::set(&world, 5).await;
+        let earlier = scene.cluster.drive(3).snapshot();
+        scene.commit(b"a payment").await;
+        scene.kill_writer().await;
+        scene.stop(&[3]).await;
+        scene.cluster.drive(3).restore(earlier);
+        scene.bring_back(&[3]).await;
+        scene.make_blank(2).await;
+        (0..scene.blocks).for_each(|block| scene.poke(1, block, &GARBAGE));
+        scene.expect(Outcome::Whole).await;
+    });
+}

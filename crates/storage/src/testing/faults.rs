@@ -56,6 +56,8 @@ pub struct DiskFaults {
     pub spares_mirrors: bool,
     /// No disk is taken away or replaced.
     pub strikes_only_blocks: bool,
+    /// A disk is rolled back only if there is room for one more fault that shows.
+    pub keeps_rollbacks_within: bool,
     account: Arc<Mutex<Account>>,
 }
 
@@ -98,6 +100,7 @@ impl DiskFaults {
             do_lies_show,
             spares_mirrors: false,
             strikes_only_blocks: false,
+            keeps_rollbacks_within: false,
             account,
         }
     }
@@ -166,10 +169,16 @@ impl DiskFaults {
                 return None;
             }
             let fault = *world.choose(faults);
+            let needs_room =
+                self.do_lies_show || fault == RolledBack && self.keeps_rollbacks_within;
             let is_allowed = !(self.strikes_only_blocks && fault.is_of_a_whole_disk())
                 && budget.try_spend(kind, target.group)
-                && (!self.do_lies_show || budget.try_spend(DiskFault::Shows, target.group));
+                && (!needs_room || budget.try_spend(DiskFault::Shows, target.group));
             is_allowed.then(|| {
+                // A disk that is seen to have gone back is also behind.
+                if fault == RolledBack {
+                    budget.spend(DiskFault::Shows, target.group);
+                }
                 account.budget = budget;
                 account.faulty.insert(target.id);
                 (target, fault)
