@@ -29,7 +29,7 @@ Commit read: `94c238a0`, against `97ba58e9`. It did not yet have `strictness-of-
 | instance `full_disks.rs`, `minorities.rs`; pages `a_page_is_back…`; the audit's clock jumps; compatibility `feed.rs`; the property test of `relocate` | Steps or cases are added. | yes | Nothing. |
 | Levels, handshakes, golden bytes, fixtures, the simulator, shared test code | They follow level 5, new names and new signatures. Old faults are unchanged. | yes | `levels.rs` still rolls from level 3, not from level 4. |
 
-`assert_only_problem`, `swap` and `blockers.rs` were then mended as the reader proposed. **The other rows that say "no" are open.**
+`assert_only_problem`, `swap` and `blockers.rs` were then mended as the reader proposed, and `moves.rs` [runs that order again](strictness-of-the-fault-tests.md). **The other rows that say "no" are open.**
 
 ## Later changes
 
@@ -40,6 +40,6 @@ A second model read these, likewise. Its verdicts are shortened here.
 | `office::…on_the_homes_of_ranges` | After the fixes, none of its eight seeds listed a patch. Its work was first lengthened until one had. | no | Patches that become rare. So that was undone: the eight scenes run as before, and again in a form that demands a patch before the faults. The reader proposed the like, but has not seen it. Whether patches have become rarer was not measured. |
 | `drains::an_instance_is_added_removed_and_added_again` | After it had failed: it expects the one empty file that each removal now leaves. | yes | A mark that names the wrong log. |
 | `pipelines::nothing_is_run_after_an_unknown_outcome` | The second call may be refused, and the sum is checked. | in part | A refused call that ran while the first did not, since both raise one row. Open. |
-| `upkeep::a_run_without_a_file…` | A cached count may be whole. XX001 is demanded after a restart. | in part | An instance that never notices the lost file. Open. |
+| `upkeep::a_run_without_a_file…` | A cached count may be whole. XX001 is demanded after a restart. | in part | An instance that never notices the lost file. [That is now demanded](strictness-of-the-fault-tests.md). |
 | `a_backup_that_wakes_after_its_lock_was_taken_changes_nothing` | This new test hung, as its database had no pages. It now pauses at redo too. | in part | A rewritten draft, since only names are compared. It was not seen to fail without its fix. |
 | `one_bad_disk::unsparing_…`; `sites`; the audit's `followers` | [Faults and demands are brought back](strictness-of-the-fault-tests.md). | yes | A seed that stops gets no check of its data. No planted bug proves the audit's objection. |
