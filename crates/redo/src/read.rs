@@ -33,6 +33,13 @@ impl Chunk {
     pub fn end(&self) -> Lsn {
         self.to
     }
+
+    /// Divides it, in order, into chunks of at most `bytes`.
+    pub fn pieces(self, bytes: usize) -> impl Iterator<Item = Self> {
+        let piece =
+            move |from| Self { from: Lsn(from), to: self.to.min(Lsn(from + bytes as u64)), ..self };
+        (self.from.0..self.to.0).step_by(bytes).map(piece)
+    }
 }
 
 impl LogSpan {

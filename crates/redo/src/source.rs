@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Instant, Runtime};
 use conclave_storage::Priority;
 use conclave_types::Member;
 use futures::StreamExt;
@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(30);
 /// And this long for each block that the reader is waiting for, which is 200 MB a second. Otherwise a recovery that
 /// fills its link would ask for everything five times.
 const PATIENCE_PER_BLOCK: Duration = Duration::from_micros(20);
+/// A read of so many blocks shows how narrow the link is.
+const LONG_READ_BLOCKS: u64 = 64;
 /// For so long, answers to later reads excuse one that has none.
 const OVERTAKEN_MAX: Duration = Duration::from_millis(500);
 /// How often a seat that is online and gives no answer is asked, if no other will do.
@@ -38,6 +40,8 @@ pub(crate) struct Source {
     pub(crate) member: Member,
     first_seat: AtomicUsize,
     seats: [SeatLoad; SEATS_MAX as usize],
+    /// What the last long read took, in nanoseconds for each block that was awaited.
+    block_nanos: AtomicU64,
 }
 
 #[derive(Default)]
@@ -84,7 +88,7 @@ impl SeatLoad {
 impl Source {
     pub(crate) fn new(ring: Ring, member: Member) -> Self {
         let first_seat = AtomicUsize::new(ring.runtime.random() as usize);
-        Self { ring, member, first_seat, seats: Default::default() }
+        Self { ring, member, first_seat, seats: Default::default(), block_nanos: 0.into() }
     }
 
     /// Block `first`, and up to `count` in all of those that follow it on the same copy.
@@ -131,9 +135,21 @@ impl Source {
         self.seats[index].has_let_down.store(false, Ordering::Relaxed);
     }
 
+    fn awaited_blocks(&self) -> u32 {
+        self.seats.iter().map(|seat| seat.awaited_blocks.load(Ordering::Relaxed) as u32).sum()
+    }
+
     fn patience(&self) -> Duration {
-        let awaited = self.seats.iter().map(|seat| seat.awaited_blocks.load(Ordering::Relaxed));
-        PATIENCE + PATIENCE_PER_BLOCK * awaited.sum::<u64>() as u32
+        let measured = Duration::from_nanos(self.block_nanos.load(Ordering::Relaxed));
+        PATIENCE + PATIENCE_PER_BLOCK.max(2 * measured) * self.awaited_blocks()
+    }
+
+    /// For an answer of `count` blocks, which are still among the awaited.
+    fn note_pace(&self, count: u64, asked_at: Instant) {
+        if count >= LONG_READ_BLOCKS {
+            let each = (self.ring.runtime.now() - asked_at) / self.awaited_blocks();
+            self.block_nanos.store(each.as_nanos() as u64, Ordering::Relaxed);
+        }
     }
 
     /// Shows copies of the places of these `numbers` to `look`, until it finds something in one.
@@ -155,21 +171,26 @@ impl Source {
             scopeguard::defer!(load.awaited_blocks.fetch_sub(count, Ordering::Relaxed););
             let mut reads = FuturesUnordered::from_iter([read(first)]);
             let mut answers = vec![None; quorum.seats.len()];
-            let mut hear = |(index, copy): (usize, Result<Option<Bytes>, Error>)| {
+            let began = ring.runtime.now();
+            let mut hear = |(index, copy): (usize, Result<Option<Bytes>, Error>), asked_at| {
                 let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
-                Ok(found.inspect(|_| self.prefer(index)))
+                Ok(found.inspect(|_| {
+                    self.prefer(index);
+                    self.note_pace(count, if index == first { began } else { asked_at });
+                }))
             };
             if let Some(Some(answer)) =
                 load.while_it_answers(&ring.runtime, || self.patience(), reads.next()).await
-                && let found @ (Ok(Some(_)) | Err(_)) = hear(answer)
+                && let found @ (Ok(Some(_)) | Err(_)) = hear(answer, began)
             {
                 return found;
             }
             ring.runtime.probe("redo: a reader turns to the other copies");
             load.has_let_down.store(true, Ordering::Relaxed);
             reads.extend((0..quorum.seats.len()).filter(|&index| index != first).map(read));
+            let turned_at = ring.runtime.now();
             while let Some(answer) = reads.next().await {
-                if let found @ (Ok(Some(_)) | Err(_)) = hear(answer) {
+                if let found @ (Ok(Some(_)) | Err(_)) = hear(answer, turned_at) {
                     return found;
                 }
             }

@@ -118,11 +118,11 @@ impl Checkpointer {
         })
     }
 
-    pub fn adopt(&self, generation: Epoch) {
+    pub fn adopt(&self, generation: Epoch, has_long_recovery: bool) {
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.cache.begin_round(Round::start_of(generation));
         let is_log_full = self.redo.usage().waiting;
-        self.setbacks.lock().generation_began(&self.context, is_log_full);
+        self.setbacks.lock().generation_began(&self.context, is_log_full, has_long_recovery);
     }
 
     pub fn note_dead_logs(&self, dead_logs: &[LogSpan]) {

@@ -31,7 +31,7 @@ pub(super) struct Setbacks {
 }
 
 impl Setbacks {
-    pub fn generation_began(&mut self, context: &Context, is_log_full: bool) {
+    pub fn generation_began(&mut self, context: &Context, is_log_full: bool, is_long: bool) {
         let was_recovering = std::mem::replace(&mut self.is_recovering, true);
         if was_recovering || is_log_full {
             self.count = self.count.saturating_add(1);
@@ -42,6 +42,8 @@ impl Setbacks {
         } else if !self.keeps_newcomers_out() {
             self.count = 0;
         }
+        self.is_spared |= is_long;
+        self.work_got_on(context);
     }
 
     pub fn recovery_began(&mut self, context: &Context, dead_logs: &[LogSpan]) {

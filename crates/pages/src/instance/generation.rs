@@ -64,7 +64,7 @@ impl Instance {
         tracing::debug!(%generation, "adopting a generation");
         self.context.observe(|| Event::Adopted { generation, members: roster.members.clone() });
         self.recovery.adopt(generation);
-        self.checkpointer.adopt(generation);
+        self.checkpointer.adopt(generation, self.recovery.will_be_long(roster));
         self.locks.adopt(roster);
         self.recovery.say_begun(roster);
         self.open_gate(roster);

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::cache::entry::{self, Change};
 use crate::error::Error;
 use crate::peers::message::{Message, ToRecovery};
+use crate::peers::roster::Roster;
 use crate::recovery::Recovery;
 
 /// A log with fewer chunks is read in a moment.
@@ -25,6 +26,7 @@ const INTERVALS_PER_LOOK: u32 = 4;
 
 /// A chunk takes a twentieth of this on a link that has room.
 const READ_ON_A_FULL_LINK: Duration = Duration::from_millis(150);
+const PIECE_BYTES: usize = 512 << 10;
 
 type Key = (Member, Lsn, Lsn);
 
@@ -55,6 +57,14 @@ impl Recovery {
     fn key_of(&self, chunk: Chunk) -> Key {
         let ignores_end = self.context.runtime.planted(Bug::KeepUnfinishedChunk);
         (chunk.member(), chunk.start(), if ignores_end { Lsn::default() } else { chunk.end() })
+    }
+
+    /// Whether a log is known to be long whose writer is not in `roster`. Its sealing may take seconds on a full link.
+    pub fn will_be_long(&self, roster: &Roster) -> bool {
+        let logs = self.ahead.logs.lock();
+        logs.values().any(|log| {
+            !roster.contains(log.member) && self.context.settings.can_fill_a_narrow_link(&[*log])
+        })
     }
 
     pub(super) fn changes_read_ahead(&self, chunk: Chunk) -> Option<Arc<[u8]>> {
@@ -124,24 +134,29 @@ impl Recovery {
             (HashSet::from_iter(share.iter().map(|&it| self.key_of(it))), &self.ahead.chunks);
         chunks.lock().retain(|key, _| keys.contains(key));
         let mut bytes: u64 = chunks.lock().values().map(|changes| changes.len() as u64).sum();
-        let mut changes = Vec::new();
         for chunk in share.into_iter().filter(|&chunk| self.changes_read_ahead(chunk).is_none()) {
             if bytes >= self.context.settings.read_ahead_bytes || self.locks.is_recovering() {
                 return;
             }
-            let began = self.context.runtime.now();
-            let Ok(records) = self.redo.read(chunk).await else { return };
-            let took = self.context.runtime.now() - began;
-            self.context.counters.read_ahead_bytes.add(records.buffer().len());
-            changes.clear();
-            latest_first(&records).for_each(|change| changes.extend_from_slice(change.encoded));
+            let Some(changes) = self.read_gently(chunk).await else { return };
             bytes += changes.len() as u64;
-            chunks.lock().insert(self.key_of(chunk), changes[..].into());
-            if took >= READ_ON_A_FULL_LINK {
+            chunks.lock().insert(self.key_of(chunk), changes.into());
+        }
+    }
+
+    async fn read_gently(&self, chunk: Chunk) -> Option<Vec<u8>> {
+        let (runtime, mut changes) = (&self.context.runtime, Vec::new());
+        let mut rested_at = runtime.now();
+        for piece in Vec::from_iter(chunk.pieces(PIECE_BYTES)).into_iter().rev() {
+            let records = self.redo.read(piece).await.ok()?;
+            self.context.counters.read_ahead_bytes.add(records.buffer().len());
+            latest_first(&records).for_each(|change| changes.extend_from_slice(change.encoded));
+            if runtime.now() - rested_at >= READ_ON_A_FULL_LINK {
                 // The heartbeats have queued behind it, and must be seen to be quick again.
-                let patience = self.context.membership.settings().slow_patience;
-                self.context.runtime.sleep(patience * 3 / 2).await;
+                runtime.sleep(self.context.membership.settings().slow_patience * 3 / 2).await;
+                rested_at = runtime.now();
             }
         }
+        Some(changes)
     }
 }
