@@ -6,6 +6,7 @@
 //! in time, is an outcome unknown.
 
 mod blame;
+mod cancels;
 mod chain;
 mod door;
 pub(crate) mod inbox;
@@ -125,6 +126,7 @@ pub(crate) struct Forwarder {
     profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
+    cancels: cancels::Cancels,
     pub inbox: Inbox,
     pub pressure: Gauge,
 }
@@ -170,6 +172,7 @@ impl Forwarder {
             profiler: profiler.clone(),
             blocked_limit,
             state: Mutex::default(),
+            cancels: Default::default(),
             inbox: Inbox::new(runtime),
             pressure: Gauge::default(),
         });

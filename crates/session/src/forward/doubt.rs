@@ -14,11 +14,13 @@ use conclave_locks::Locker;
 use conclave_routing::Terms;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result};
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 
 use super::message::Message;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A cancel is passed on to a hub after so long, and that looks for one as often.
+pub(super) const CANCEL_LAG: Duration = Duration::from_millis(100);
 
 /// Forwards a request that may commit.
 #[inline]
@@ -47,9 +49,35 @@ pub(crate) async fn keeping_locks<T>(
         let of_session = identity.locks.keeper().inspect(|_| identity.canceller.terminate());
         engine.runtime().spawn(keep_until_abandoned(engine.clone(), hub, locker, of_session));
     });
-    let reply = reply.await;
+    let mut reply = pin!(reply);
+    let reply = tokio::select! {
+        biased;
+        reply = &mut reply => reply,
+        () = identity.canceller.cancelled() => Box::pin(after_cancel(engine, identity, hub, reply)).await,
+    };
     doubt.take_if(|_| !matches!(reply, Err(Error::Unknown)));
     reply
+}
+
+/// Only the hub can tell that nothing has been committed, so its `reply` is still awaited.
+async fn after_cancel<F: Future + Unpin>(
+    engine: &Engine,
+    identity: &Identity,
+    hub: Member,
+    mut reply: F,
+) -> F::Output {
+    if let Ok(reply) = engine.runtime().timeout(CANCEL_LAG, &mut reply).await {
+        return reply;
+    }
+    if engine.database().membership().view().level >= Level::V0_5 {
+        let (router, cancel) =
+            (engine.router().clone(), Message::Cancel(identity.pid().0.cast_unsigned()));
+        let (mut carrier, cancel) = (engine.database().begin(), codec::encode(&cancel));
+        engine.runtime().spawn(async move {
+            drop(router.forward(&mut carrier, hub, &cancel, Terms::default()).await);
+        });
+    }
+    reply.await
 }
 
 async fn keep_until_abandoned(

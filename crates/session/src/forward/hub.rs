@@ -22,6 +22,7 @@ use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
 
+use super::doubt::CANCEL_LAG;
 use super::message::{Call, Reference, Reply, Request};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
@@ -131,16 +132,24 @@ fn answered(work: &Work) -> Vec<u8> {
     reply
 }
 
+/// Up to its deadline, or a cancel of the session `pid`.
+///
 /// Nothing is awaited once a commit has been applied, so giving a run up is giving up all of it.
 pub(super) async fn until<T>(
     engine: &Engine,
-    deadline: Instant,
+    (forwarded, pid, deadline): (&Forwarded, u32, Instant),
     run: impl Future<Output = Result<T, Stop>>,
 ) -> Result<T, Stop> {
-    engine.runtime().timeout_at(deadline, run).await.unwrap_or_else(|_| {
-        engine.runtime().probe("sql: a hub gave up a request in time");
-        Err(Error::Unavailable.into())
-    })
+    let (runtime, mut run) = (engine.runtime(), pin!(run));
+    loop {
+        let look = deadline.min(runtime.now() + CANCEL_LAG);
+        if let Ok(outcome) = runtime.timeout_at(look, &mut run).await {
+            return outcome;
+        } else if look == deadline || engine.router().is_cancelled(forwarded, pid) {
+            runtime.probe("sql: a hub gave up a request in time");
+            return Err(Error::Unavailable.into());
+        }
+    }
 }
 
 /// Returns the reply, unless it committed.
@@ -164,9 +173,13 @@ pub(super) async fn run_request(
     {
         script.predict(engine, 0, &mut access_set);
     }
+    let pid = script.work.locks.session().pid;
     let outcome = match script.is_still_queued(engine).await {
         true => Err(Stop::Retry(Retry::Queued)),
-        false => until(engine, deadline, pin!(script.run(engine, None, &access_set))).await,
+        false => {
+            until(engine, (forwarded, pid, deadline), pin!(script.run(engine, None, &access_set)))
+                .await
+        }
     };
     let was_blocked =
         || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);

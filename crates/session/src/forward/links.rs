@@ -167,14 +167,14 @@ impl Runner {
         work.strategy.is_brief = call.is_predicted;
 
         // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
-        let mut fetched = Ok(());
+        let (mut fetched, end) = (Ok(()), (forwarded, open.occasion.pid, deadline));
         if !access_set.is_located() && forwarded.origin == engine.database().me() {
             let fetch = async {
                 let hub =
                     engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
                 hub.map_or(Ok(()), |_| Err(Stop::Retry(Retry::Declined)))
             };
-            fetched = Box::pin(until(engine, deadline, fetch)).await;
+            fetched = Box::pin(until(engine, end, fetch)).await;
         }
         let outcome = if let Err(stop) = fetched {
             Err(stop)
@@ -184,7 +184,7 @@ impl Runner {
                 poll_fn(|context| id.blamed_for(|| run.as_mut().poll(context)).map_ok(|it| it.0));
             match poll_immediate(&mut run).await {
                 Some(outcome) => outcome,
-                None => Box::pin(until(engine, deadline, run)).await,
+                None => Box::pin(until(engine, end, run)).await,
             }
         };
         if script.steps.len() > 1 {

@@ -30,6 +30,8 @@ pub(crate) enum Message<'a> {
     Abandon(u64),
     /// From level 4 on: a chain in which each call is followed by its [wants](conclave_transaction::AccessSet::append_wants).
     PredictedChain(#[serde(borrow)] ChainHead<'a>),
+    /// From level 5 on: the session with this process id would rather not wait for what it has sent.
+    Cancel(u32),
 }
 
 impl<'a> Message<'a> {
@@ -225,6 +227,11 @@ pub(crate) fn farewell(number: u64) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cancel_keeps_its_bytes() {
+        assert_eq!(conclave_types::codec::encode(&Message::Cancel(7)), [5, 7]);
+    }
 
     #[test]
     fn fuzz_messages() {

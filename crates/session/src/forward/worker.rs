@@ -82,6 +82,10 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
             engine.locks().abandon(forwarded.origin, locker);
             Some(Vec::new())
         }
+        Ok(Message::Cancel(pid)) => {
+            engine.router().note_cancel(forwarded, pid);
+            Some(Vec::new())
+        }
         Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
             Some(codec::encode(&Reply::Unacquainted))
         }
