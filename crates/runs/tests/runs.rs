@@ -631,3 +631,21 @@ fn mistakes_of_merges_that_overtake_each_other_are_caught() {
         catch_bug(bug, 0..8, merges_overtake_each_other);
     }
 }
+
+#[test]
+fn merges_that_are_cut_down_to_little_room_still_pay_off_the_debt() {
+    simulate(20..24, |world| async move {
+        let (_cluster, mut tree) =
+            start(&world, Settings { run_bytes: 8 << 10, ..Settings::small() }).await;
+        for _ in 0..16 {
+            let entry = |_| (random_key(&world), world.chance(0.9).then(|| vec![7; 100]));
+            tree.flush((0..world.random_in(1..600)).map(entry).collect()).await;
+            let (room, mut steps) = (tree.levels.bytes() >> world.random_in(0..8), 0..2000);
+            while let Some(compaction) = tree.levels.next_compaction(&BTreeSet::new()) {
+                assert!(steps.next().is_some(), "it goes round in circles, within {room} bytes");
+                tree.carry_out(compaction.within(room)).await;
+            }
+        }
+        tree.compare(&world).await;
+    });
+}
