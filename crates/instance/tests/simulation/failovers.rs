@@ -141,3 +141,58 @@ fn rows_are_written_within_three_seconds_of_the_start_after_a_power_cut() {
         assert_within(world.elapsed() - started, 3000);
     });
 }
+
+/// The machines are 3 ms apart, and so busy that a task waits for up to `lag`. Without that, all targets are met.
+async fn start_apart(world: &World, service: Duration, lag: Duration) -> SimulatedCluster {
+    let cluster = start(world).await;
+    world.configure(|settings| settings.link.delay = MILLISECOND..2 * MILLISECOND);
+    let speed =
+        conclave_simulator::DeviceSpeed { service, latency: MILLISECOND / 10..2 * MILLISECOND };
+    (1..=4).for_each(|disk| cluster.drive(disk).set_speed(speed.clone()));
+    cluster.nodes().iter().for_each(|node| node.overload(lag));
+    cluster
+}
+
+/// Slow devices stand for many pages. Whoever asks for one waits behind all that are rebuilt unasked.
+#[test]
+#[should_panic(expected = "a client waited")]
+fn known_issue_the_death_of_a_hub_with_many_changed_pages_and_no_standby_costs_half_a_second() {
+    simulate([0, 2], |world| async move {
+        let cluster = start_apart(&world, 2 * MILLISECOND, 5 * MILLISECOND).await;
+        let mut client = connect(&cluster, hub_of(&cluster)).await.unwrap();
+        for first in (1000..5000).step_by(100) {
+            let rows = format!(
+                "INSERT INTO counts SELECT {first} + i, 0, repeat('x', 1500) FROM generate_series(1, 100) i"
+            );
+            assert_eq!(ask(&mut client, &rows).await.error, None);
+        }
+        let death = async {
+            cluster.node(hub_of(&cluster)).kill();
+            world.sleep(3 * SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2], death).await, 500);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a client waited")]
+fn known_issue_between_machines_a_busy_hub_that_falls_silent_costs_a_second() {
+    simulate(0..2, |world| async move {
+        let cluster = start_apart(&world, MILLISECOND / 100, 10 * MILLISECOND).await;
+        the_hubs_machine_falls_silent(&cluster).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a client waited")]
+fn known_issue_between_machines_a_drain_of_a_busy_hub_costs_a_tenth_of_a_second() {
+    simulate(0..2, |world| async move {
+        let cluster = start_apart(&world, MILLISECOND / 100, 5 * MILLISECOND).await;
+        let drain = async {
+            world.sleep(2 * SECOND).await;
+            world.within(PATIENCE, cluster.stop(hub_of(&cluster), Stop::Drain)).await;
+            world.sleep(SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2].repeat(6), drain).await, 100);
+    });
+}
