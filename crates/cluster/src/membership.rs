@@ -250,8 +250,8 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.expect_full_links(length));
     }
 
-    /// Says that a recovery may make members slow, and that their eviction would begin it again. This one
-    /// then evicts nobody for that, for as long as any member [holds newcomers](Self::hold_newcomers).
+    /// Says that a recovery may make members slow, and that their eviction would begin it again. For as long as
+    /// any [holds newcomers](Self::hold_newcomers), one is then slow only if no other has been nearly as late.
     pub fn bear_slow_members(&self) {
         self.agent().know(|knowledge| knowledge.bear_slow_members());
     }

@@ -35,6 +35,8 @@ const LEEWAY_OF_FULL_LINKS: u32 = 5;
 pub(super) struct Probation {
     pub links_full_until: Instant,
     recovering_until: Instant,
+    /// How late each member has been at worst in that recovery, even one that has gone.
+    worst_delays: BTreeMap<NodeId, Duration>,
     spells: BTreeMap<Token, Spell>,
     /// That after the latest eviction for slowness.
     rest: Option<Rest>,
@@ -61,6 +63,26 @@ impl Probation {
 
     pub fn note_recovery(&mut self, now: Instant) {
         self.recovering_until = now + AFTER_RECOVERY;
+    }
+
+    fn follow_recovery(&mut self, members: &[&NodeEvidence], now: Instant) {
+        if now >= self.recovering_until {
+            return self.worst_delays.clear();
+        }
+        for report in members.iter().filter_map(|node| node.report.as_ref()) {
+            let worst = self.worst_delays.entry(report.seat.member.node).or_default();
+            *worst = report.vigour.delay.max(*worst);
+            if report.opening {
+                self.note_recovery(now);
+            }
+        }
+    }
+
+    /// Whether it has made another member about as late as `node`. If not, the others may well do it far quicker.
+    fn may_be_the_recovery(&self, node: &NodeEvidence, settings: &Settings) -> bool {
+        let own = node.report.as_ref().map(|it| it.vigour.delay).unwrap_or_default();
+        let alike = (own / 2).max(settings.slow_limit.unwrap_or_default());
+        self.worst_delays.iter().any(|(&it, &worst)| it != node.seat.member.node && worst >= alike)
     }
 
     /// Takes a record that has just been decided. Its history is the only memory that all share.
@@ -95,12 +117,7 @@ impl Probation {
         let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
         let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
         let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
-        let holds_newcomers =
-            |node: &&NodeEvidence| node.report.as_ref().is_some_and(|it| it.opening);
-        let is_recovering = now < self.recovering_until;
-        if is_recovering && members.iter().any(holds_newcomers) {
-            self.note_recovery(now);
-        }
+        self.follow_recovery(&members, now);
         let leeway = if now < self.links_full_until { LEEWAY_OF_FULL_LINKS } else { 1 };
         let links = Links::among(&members, leeway);
         let ends = settings.slow_limit.map(|limit| links.ends_to_drop(limit)).unwrap_or_default();
@@ -134,12 +151,13 @@ impl Probation {
                 nodes.iter().filter(|it| rest.nodes.contains_key(&it.seat.member.node));
             its_lives.any(|it| !it.contact.closed && !self.spells.contains_key(&it.seat.token))
         };
-        let may_be_the_load = is_recovering || rest.is_some_and(has_recovered);
+        let may_be_the_load = rest.is_some_and(has_recovered);
         for node in nodes {
             let spell = self.spells.get(&node.seat.token);
             let limp = spell.map(|it| Limp { slowness: it.slowness, lasted: it.last - it.first });
             node.limp = if is_member(node) {
-                limp.filter(|limp| limp.slowness == Slowness::Stuck || !may_be_the_load)
+                let is_excused = may_be_the_load || self.may_be_the_recovery(node, settings);
+                limp.filter(|limp| limp.slowness == Slowness::Stuck || !is_excused)
             } else {
                 let rest = rest.and_then(|rest| rest.nodes.get(&node.seat.member.node));
                 limp.or(rest.map(|&slowness| Limp { slowness, lasted: Duration::ZERO }))

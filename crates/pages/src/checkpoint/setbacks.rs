@@ -3,7 +3,7 @@
 //! Each change of members begins recovery again, and each departure the checkpoint. After a few such
 //! setbacks in a row nobody is admitted until both have ended, the checkpoint at full speed. Members can
 //! then leave only so often. A recovery that can fill the members' links is spared the first setback too, as
-//! far as that is a choice: while it gets on, nobody is admitted, and nobody is evicted as slow.
+//! far as that is a choice: while it gets on, nobody is admitted, and only one that alone is slow is evicted.
 
 use std::time::Duration;
 

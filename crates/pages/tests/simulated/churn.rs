@@ -6,7 +6,7 @@ use conclave_cluster::JobKind;
 use conclave_pages::testing::{Life, Setup, Shape};
 use conclave_pages::{Mode, Pages};
 use conclave_runtime::Bug;
-use conclave_simulator::{DeviceSpeed, Lane, LinkQuality, simulate};
+use conclave_simulator::{DeviceSpeed, Lane, LinkQuality, World, simulate};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -228,39 +228,62 @@ fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_seat() {
     });
 }
 
-/// The disks are so slow that the recovery takes over 25 s. In even seeds the dead member is back at once, and in
-/// odd ones a survivor's link has a long queue for as long as it rebuilds pages.
+const LONG_RECOVERY: &str = "pages: a long recovery began";
+const LOST_PAGES: u64 = 384;
+
+/// Node 4 has died, and the disks are so slow that its recovery takes over 25 s.
+async fn begin_a_long_recovery(world: &World) -> Rig {
+    world.configure(|settings| settings.buggify = false);
+    let mut setup = Setup::small(1000);
+    (setup.pages.long_recovery_bytes, setup.pages.sweep_pages) = (1, 1);
+    setup.pages.checkpoint_interval = 100 * SECOND;
+    let rig = Rig::start(world, Shape::new(4, 4), setup, Workload::new(LOST_PAGES, 4, 16, 0)).await;
+    change_all(&rig, 4).await;
+    rig.cluster.node(4).kill();
+    let slow = DeviceSpeed { latency: SECOND / 4..SECOND * 26 / 100, ..Default::default() };
+    (1..=4).for_each(|disk| rig.cluster.drive(disk).set_speed(slow.clone()));
+    world.until(20 * SECOND, || world.probe_count(LONG_RECOVERY) == 3).await;
+    rig
+}
+
+fn set_queue(rig: &Rig, node: u16, delay: Duration) {
+    for other in [rig.cluster.nodes(), rig.cluster.disks()].concat() {
+        let quality = LinkQuality { delay: delay..delay * 8 / 7, loss: 0.0 };
+        rig.world.set_link_quality(&rig.cluster.node(node), &other, quality);
+    }
+}
+
+/// In even seeds the dead member is back at once. In odd ones the survivors' links are full, and one stays so.
 #[test]
 fn a_recovery_that_gets_on_is_not_begun_again_however_long_it_takes() {
-    const BEGAN: &str = "pages: a long recovery began";
-    const PAGES: u64 = 384;
     simulate(0..4, |world| async move {
-        world.configure(|settings| settings.buggify = false);
-        let mut setup = Setup::small(1000);
-        (setup.pages.long_recovery_bytes, setup.pages.sweep_pages) = (1, 1);
-        setup.pages.checkpoint_interval = 100 * SECOND;
-        let rig = Rig::start(&world, Shape::new(4, 4), setup, Workload::new(PAGES, 4, 16, 0)).await;
-        change_all(&rig, 4).await;
-        let slow = DeviceSpeed { latency: SECOND / 4..SECOND * 26 / 100, ..Default::default() };
-        (1..=4).for_each(|disk| rig.cluster.drive(disk).set_speed(slow.clone()));
-        rig.cluster.node(4).kill();
-        world.until(20 * SECOND, || world.probe_count(BEGAN) == 3).await;
+        let rig = begin_a_long_recovery(&world).await;
         let (began, lives) = (world.elapsed(), [1, 2, 3].map(|node| rig.life(node)));
         if world.seed() % 2 == 0 {
             rig.cluster.node(4).restart();
         } else {
-            for other in [rig.cluster.nodes(), rig.cluster.disks()].concat() {
-                let quality = LinkQuality { delay: SECOND / 8..SECOND / 7, loss: 0.0 };
-                world.set_link_quality(&rig.cluster.node(3), &other, quality);
-            }
+            (1..=3).for_each(|node| set_queue(&rig, node, SECOND / 8));
+            world.sleep(2 * SECOND).await;
+            (1..=2).for_each(|node| set_queue(&rig, node, SECOND / 5000));
         }
-        while lives.iter().map(|it| it.layers.statistics().rebuilt_pages).sum::<u64>() < PAGES {
-            assert_eq!(world.probe_count(BEGAN), 3, "it was begun again");
+        while lives.iter().map(|it| it.layers.statistics().rebuilt_pages).sum::<u64>() < LOST_PAGES
+        {
+            assert_eq!(world.probe_count(LONG_RECOVERY), 3, "it was begun again");
             world.sleep(SECOND / 10).await;
         }
         assert!(world.elapsed() - began > 25 * SECOND, "{:?}", world.elapsed() - began);
         drop(lives);
         rig.run_clients();
         rig.heal_and_verify().await;
+    });
+}
+
+#[test]
+fn a_member_that_alone_is_slow_in_a_recovery_is_evicted() {
+    simulate(0..2, |world| async move {
+        let rig = begin_a_long_recovery(&world).await;
+        let (judge, slow) = (rig.life(1).membership, rig.life(3).membership.me());
+        set_queue(&rig, 3, SECOND / 8);
+        world.until(6 * SECOND, || judge.knows_evicted(slow)).await;
     });
 }

@@ -306,9 +306,9 @@ const CREDIT: &str = "UPDATE credits SET n = n + 1 WHERE id = 1";
 
 /// A client that has made so many `calls`, whose row is then with a paused instance.
 async fn behind_a_paused_instance(
-    world: &conclave_simulator::World,
+    world: &World,
     calls: usize,
-) -> (crate::Cluster, crate::connection::Connection) {
+) -> (crate::Cluster<conclave_session::Engine>, Connection) {
     let (cluster, mut client, mut other) = crate::pair(world).await;
     client
         .run("CREATE TABLE credits (id int PRIMARY KEY, n int); INSERT INTO credits VALUES (1, 0)")
@@ -327,14 +327,12 @@ fn a_call_that_waits_for_a_paused_instance_heeds_a_cancel_and_the_next_does_not(
     simulate(0..2, async |world| {
         let calls = 5 * (world.seed() as usize % 2);
         let (_cluster, mut client) = behind_a_paused_instance(&world, calls).await;
-        let (canceller, moment) =
-            (client.session.canceller().clone(), std::time::Duration::from_millis(100));
+        let (canceller, moment) = (client.session.canceller().clone(), Duration::from_millis(100));
         let cancel = async {
             world.sleep(moment).await;
             canceller.cancel();
         };
-        let (answer, ()) =
-            futures::future::join(world.within(4 * moment, client.call(CREDIT)), cancel).await;
+        let (answer, ()) = join(world.within(4 * moment, client.call(CREDIT)), cancel).await;
         assert_eq!(answer.unwrap_err(), "57014");
         client.call(CREDIT).await.unwrap();
         assert_eq!(client.run("SELECT n FROM credits").await, (calls + 2).to_string());
@@ -348,9 +346,8 @@ fn known_issue_a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint(
     simulate(0..1, async |world| {
         let (_cluster, mut client) = behind_a_paused_instance(&world, 0).await;
         client.run("SET statement_timeout = 200").await;
-        let block = conclave_session::Request::Query(format!("BEGIN; SAVEPOINT s; {CREDIT}"));
-        let answer =
-            world.runtime().timeout(std::time::Duration::from_secs(1), client.send([block])).await;
+        let block = Request::Query(format!("BEGIN; SAVEPOINT s; {CREDIT}").into());
+        let answer = world.runtime().timeout(Duration::from_secs(1), client.send([block])).await;
         assert!(answer.is_ok(), "it has outlasted its timeout");
     });
 }
