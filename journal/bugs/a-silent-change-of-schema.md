@@ -15,3 +15,15 @@ no survivor can know that, or which table it was about. To serve any table could
 
 **Tests.** `bounds::known_issue_other_tables_are_served_while_an_instance_is_silent_with_the_schema` shows it, and
 `an_instance_that_falls_silent_with_the_schema_holds_the_others_up_only_until_its_eviction` holds it to P30's 4 s.
+
+## Announcing the change first
+
+This was designed, and not written. The roll call could tell every member which objects the change touches. A transaction whose premise they leave standing would then commit without the version's leaf, while that is away.
+So the wait is not needed in principle. But four other things rest on every commit's latching that leaf:
+
+- Its position follows that of each change of schema before it (invariant 11 of `pages`), by which the feed decodes its rows.
+- A member that has the leaf already calls no roll before its next change.
+- A hub's reply and a premise both name a version that can be loaded. The announced one cannot, until the fence.
+- The holds of large work are published through the same version.
+
+Each would need a new argument, and a mistake in any is a wrong answer. The wait that it would spare is bounded, so it stays.

@@ -5,8 +5,8 @@ A review had read the second part: a recovery of over 10 s was begun again by th
 
 **Cause.** Nothing paced a recovery's reads, so its heartbeats queued behind them. The leeway for that, and the time for which newcomers waited, were fixed, whatever the recovery had achieved.
 
-**Fix.** [681](../decisions/681-a-recovery-that-gets-on-is-left-alone.md). The same test now evicts nobody, and stalls for the 11 s that the link needs.
+**Fix.** [681](../decisions/681-a-recovery-that-gets-on-is-left-alone.md). The same test now evicts nobody, and stalls for the 8 s that the link needs.
 
 **Tests.** The pages' `churn::a_recovery_that_gets_on_is_not_begun_again_however_long_it_takes`, and `window::tests`.
 
-**Cost.** A slow instance is borne while a recovery gets on.
+**Cost.** Instances that are equally slow are borne while a recovery gets on.

@@ -5,7 +5,7 @@
 **Decision.** A request, checkpoint, recovery, flush or move has a `Job` (`cluster/src/jobs.rs`). It counts the work that it has finished, and names what it waits for.
 The watchdog on the heartbeats' thread logs those that have finished nothing for 3 s, and `status` shows them. Three things act on that:
 
-- Newcomers wait, and slow members stay, for as long as a recovery's count moves ([681](681-a-recovery-that-gets-on-is-left-alone.md)).
+- Newcomers wait, and members that are equally slow stay, for as long as a recovery's count moves ([681](681-a-recovery-that-gets-on-is-left-alone.md)).
 - A member resigns if its checkpoint or recovery has named no wait for 12 s, while its threads were idle. All others wait for it then, and it for nobody.
 - Nothing else. A job that names a wait is only reported.
 

@@ -13,4 +13,6 @@ Payments at [all homes then waited](../bugs/logs-filled-up-behind-a-silent-insta
 
 **Numbers.** Five instances with logs of 2 MiB, in the simulator: other homes' tenants waited in 5 seeds of 6, and now in none of 22.
 
+**What it broke at first.** Beside a very slow disk the log no longer got three quarters full, so that disk stayed online and used the room up. That limit is now a part of the smaller capacity.
+
 **Cost.** None while an eighth of the log lasts 4 s. Otherwise up to twice as many checkpoints. A log that fills within about 7 s has less than 4 s of room.
