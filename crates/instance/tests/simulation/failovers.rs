@@ -179,6 +179,8 @@ fn known_issue_the_death_of_a_hub_with_many_changed_pages_and_no_standby_costs_h
 fn known_issue_between_machines_a_busy_hub_that_falls_silent_costs_a_second() {
     simulate(0..2, |world| async move {
         let cluster = start_apart(&world, MILLISECOND / 100, 10 * MILLISECOND).await;
+        // With fewer clients it would not count as busy.
+        longest_wait(&cluster, &[1, 2].repeat(60), world.sleep(2 * SECOND)).await;
         the_hubs_machine_falls_silent(&cluster).await;
     });
 }
