@@ -342,10 +342,8 @@ impl Control {
         let has_died = |id, disk: &Disk| {
             disk.capacity > 0 && self.is_overdue(&view, id, settings.vote_patience)
         };
-        let unseated = view
-            .disks
-            .iter()
-            .filter(|(id, disk)| !disk.holds_data && !disk.vote && !has_died(**id, disk));
+        let unseated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
+        let unseated = unseated.filter(|(id, disk)| !has_died(**id, disk));
         let mut needed = geometry.disks.keys().chain(unseated.map(|(id, _)| id));
         if let Some(&disk) = needed.find(|disk| !view.is_online(**disk)) {
             return Err(Obstacle::Away(disk).into());
