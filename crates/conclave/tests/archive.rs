@@ -440,3 +440,26 @@ fn a_backup_and_an_archiver_wait_for_any_instance_to_serve() {
     drop(archiver);
     places[0].assert_refused(&cluster, "backup --instance=9", "no instance 9");
 }
+
+#[test]
+fn an_archive_without_a_tag_is_told_from_the_next_at_its_path() {
+    let (mut place, cluster) = (Place::directory(), small_cluster());
+    place.environment.clear();
+    // That makes it one which an earlier release has begun.
+    fs::create_dir(&place.path).unwrap();
+    fs::write(format!("{}/end-of-stream", place.path), "").unwrap();
+    for count in [1, 2] {
+        let archiver = Running::start(&mut place.command(&cluster, "archive"));
+        cluster.await_until("it has a base", || {
+            (archives_with_a_base(&cluster) == count).then_some(())
+        });
+        drop(archiver);
+        if count == 1 {
+            fs::remove_dir_all(&place.path).unwrap();
+        }
+    }
+    place.assert_refused(&cluster, "archive --forget", "it has several");
+    let untagged = place.path.clone();
+    place.path.push('#');
+    assert_eq!(place.run(&cluster, "archive --forget").unwrap()["forgotten"], untagged);
+}

@@ -71,21 +71,29 @@ pub async fn end_archive(
         let was_known: bool = decode(&ask(Order::Unsubscribe(name.clone())).await?)?;
         Ok(was_known.then_some(name))
     };
-    if let Some(store) = store
-        && let Ok(Some(owner)) = Owner::of(store).await
-    {
-        return forget(owner.name_at(path)).await;
-    } else if let name @ Some(_) = forget(path.to_owned()).await? {
-        return Ok(name);
+    let owner = if let Some(store) = store { Owner::of(store).await.ok().flatten() } else { None };
+    let own = owner.map(|it| it.name_at(path));
+    if let Some(untagged) = path.strip_suffix('#').or(own.as_deref().filter(|&it| it == path)) {
+        return forget(untagged.to_owned()).await;
     }
-    let Survey { status, .. } = decode(&ask(Order::Survey(Reach::AsItIs)).await?)?;
-    let names = status.of_kind(Kind::Archive).map(|(name, _)| name);
-    match Vec::from_iter(names.filter(|it| it.rsplit_once('#').is_some_and(|it| it.0 == path)))[..]
-    {
+    let Survey { status, .. } = match ask(Order::Survey(Reach::AsItIs)).await {
+        // A cluster of level 3 has no tags.
+        Err(_) if own.is_none() => return forget(path.to_owned()).await,
+        survey => decode(&survey?)?,
+    };
+    let may_be_meant = |name: &&str| match &own {
+        _ if *name == path => true,
+        Some(own) => own == name,
+        None => name.rsplit_once('#').is_some_and(|it| it.0 == path),
+    };
+    match Vec::from_iter(status.of_kind(Kind::Archive).map(|it| it.0).filter(may_be_meant))[..] {
         [] => Ok(None),
         [name] => forget(name.to_owned()).await,
         ref names => {
-            Err(Error::Refused(format!("it has several; name one of {}", names.join(", "))))
+            let spelt = Vec::from_iter(
+                names.iter().map(|&it| if it == path { format!("{it}#") } else { it.into() }),
+            );
+            Err(Error::Refused(format!("it has several; name one of {}", spelt.join(", "))))
         }
     }
 }

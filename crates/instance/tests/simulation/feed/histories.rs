@@ -215,3 +215,23 @@ fn switchovers_do_not_put_identifiers_ahead_of_the_clock() {
         assert!(given.is_sorted_by(|a, b| a < b && b - a < 1 << 30), "{given:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "the identifier has fallen")]
+fn known_issue_identifiers_rise_on_an_unfinalized_standby_of_a_finalized_primary() {
+    simulate(0..1, async |world: World| {
+        let layout =
+            conclave_instance::config::Layout { instances: 1, disks: 3, ..Default::default() };
+        let sites = &Sites::start_as(&world, layout, |it| {
+            it.cluster.first_level = conclave_types::Level::V0_4
+        })
+        .await;
+        let (Sites { first, second, .. }, runtime) = (sites, world.runtime());
+        let session = conclave_instance::admin::Session::attach(&runtime, &first.deployment, None);
+        session.await.unwrap().finalize(&first.deployment).await.unwrap();
+        world.sleep(SECOND).await;
+        let lost = query(first, 1, IDENTIFIER).await;
+        sites.promote(&*sites.pair().standby).await;
+        assert!(lost < query(second, 1, IDENTIFIER).await, "the identifier has fallen");
+    });
+}
