@@ -14,8 +14,9 @@ use crate::register::span_of;
 /// A disk is behind while a request has waited for so long, and so many times longer than any of its mirrors' has lately.
 const WAIT_MIN: Duration = Duration::from_millis(500);
 const FACTOR: u32 = 8;
-/// It lags if it was behind at so many of the last eight glances.
-const GLANCES_BEHIND: u32 = 6;
+/// It lags if it was behind at so many of the last glances. That is more than a pause takes which a disk may outlast.
+const GLANCES_BEHIND: u32 = 8;
+const GLANCES_KEPT: u32 = 10;
 /// Two that are equally slow may each take the members' batches in another order.
 const GLANCES_AT_MIRRORS: usize = 12;
 
@@ -25,7 +26,7 @@ pub(super) struct Lags(Mutex<BTreeMap<DiskId, Lag>>);
 #[derive(Clone, Default)]
 struct Lag {
     /// A bit for each glance at which it was behind.
-    behind: u8,
+    behind: u16,
     /// The longest wait at each glance, the latest first.
     waits: [Duration; GLANCES_AT_MIRRORS],
 }
@@ -40,8 +41,9 @@ impl Lags {
             waits[0] = routes.client(disk).map(|client| client.longest_wait()).unwrap_or_default();
         }
         for &disk in routes.links.keys() {
-            let is_behind = u8::from(is_behind(routes, &all, disk));
-            all.entry(disk).and_modify(|lag| lag.behind = lag.behind << 1 | is_behind);
+            let is_behind = u16::from(is_behind(routes, &all, disk));
+            all.entry(disk)
+                .and_modify(|lag| lag.behind = (lag.behind << 1 | is_behind) % (1 << GLANCES_KEPT));
         }
     }
 }
