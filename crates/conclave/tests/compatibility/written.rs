@@ -360,6 +360,45 @@ fn known_issue_some_results_are_described_by_other_types() {
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
+/// One of each kind of what `scripts/regress.py` still counts.
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_some_of_postgresqls_regression_sql_differs() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
+    let statements = [
+        "SELECT t FROM t",
+        "SELECT pg_get_viewdef('v')",
+        "CREATE TABLE u (n int) WITH (fillfactor = 2)",
+        "SELECT '2202020-10-05'::date > localtimestamp",
+    ];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
+        PREPARE analyzed AS SELECT '2020-01-01'::timestamptz FROM one;
+        CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql STABLE
+            AS 'SELECT ''2020-01-01''::timestamptz';
+        CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
+            AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END';
+        PREPARE inlining AS SELECT inlined()",
+    );
+    comparison.statement(
+        "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
+    );
+    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
 /// PostgreSQL reads it whenever it plans again, which an automatic `ANALYZE` can cause at any moment.
 #[test]
 fn a_literal_time_has_a_value_that_it_may_have_in_postgresql() {
@@ -399,6 +438,24 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
     for sql in &statements {
         comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
     }
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_some_select_lists_are_worked_out_once_less_than_in_postgresql() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE SEQUENCE alone; CREATE SEQUENCE sorted;
+        CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''sorted''); END'",
+    );
+    assert!(comparison.differences.is_empty());
+    let statements = [
+        "SELECT generate_series(1, 2), nextval('alone'); SELECT currval('alone')",
+        "SELECT generate_series(1, g), draw() FROM generate_series(1, 2) g ORDER BY g",
+    ];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
 }
