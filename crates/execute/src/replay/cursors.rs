@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, Table};
-use conclave_plan::plan::{Body, Node, Plan, Query};
+use conclave_plan::plan::{Body, Expression, Node, Operation, Plan, Query, Task};
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::{Error, KeptSnapshot};
 use conclave_types::codec;
@@ -273,7 +273,15 @@ impl Executor<'_> {
             Node::Spooled { source, .. } => !source.rows.is_steady,
             _ => node.expressions().into_iter().any(|it| !it.is_steady()),
         };
+        // The inputs of such an output do not stand for it.
+        let reads_rows = |part: &Expression| {
+            matches!(&part.operation, Operation::Task(task) if matches!(
+                **task,
+                Task::Subquery(_) | Task::Routine { is_volatile: false, .. }
+            ))
+        };
         !query_of(plan).node.any(&is_volatile)
+            && query_of(plan).outputs.iter().all(|it| it.is_steady() || !it.any(&reads_rows))
             && plan.uses.sequences.recalled.is_empty()
             && !self.reach().may_differ_by_itself(&stable)
     }
@@ -326,13 +334,16 @@ impl Executor<'_> {
         {
             return Ok(false);
         }
-        let trees = plan.uses.tables.iter().map(|it| it.storage_id());
+        let has_twin = self.may_have_twin(&plan);
+        let is_of_routine = |it: &&Arc<Table>| !has_twin && self.reach().may_use(&stable, it);
+        let tables = plan.uses.tables.iter().chain(self.catalog().tables().filter(is_of_routine));
+        let trees = tables.map(|it| it.storage_id());
         let trees = Vec::from_iter(trees.filter(|&it| !self.work.is_fresh(it)));
         let is_written = match snapshot.is_any_written(&trees).await {
             Err(Error::Conflict) => true,
             is_written => is_written?,
         };
-        if !self.may_have_twin(&plan) || (!is_written && stable.is_empty()) {
+        if !has_twin || (!is_written && stable.is_empty()) {
             return Ok(!is_written);
         }
         self.engine.runtime().probe("sql: compared a cursor with its twin");

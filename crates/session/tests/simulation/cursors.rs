@@ -127,7 +127,13 @@ fn no_level_shows_a_cursor_a_row_that_has_come_gone_or_been_written_anew() {
         "DELETE FROM t WHERE id = 20",
         "ALTER TABLE t ALTER n TYPE int USING n + id / 20",
     ];
-    for query in [PLAIN, "SELECT n FROM t WHERE random() < 2 ORDER BY id"] {
+    for query in [
+        PLAIN,
+        "SELECT n FROM t WHERE random() < 2 ORDER BY id",
+        "SELECT balance(k) FROM generate_series(1, 20) k WHERE random() < 2",
+        "SELECT echo(balance(k)) FROM generate_series(1, 20) k",
+        "SELECT echo((SELECT n FROM t WHERE id = k)) FROM generate_series(1, 20) k",
+    ] {
         simulate(0..3, move |world| async move {
             let (_cluster, mut client, mut other) = pair(&world).await;
             other.run(SCHEMA).await;
