@@ -15,4 +15,6 @@ A volatile output is not worked out twice: its inputs are compared. A query with
 
 **Cost,** not measured. A writer that leaves a cursor unfinished opens a snapshot, and gets 40001 at a fetch if an instance has died since. A query that has given its only row opens none, so asyncpg's `fetchrow` by a key pays nothing.
 
+Moving every reader with an unfinished portal to a snapshot was tried: `fetchrow` then froze a payment's transaction. So a short query under a row limit has a twin even in a reader.
+
 **Left.** A cursor that locks gives the latest rows. PostgreSQL gives their latest versions too, but passes over new ones. Here that could only be 40001, for every worker of a growing table.

@@ -204,13 +204,15 @@ impl Executor<'_> {
             && reads_rows()
     }
 
-    /// Must precede leaving the portal unfinished. On a snapshot no commit can fail it.
+    /// Must precede leaving the portal unfinished. On a snapshot no commit can fail it. But all its transaction then reads
+    /// old rows, which must not follow from a row limit on a short query: drivers set that to ask for one row.
     pub fn shelter(&mut self, portal: &Portal) -> Flow<()> {
         let work = &*self.work;
         let is_running = portal.stored.is_none() && portal.frame.snapshot.is_none();
         let is_worth_it = || {
             portal.plan.uses.scans
-                || (work.promise() == Promise::Serial
+                || (portal.name.is_some()
+                    && work.promise() == Promise::Serial
                     && work.strategy.is_replayable
                     && self.is_exposed(portal))
         };

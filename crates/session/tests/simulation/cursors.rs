@@ -111,7 +111,8 @@ fn a_serializable_cursor_is_failed_only_by_a_commit_that_it_would_show() {
                 for change in [CREDIT, UNSEEN] {
                     let steps = [&format!("BEGIN; {first}"), change, between];
                     let is_through = read_beside((&mut client, &mut other), cursor, steps).await;
-                    let may_fail = change == CREDIT && !is_reader;
+                    let is_short = cursor.0 == Kind::Portal && QUERIES[1..3].contains(&query);
+                    let may_fail = change == CREDIT && (!is_reader || is_short);
                     assert!(is_through || may_fail, "{cursor:?}, {steps:?} is refused");
                 }
             }
@@ -209,6 +210,8 @@ fn a_portal_that_has_given_its_only_row_needs_no_snapshot() {
             "SELECT n FROM t WHERE id = 1",
             "SELECT b.n FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id = 1",
             "SELECT * FROM balance(1)",
+            "SELECT DISTINCT n FROM t WHERE id = 1",
+            "SELECT n FROM t WHERE id = 1 UNION ALL SELECT 0",
         ] {
             other.run(FILL).await;
             client.run("BEGIN").await;
