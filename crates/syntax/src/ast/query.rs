@@ -72,8 +72,15 @@ pub enum Distinct {
 }
 
 /// In the text. All are equal, since two queries are if they say the same.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Position(pub u32);
+
+/// Like that of an expression.
+impl std::fmt::Debug for Position {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}", self.0)
+    }
+}
 
 impl PartialEq for Position {
     fn eq(&self, _: &Self) -> bool {
