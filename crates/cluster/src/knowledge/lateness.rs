@@ -55,6 +55,11 @@ impl Lateness {
         now < self.drained_at
     }
 
+    /// For a disk that has been given up. The answer that ended its outage may have come before that news.
+    pub fn forget_outages(&mut self) {
+        self.samples.clear();
+    }
+
     /// If the disk `was_given_up` meanwhile, a first late answer only ends an outage. A link that is late shows so again.
     pub fn add(&mut self, Exchange { asked, ended }: Exchange, was_given_up: bool) {
         let late = Some((ended - asked).min(LATENESS_MAX)).filter(|&delay| delay >= LATE);

@@ -212,6 +212,9 @@ impl Knowledge {
             let since = known.as_ref().and_then(|it| it.view.disks.get(&id)).map(|it| it.since);
             if since != Some(disk.since) {
                 self.disk(id).changed_at = self.now;
+                if !disk.in_group() {
+                    self.disk(id).lateness.forget_outages();
+                }
             }
         }
         for seat in record.seated() {
