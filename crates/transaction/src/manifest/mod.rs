@@ -17,7 +17,8 @@ use conclave_mesh::Channel;
 use conclave_runs::{Edit, Excision, Levels, Listed, NewRun, Rank, RunId, Store};
 use conclave_tree::{Generation, TreeId};
 use conclave_types::{HashMap, KeyRange, codec, number_type};
-use futures::future::{BoxFuture, join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, select};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -306,8 +307,18 @@ impl Database {
     async fn announce(&self, news: News) {
         let (membership, message) = (&self.0.membership, codec::encode(&news));
         let (view, mesh) = (membership.view(), membership.mesh());
-        let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Runs, &message));
-        let _ = self.0.runtime.timeout(self.0.settings.notice_patience, join_all(calls)).await;
+        let is_heeded_here = conclave_runtime::Watched::new(false);
+        let calls = view.members.iter().map(|&member| {
+            let (call, is_heeded_here) =
+                (mesh.call(member, Channel::Runs, &message), &is_heeded_here);
+            call.map(move |_| is_heeded_here.update(|it| *it |= member == membership.me()))
+        });
+        let mut all = join_all(calls);
+        if self.0.runtime.timeout(self.0.settings.notice_patience, &mut all).await.is_err() {
+            // Rows must not leave their leaves for a run that this member cannot open yet.
+            let own = std::pin::pin!(is_heeded_here.wait_until(|&it| it));
+            _ = self.0.runtime.timeout(self.0.settings.blocked_limit, select(all, own)).await;
+        }
     }
 
     /// Has the members' notices heeded. Each is answered once the new runs' filters are here.
