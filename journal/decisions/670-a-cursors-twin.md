@@ -11,7 +11,8 @@ A transaction that commits now cannot also have read an older row. So where the 
 | Run the query again on that snapshot, and compare the fetched rows | **Chosen.** It fails only if the client would see the difference, and runs only once somebody has written to its tables. |
 
 In `READ COMMITTED` the twin takes the cursor's place, so a cursor that was opened after a write no longer gets 40001 there.
-A volatile output is not worked out twice: its inputs are compared. A query with a volatile condition has no twin, nor has one whose volatile output reads rows. Any commit to its tables, or its stable routines', fails it once it reads on. An independent test found that the first version missed those routines and outputs.
+A volatile output is not worked out twice: its inputs are compared. A query with a volatile condition has no twin, nor has one whose volatile output reads rows. What its transaction has read of its tables, and its stable routines', is compared instead. After a new index any commit to those fails it.
+An independent test found that the first version missed those routines and outputs, and failed for any commit or index.
 
 **Cost,** not measured. A writer that leaves a cursor unfinished opens a snapshot, and gets 40001 at a fetch if an instance has died since. A query that has given its only row opens none, so asyncpg's `fetchrow` by a key pays nothing.
 

@@ -182,8 +182,10 @@ impl Work {
     }
 
     /// Whether a snapshot with that catalog has the table's rows where they are now looked for.
-    fn is_stored_as_in(&self, table: &Table, earlier: &Catalog) -> bool {
-        let mut shared = table.trees().filter(|&tree| !self.is_fresh(tree));
+    fn is_stored_as_in(&self, table: &Table, earlier: &Catalog, with_indexes: bool) -> bool {
+        let mut shared = table
+            .trees()
+            .filter(|&tree| !self.is_fresh(tree) && (with_indexes || tree == table.storage_id()));
         let then = earlier.table(&table.name).ok();
         shared.all(|tree| {
             then.is_some_and(|it| it.trees().any(|own| own == tree))
@@ -328,24 +330,37 @@ impl Executor<'_> {
     ) -> Flow<bool> {
         let (opening, plan) = (portal.fidelity.opening.clone(), portal.plan.clone());
         let Opening { snapshot, catalog, .. } = opening.expect("its rows are compared");
-        let has_moved = |table: &Table| !self.work.is_stored_as_in(table, &catalog);
         let stable = self.reach().stable_routines(&plan.uses);
-        if plan.uses.tables.iter().any(|it| has_moved(it))
-            || (catalog.version != self.catalog().version
-                && self.reach().may_name(&stable, &has_moved))
-        {
+        let [is_rewritten, has_new_index] = [false, true].map(|with_indexes| {
+            let has_moved = |it: &Table| !self.work.is_stored_as_in(it, &catalog, with_indexes);
+            plan.uses.tables.iter().any(|it| has_moved(it))
+                || (catalog.version != self.catalog().version
+                    && self.reach().may_name(&stable, &has_moved))
+        });
+        if is_rewritten {
             return Ok(false);
         }
-        let has_twin = self.may_have_twin(&plan);
+        // The snapshot cannot tell what a new index would have had.
+        let has_twin = self.may_have_twin(&plan) && !has_new_index;
         let is_of_routine = |it: &&Arc<Table>| !has_twin && self.reach().may_use(&stable, it);
         let tables = plan.uses.tables.iter().chain(self.catalog().tables().filter(is_of_routine));
-        let trees = tables.map(|it| it.storage_id());
+        let trees = tables
+            .flat_map(|it| it.trees().filter(|&tree| !has_new_index || tree == it.storage_id()));
         let trees = Vec::from_iter(trees.filter(|&it| !self.work.is_fresh(it)));
         let is_written = match snapshot.is_any_written(&trees).await {
             Err(Error::Conflict) => true,
             is_written => is_written?,
         };
-        if !has_twin || (!is_written && stable.is_empty()) {
+        let keeps_reads = !self.work.transaction.is_on_snapshot() && !self.work.tape.has_holds();
+        if is_written
+            && !has_twin
+            && !has_new_index
+            && keeps_reads
+            && portal.stored.is_none()
+            && portal.frame.snapshot.is_none()
+        {
+            return Ok(self.work.transaction.reads_agree_with(&snapshot, &trees).await?);
+        } else if !has_twin || (!is_written && stable.is_empty()) {
             return Ok(!is_written);
         }
         self.engine.runtime().probe("sql: compared a cursor with its twin");

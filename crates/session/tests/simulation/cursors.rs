@@ -222,6 +222,31 @@ fn a_portal_that_has_given_its_only_row_needs_no_snapshot() {
     });
 }
 
+fn read_a_range_beside(condition: &'static str, change: &'static str) {
+    simulate(0..2, move |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        let query = format!("SELECT n FROM t WHERE id < 15 AND {condition} ORDER BY id");
+        let steps = ["BEGIN; INSERT INTO log VALUES (1)", change, ""];
+        let is_through =
+            read_beside((&mut client, &mut other), (Kind::Portal, &query), steps).await;
+        assert!(is_through, "it is refused for what it does not show");
+    });
+}
+
+#[test]
+fn neither_a_row_beyond_its_range_nor_a_new_index_fails_a_cursor() {
+    read_a_range_beside("random() < 2", CREDIT);
+    read_a_range_beside("true", "CREATE INDEX ON t (unread)");
+}
+
+/// It has no twin, so whole rows are compared.
+#[test]
+#[should_panic(expected = "it is refused for what it does not show")]
+fn known_issue_a_cursor_with_a_volatile_condition_outlasts_a_change_that_it_does_not_show() {
+    read_a_range_beside("random() < 2", "UPDATE t SET unread = 1");
+}
+
 #[test]
 fn a_twin_sends_no_notices() {
     simulate(0..1, async |world| {

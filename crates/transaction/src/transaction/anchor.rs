@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use crate::fresh::reference_key;
 use crate::retention::{RowAge, decode_horizon, horizon_key};
 use crate::snapshot::Snapshot;
-use crate::{Direction, Error, Result, Transaction};
+use crate::{Direction, Error, KeptSnapshot, KeyRange, Result, Rows, Transaction};
 
 /// An anchor that has been given up fails every attempt on it. So many in a row are taken to show that.
 const ATTEMPTS_MAX: u32 = 8;
@@ -144,17 +144,37 @@ impl Transaction {
     async fn compare_reads_with(&mut self, anchor: &Snapshot) -> Result<()> {
         let reads = self.attempt.proposal.reads.uncompared(|it| self.is_anchored(it));
         self.require_trees_of_anchor(reads.iter().map(|it| it.0).collect()).await?;
-        for wave in reads.chunks(QUESTIONS_AT_ONCE) {
-            let mut questions = Vec::new();
-            for (tree, range, rows) in wave {
-                questions.push(anchor.as_of_cut((*tree, Direction::Forward), range, rows.clone()));
-            }
-            let answers = try_join_all(questions).await?;
-            if !wave.iter().zip(answers).all(|((.., now), (then, _))| now.iter().eq(then.iter())) {
-                return Err(Error::Conflict);
-            }
+        if !are_as_in(anchor, &reads).await? {
+            return Err(Error::Conflict);
         }
         self.exempt_reads_from_anchor();
         Ok(())
     }
+
+    /// For one with neither an anchor nor a snapshot: whether what it has read of these trees was the same in `earlier`.
+    pub async fn reads_agree_with(
+        &mut self,
+        earlier: &KeptSnapshot,
+        trees: &[TreeId],
+    ) -> Result<bool> {
+        let reads = self.attempt.proposal.reads.uncompared(|it| trees.contains(&it));
+        match are_as_in(&earlier.0, &reads).await {
+            Err(Error::Conflict) => Ok(false),
+            outcome => outcome,
+        }
+    }
+}
+
+async fn are_as_in(snapshot: &Snapshot, reads: &[(TreeId, KeyRange, Rows)]) -> Result<bool> {
+    for wave in reads.chunks(QUESTIONS_AT_ONCE) {
+        let mut questions = Vec::new();
+        for (tree, range, rows) in wave {
+            questions.push(snapshot.as_of_cut((*tree, Direction::Forward), range, rows.clone()));
+        }
+        let answers = try_join_all(questions).await?;
+        if !wave.iter().zip(answers).all(|((.., now), (then, _))| now.iter().eq(then.iter())) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
