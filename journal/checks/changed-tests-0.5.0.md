@@ -43,3 +43,66 @@ A second model read these, likewise. Its verdicts are shortened here.
 | `upkeep::a_run_without_a_file…` | A cached count may be whole. XX001 is demanded after a restart. | in part | An instance that never notices the lost file. [That is now demanded](strictness-of-the-fault-tests.md). |
 | `a_backup_that_wakes_after_its_lock_was_taken_changes_nothing` | This new test hung, as its database had no pages. It now pauses at redo too. | in part | A rewritten draft, since only names are compared. It was not seen to fail without its fix. |
 | `one_bad_disk::unsparing_…`; `sites`; the audit's `followers` | [Faults and demands are brought back](strictness-of-the-fault-tests.md). | yes | A seed that stops gets no check of its data. No planted bug proves the audit's objection. |
+
+## The last changes
+
+This is an independent reading of `3230162c` to `106b29ac`. Nothing was built or run. "As once" compares a test with its form before it was first weakened. Wholly new tests were not judged, unless they replace one.
+
+| test | change | as strict? | what it could hide |
+|---|---|---|---|
+| pages `witness.rs`, `of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write` | Not changed, but pages now name their database in bytes 5 to 7. It still looks for zeros there. | no | It finds no page, so only the mark is put back. It would pass although an old page is served after a lost write. |
+| conclave `formats.rs`: `a_catalog_that_cannot_be_read…`, `unknown_formats_are_refused` | The first demands a failed backup again, as once. But both look for the same zeros. | no | By reading, both fail at "every block has a mirror", before their checks of pages. |
+| instance `a_report_that_is_slower_than_the_writer_ends` | After it failed, every split is posted. A quarter unposted is an expected failure. | no | The test was not wrong. A report that never ends under the whims as they were drawn. |
+| compatibility `written.rs`: literal times, select lists, regression SQL | Two expected failures became ordinary tests that ask less. The server is the same. The third dropped three statements that still differ. | no | Other values of `nextval` beside a set. A time that is read at another moment, or refused. A view's text, `fillfactor = 2` and a far date have no test now. |
+| `DiskFaults`; the budget's table; `they_catch_a_reader_that_believes_one_disk` | A rollback is drawn beside two faults again, but then excuses a stop. The table was lowered to match. The planted bug is caught only by a scene that aims at the register. | no, not as once | A needless stop on five votes. One is an expected failure. Some seeds that had to give everything may now stop. |
+| `testing/promises.md` P58; session `one_who_waits_on_the_hub_with_a_lent_row…` | A holder's own waits for locks no longer count. The administrator now keeps its session. Each case still has one outcome. | no | A weaker promise, though PostgreSQL ends no such session. A holder that waits can block others without limit. P58 no longer promises what the test demands for a lent row. |
+| audit `Round`, homes beside several trades | The homes are always divided. | no | The workload was changed, not the server. Faults while the hub gathers homes under such a load, and a gathering that lasts minutes. |
+| audit `judge/stalls.rs`, `gateways.rs` | A pipelined payment is timed from its sending, less 20 ms for each before it, or 100 ms in a rush. | stricter, not as once | The last of 300 in a rush is excused almost 30 s. Outside a rush it is under 0.5 s. |
+| audit `is_earned` | 25P03 needs a long hold, and 15 s of others' waits. | stricter, not as once | P58 says 30 s. Any slow request counts as a wait, so a stall can excuse an innocent session's end. |
+| instance `beside_a_blank_one…` | The flag must bring an epoch. Three named parts of one log may then be given up. It must serve and check sound. | stricter, not as once | It once served on the first flag alone. Up to three needless flags. |
+| pages `scenario_without_mirror` | A stop must end once the logs are sound, and all pages are then judged. But a third probe, "too few deny…", now also explains a stop. | in part, not as once | A stop of that third kind failed before. The stop for lost fillers on three votes is still allowed. |
+| pages `no_page_is_lost_on_sectors_that_heal`, `two_failure_groups`, `nor_does_rot_in_the_logs_too` | Marks are trusted only where a check doubts them. Logs rot on three votes again, but may stop the cluster. | stricter, not as once | A needless stop or need of the operator on three votes. One unaided seed of eight is enough. |
+| redo `liar.rs` | Each stop must end by the operator's way out, with no loss. | stricter, not as once | Most stops are still excused. Some need no error that names the way out. |
+| session `large_work/space.rs` | A new test judges a `TRUNCATE` at the full lag, with whims. It accepts 57P03 and 08007. | stricter, not as once | Every seed could be refused. Success there is still an expected failure. |
+| instance `archives.rs`: `Gauge`, `Inquest`; `Standby::verify` | A wait counts as 100 ms at most. Ticks without progress excuse no break. | stricter, not as once | A server that slows down to 100 ms still excuses itself. After an excused break the clusters are not compared. |
+| pages' checker, `fork_history`; instance `minorities.rs` | The checker forks at the cut. One history was wrong after `sites open`. One test has its checkers back. | in part | For over 10 s before the opening, the two sides are no longer checked against each other. A cut-off node that still uses a page which the majority has taken. |
+| instance `archives.rs`, `Archive::verify` | The identifiers' counter is left out on both sides. It does rightly differ. | in part | Nothing here checks it instead. A restored counter that is missing or too low. |
+| instance `archives.rs`, `Keeper::verify` | Moments beyond doubt must be given, in the first period and the last. | stricter, not as once | A sound moment that is refused in a middle period. |
+| instance `a_reader_that_the_last_leaf_outruns…` | Every seed must be outrun, as once. But forwarding is off, and the lag rises until it is. | in part | Little. A forwarded reader's answers are no longer checked here. |
+| audit `reshape`; `bring_on_flushes_side_by_side` | A failure comes in the first third of what is left of a move. Flushes get five times as long to meet. | in part | A failure late in a short move. Flushes side by side that have become rare. |
+| redo `a_sealed_log_holds…` | At sealing, most seats have each block, all online ones the last, and copies are equal. A planted bug shows it. | stricter, nearly as once | Little. An earlier block that is missing on a seat which never left. |
+| session `the_last_draw_of_an_instance…` | Two seeds with whims are added. In those, any busy instance may lead by 32. | stricter, not as once | Little. With whims, a lead after the death of one that was not the master. |
+| instance `one_bad_disk.rs`, `unsparing_…` | A stop must be beyond the budget. Its flag is given, and all oracles then run. More seeds. | yes, as once within the budget | A needless stop beyond the budget. |
+| upgrade `fail_at_every_write` | Each image fails at every write, by each fault. | yes, as once | Nothing. |
+| redo `a_writer_that_dies_as_a_seat_moves…` and its neighbours | The old disk must go and the moves must end. The absent disk also returns before the eviction. | yes, as once | The scene retires the log itself. A new test in `votes.rs` covers the real checkpoint. |
+| `lose_writes_beside_an_absent_disk`; `die_with_a_long_log`; the rivals' worker | The restart is immediate. Both sizes of log run. The old `DELETE` is back. | yes, as once | Nothing. |
+| instance `a_commit_that_waits_for_the_disks…` | New. A commit of over 2.5 s must succeed in a drain again. | yes, as once | It was not seen to fail with a short last call. |
+| audit `lose-site`, `lose-disks-in-turn`, `draw_chain` | Both votes must move. The first lost disk votes. Each kind of death meets long chains that mix tenants. | yes, as once | The layouts have more disks. A plain disk is no longer lost first. |
+| instance `second_copies.rs`, `old_runs_rot_while_a_site_is_away` | A run may go if the server says that it has no row left. | yes | Nothing likely. The exact count of rows would show a false claim. The planted bug is still demanded. |
+| `second_copies.rs`, `full_disks_get_the_space…`; `sites.rs`, `votes_and_copies_stay…`; P480 | The old tests demanded that old rows lose a copy, which is now forbidden. Whole runs are deleted instead. A partial delete is an expected failure. | yes | Space that a partial delete no longer frees. That is the cost of the fix. |
+| pages `budget.rs` | A cluster that cannot confirm a member counts as stopped. The budget judges that. | yes | Its pages are not read, as after any stop. |
+| session `after_race`, `no_copy_lacks…`, `table_versions.rs` | One outcome for each form. An open copy must commit within 30 tries. The inserted `fee()` is back. | yes | Frequent needless 40001 for an open copy. |
+| instance `nothing_is_run_after…`, `a_call_that_is_sent_again…`, `a_run_without_a_file…` | Two rows are judged apart. The second fault comes on either path. The warm instance must give XX001 once its cache is dropped. | yes | Nothing. |
+| `a_restore_s_rate_grows…`, `a_change_of_disks…`, `a_role_keeps_the_writers…`, `a_stall_that_has_ended…`, `an_instance_catches_up_with_renames…` | Only the set-up changed. | yes | Nothing likely. |
+| session `waits.rs`, `losses.rs`, `a_timeout_limits_a_replay…` | The undone savepoint alters the table. The old case must now pass without a wait. | yes | They still rely on a known issue. |
+| `a_setting_empties_all_caches`; `shown_values.rs`; `DrawsAreAlwaysCached`; P83 | Nothing is cached now. The test and the planted bug keep their own blocks. P83 is stronger. | yes | An older instance is only imitated. |
+| `CopyRepeatsPositions`, `FeedPositionsRestart`; `a_slot_outlives_all_instances` | The planted bugs also switch off the new leap. The test has one more condition. | yes | Nothing. |
+| `backup_damage.rs`; conclave `backup.rs`; the unit test of `share_of`; P406 | The next backup must mend all. Partial reading went with its test. | yes | Nothing. |
+| Expected failures in `links.rs`, `lanes.rs`, `levels.rs`, `tenants.rs`, `churn.rs`, `files.rs`, `privileges.rs`, `notifications.rs`, `sequences.rs`, `losses.rs`, `wrong_clocks.rs`, `limits.rs`, compatibility `feed.rs`, and the rest of `written.rs` | The old case, or its like, must now pass. Some have a harder case as a new expected failure. | yes | Nothing. |
+| `expressions.rs`, `archive_rules.rs`, `answered_writes.rs`, `threads.rs`; the audit's backups and feed; P85 | Excuses are gone. Cases, faults and checks are added. | yes | Nothing. |
+| Other finders of pages, `crowding.rs`, `archive_races.rs`, `connection.rs`, unit tests | They follow the new header, names and signatures. | yes | Nothing. |
+
+These were changed afterwards, and the reader has not seen that. The slow report also runs with the whims as drawn. The third probe explains no stop of `scenario_without_mirror`.
+A seat that never left must have its share of a sealed log. A lead after a death needs a master that did move. A pipeline's payments excuse at most 10 s of a later one's wait.
+The two finders of pages were to be mended apart. **All else that is not "yes" is open.**
+
+### Rows that the earlier readings left open
+
+- Mended: `after_race`, `no_copy_lacks_a_commit…`, `table_versions.rs` and `a_bad_block_costs_only_its_parcel`.
+- Mended: `a_writer_may_die_as_one_of_three_seats_moves…`, `nothing_is_run_after_an_unknown_outcome` and `a_run_without_a_file…`.
+- Mended: a seed of `unsparing_…` that stops now has its data checked.
+- Mended but for middle periods: `Keeper::verify`.
+- Still open: P9, P55 and P102 keep their exception.
+- Still open: `a_backup_that_wakes_after_its_lock_was_taken_changes_nothing` compares only names.
+- Still open: no planted bug shows the audit's objection to a lost slot.
+- Not changed, and not read: `office::…on_the_homes_of_ranges`.

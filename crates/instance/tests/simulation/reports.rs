@@ -172,10 +172,10 @@ fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
     });
 }
 
-/// So large a share of the splits stays `unposted`.
-async fn a_report_is_slower_than_the_writer(world: World, unposted: f64) {
+/// So large a share of the splits stays `unposted`, or else as many as the seed draws.
+async fn a_report_is_slower_than_the_writer(world: World, unposted: Option<f64>) {
     let (cluster, mut connection) = start(&world, 20).await;
-    world.force_buggify(UNPOSTED, unposted);
+    unposted.inspect(|share| world.force_buggify(UNPOSTED, *share));
     cluster.node(1).overload(10 * MILLISECOND);
     let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
     assert_eq!(beside_batches_of(200, (&world, &cluster), report).await.results, [[[ROWS]]]);
@@ -184,12 +184,13 @@ async fn a_report_is_slower_than_the_writer(world: World, unposted: f64) {
 #[test]
 #[should_panic(expected = "did not happen within 10s")]
 fn known_issue_a_slow_report_ends_before_last_leaves_that_their_parents_lack() {
-    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, 0.25));
+    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, Some(0.25)));
 }
 
 #[test]
 fn a_report_that_is_slower_than_the_writer_ends() {
-    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, 0.0))
+    simulate(0..4, |world| a_report_is_slower_than_the_writer(world, Some(0.0)));
+    simulate(0..1, |world| a_report_is_slower_than_the_writer(world, None))
         .assert_reached(&["snapshot: a scan ended at its horizon"]);
 }
 

@@ -47,6 +47,9 @@ impl Damage {
     }
 }
 
+const REFUSALS: &[&str] =
+    &["redo: a log is damaged", "storage: the end of the metadata is in doubt"];
+
 /// What a disk's logs, of redo and of the metadata, held before it was damaged.
 struct SoundLogs {
     drive: Drive,
@@ -73,13 +76,8 @@ impl SoundLogs {
         Self { drive, blocks }
     }
 
-    /// The cluster has stopped. It must have said that a log is damaged, and must go on once none is.
-    async fn expect_to_end_the_stop(&self, rig: &Rig) {
-        let doubts = [
-            "redo: a log is damaged",
-            "storage: the end of the metadata is in doubt",
-            "redo: too few deny the block after a log's end",
-        ];
+    /// The cluster has stopped. It must have had one of these `doubts`, and must go on once no log is damaged.
+    async fn expect_to_end_the_stop(&self, rig: &Rig, doubts: &[&str]) {
         assert!(doubts.iter().any(|it| rig.world.probe_count(it) > 0), "the cluster has stopped");
         rig.world.runtime().probe("test: damaged logs stopped the cluster");
         self.blocks.lock().iter().for_each(|(at, block)| self.drive.poke(*at, block));
@@ -233,7 +231,8 @@ async fn scenario_of_outages(world: World, spares_their_logs: bool) {
     }
     world.heal();
     if !spares_their_logs && shape.vote_disks == 3 && stays_stopped(&rig).await {
-        logs.expect_to_end_the_stop(&rig).await;
+        let wait = ["redo: too few deny the block after a log's end"];
+        logs.expect_to_end_the_stop(&rig, &[REFUSALS, &wait].concat()).await;
     }
     world.heal_and_demand(PATIENCE, rig.settled()).await;
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
@@ -336,7 +335,7 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage, hav
         expect_to_lack_only_fillers(&rig, &cluster.drive(bad.0), undamaged).await;
     } else if has_stopped {
         assert!(is_beyond_budget, "the cluster has stopped");
-        logs.expect_to_end_the_stop(&rig).await;
+        logs.expect_to_end_the_stop(&rig, REFUSALS).await;
     }
     if is_beyond_budget {
         // A vote does not move while marks are sound on one disk alone.

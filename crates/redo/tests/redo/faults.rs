@@ -133,6 +133,7 @@ fn blocks_on(drive: &Drive, member: Member) -> BTreeMap<u64, Bytes> {
 /// has come, the last block is on every seat that is online.
 async fn watch_the_copies(cluster: &Cluster) {
     let newest = Watched::new(cluster.whole().await);
+    let outset = newest.get().epoch;
     let (told, drives) = (newest.clone(), cluster.clone());
     cluster.world.observe(move |_, Published { view, .. }| {
         if told.get().epoch < view.epoch {
@@ -151,9 +152,14 @@ async fn watch_the_copies(cluster: &Cluster) {
             let copies = Vec::from_iter(held.iter().filter_map(|it| it.get(&number)));
             let is_spread =
                 seats.iter().zip(&held).all(|(seat, it)| !seat.online || it.contains_key(&number));
+            // Of the seats that have never left, a commit passes only one of five, and none of three.
+            let steady = seats.iter().zip(&held).filter(|(seat, _)| seat.changed <= outset);
+            let passed = steady.filter(|(_, it)| !it.contains_key(&number)).count();
             let must_be_spread = number + 1 == blocks.end && view.epoch == *epoch;
             assert!(
-                copies.len() > seats.len() / 2 && (is_spread || !must_be_spread),
+                copies.len() > seats.len() / 2
+                    && passed <= seats.len() / 5
+                    && (is_spread || !must_be_spread),
                 "block {number} of {member} has too few copies"
             );
             assert!(copies.iter().all(|it| *it == copies[0]), "the copies of {member} differ");

@@ -456,10 +456,11 @@ fn the_last_draw_of_an_instance_is_seen_after_it_has_died() {
             if is_master { &mut a } else { &mut b }.run(&draws(1)).await;
             a.run(&draws(50)).await;
             world.sleep(Duration::from_secs((!is_busy).into())).await;
+            let has_moved = world.probe_count("masters: move on a whim") > 0;
             cluster.node(1).kill();
             world.sleep(Duration::from_secs(8)).await;
             let (lead, most) =
-                (b.run(LEAD).await, if (is_master || has_whims) && is_busy { 32 } else { 0 });
+                (b.run(LEAD).await, if (is_master || has_moved) && is_busy { 32 } else { 0 });
             assert!((0..=most).contains(&lead.parse().unwrap()), "it is ahead by {lead}");
         });
     }

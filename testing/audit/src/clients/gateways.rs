@@ -22,6 +22,7 @@ const RUSHED_PAYMENTS: usize = 300;
 const TURN: Duration = Duration::from_millis(20);
 /// A rush is meant to saturate the cluster.
 const RUSHED_TURN: Duration = Duration::from_millis(100);
+const TURNS_MAX: Duration = Duration::from_secs(10);
 
 /// Says whether the run still goes on.
 async fn rest(client: &mut Client, usual: Duration) -> bool {
@@ -61,7 +62,7 @@ pub async fn pay(mut client: Client) {
         for (ahead, (transfer, outcome)) in (0..).zip(transfers.into_iter().zip(outcomes)) {
             crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
             let excused = ahead * if is_rushing { RUSHED_TURN } else { TURN };
-            let (turn, arrival) = (answered.min(sent + excused), arrivals.next());
+            let (turn, arrival) = (answered.min(sent + excused.min(TURNS_MAX)), arrivals.next());
             answered = arrival.map_or(answered, |at| at - crowd.origin);
             client.longest_wait = arrival.map_or(Duration::ZERO, |_| answered - turn);
             client.note_span(Form::Routine, sent..answered, outcome, Work::Transfer(transfer));
