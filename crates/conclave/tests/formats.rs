@@ -97,7 +97,8 @@ fn unknown_formats_are_refused() {
 
     let directories = find(&cluster, |block| block[4] == b'D');
     assert_instance_refuses(&cluster, &directories, 5, "redo log of node 1 has format 99");
-    let first_pages = find(&cluster, |block| block[5..16] == [0; 11] && block[4] != 0);
+    let first_pages =
+        find(&cluster, |block| block[4] == 1 && block[8..16] == [0; 8] && block[16..24] != [0; 8]);
     assert_instance_refuses(&cluster, &first_pages, 4, "page 0 has format 99");
     assert_instance_refuses(&cluster, &first_pages, 25, "the trees have format 99");
 
@@ -163,7 +164,7 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     forge_catalog_in_backup(&path);
     assert!(cluster.terminate(Process::Instance(1)).success());
     // The root tree is in page 3.
-    for block in find(&cluster, |block| block[4..16] == [1, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]) {
+    for block in find(&cluster, |block| block[4] == 1 && block[8..16] == 3u64.to_le_bytes()) {
         let mut bytes = block.bytes.clone();
         forge(&mut bytes, forge_catalog);
         block.write(&bytes);

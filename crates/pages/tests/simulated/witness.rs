@@ -349,7 +349,11 @@ fn of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
         checkpoint(&rig).await;
         stop(&rig, 2).await;
         let drive = rig.cluster.drive(3);
-        let is_page = |at: &u64| drive.peek(*at, BLOCK_SIZE)[4..12] == [1, 0, 0, 0, 32, 0, 0, 0];
+        let is_page = |at: &u64| {
+            let header = drive.peek(*at, 16);
+            header[4] == 1 && header[8..] == PAGE.0.to_le_bytes()
+        };
+        assert!(drive.used_blocks().iter().any(is_page));
         let places = drive.used_blocks().into_iter().filter(is_page).chain(sheet_on(&drive));
         let old = Vec::from_iter(places.map(|at| (at, drive.peek(at, BLOCK_SIZE))));
         change(&rig, 1, PAGE).await.unwrap();
