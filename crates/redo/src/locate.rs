@@ -75,8 +75,8 @@ impl Reader {
         }
     }
 
-    /// The block from which to read for the byte after `position`, which must be durable.
-    pub(crate) async fn locate(&self, position: Lsn) -> Result<u64, Error> {
+    /// The block from which to read for the byte after `position`, which must be durable. Unless it `is_exact`, empty frames may come first.
+    pub(crate) async fn locate(&self, position: Lsn, is_exact: bool) -> Result<u64, Error> {
         if position < self.start.lsn {
             return Err(Error::Cut);
         }
@@ -85,7 +85,7 @@ impl Reader {
         let (mut overwritten, mut unwritten) = (0, u64::MAX);
         let mut before = 0..0;
         loop {
-            let (low, high) = match self.bounds(position, &mut seen) {
+            let (low, high) = match self.bounds(position, is_exact, &mut seen) {
                 Bounds::At(block) => return Ok(block),
                 Bounds::Between(low, high) => (low, high),
             };
@@ -121,7 +121,12 @@ impl Reader {
     }
 
     /// Goes by the frames that have been `seen`, to which it adds the nearest landmarks.
-    fn bounds(&self, position: Lsn, seen: &mut BTreeMap<Boundary, Boundary>) -> Bounds {
+    fn bounds(
+        &self,
+        position: Lsn,
+        is_exact: bool,
+        seen: &mut BTreeMap<Boundary, Boundary>,
+    ) -> Bounds {
         let key = Boundary { lsn: position, block: u64::MAX };
         let landmarks = self.landmarks.lock();
         seen.extend(
@@ -130,8 +135,8 @@ impl Reader {
         let (start, end) = seen.range(..key).next_back().unwrap_or((&self.start, &self.start));
         match position.cmp(&end.lsn) {
             Ordering::Less => Bounds::At(start.block),
-            Ordering::Equal => Bounds::At(end.block),
-            Ordering::Greater => {
+            Ordering::Equal if !is_exact => Bounds::At(end.block),
+            Ordering::Equal | Ordering::Greater => {
                 Bounds::Between(*end, seen.range(key..).next().map(|(it, _)| *it).or(self.end))
             }
         }

@@ -90,7 +90,25 @@ impl Records {
 }
 
 pub(crate) async fn read(reader: &Reader, chunk: Chunk) -> Result<Records, Error> {
-    let block = reader.locate(chunk.from).await?;
+    let block = reader.locate(chunk.from, false).await?;
+    match read_from(reader, chunk, block).await {
+        // A cut at the chunk's start releases the empty frames that lie there.
+        Err(Error::Cut) => match reader.locate(chunk.from, true).await {
+            Ok(later) if later > block => {
+                reader
+                    .source
+                    .ring
+                    .runtime
+                    .probe("redo: a reader passes over empty frames that are gone");
+                read_from(reader, chunk, later).await
+            }
+            _ => Err(Error::Cut),
+        },
+        outcome => outcome,
+    }
+}
+
+async fn read_from(reader: &Reader, chunk: Chunk, block: u64) -> Result<Records, Error> {
     let mut frames = Frames::new(reader, Boundary { lsn: chunk.from, block });
     let (mut index, mut wanted) = (Vec::new(), chunk.to);
     while frames.next.lsn < wanted {

@@ -238,3 +238,26 @@ fn a_vote_disk_that_only_one_writer_cannot_reach_stays_online() {
         });
     }
 }
+
+/// Each change of the seats is followed by an empty frame. A cut releases those, and leaves the log's start where it was.
+#[test]
+fn a_log_is_read_from_its_start_once_it_has_overwritten_the_empty_frames_there() {
+    simulate(0..2, |world| async move {
+        let cluster = start_as(&world, Shape::new(2, 3), ring_of(1 << 20)).await;
+        let redo = cluster.next_life(2).await.layers.redo;
+        for _ in 0..3 {
+            cluster.disk(3).kill();
+            world.sleep(3 * SECOND).await;
+            world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        }
+        redo.cut(redo.end()).await.unwrap();
+        let mut count = 0;
+        while world.runtime().timeout(SECOND, commit(&redo, b"a payment")).await.is_ok() {
+            count += 1;
+        }
+        let chunk = redo.span().chunks(1 << 20).next().unwrap();
+        let records = cluster.next_life(1).await.layers.redo.read(chunk).await;
+        assert_eq!(records.map(|it| it.iter().count()), Ok(count));
+    })
+    .assert_reached(&["redo: a reader passes over empty frames that are gone"]);
+}

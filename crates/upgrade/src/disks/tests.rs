@@ -364,7 +364,7 @@ fn one_bad_disk_changes_nothing() {
     simulate(0..16, upgrade_beside_a_bad_disk);
     catch_bug_by(
         Bug::UpgradeBelievesOneCopy,
-        &["a mark is wrong"],
+        &["page 0 has no sound copy"],
         0..32,
         upgrade_beside_a_bad_disk,
     );
