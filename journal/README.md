@@ -734,10 +734,26 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A steady time, and periods](decisions/640-a-steady-time-and-periods.md)
 - [Records, verdicts, and a note of what was shown](decisions/641-records-and-verdicts.md)
 - [What the steady time does not mend](decisions/642-what-the-steady-time-does-not-mend.md)
+- [Numbers of two histories](decisions/650-numbers-of-two-histories.md)
+- [Stamps](decisions/651-stamps.md)
+- [Differences of SQL that stay](decisions/660-differences-of-sql-that-stay.md)
+- [A cursor is compared with a twin on the snapshot of its opening](decisions/670-a-cursors-twin.md)
+- [Refusals that stay](decisions/671-refusals-that-stay.md)
+- [Each long job counts its own progress](decisions/680-jobs-count-their-progress.md)
+- [A recovery that gets on is left alone](decisions/681-a-recovery-that-gets-on-is-left-alone.md)
+- [Room in the log for a silence](decisions/682-room-in-the-log-for-a-silence.md)
+- [Admission at the pace of flushes](decisions/690-admission-at-the-pace-of-flushes.md)
+- [A crowd that is held back does not rest](decisions/691-no-rest-for-a-crowd.md)
+- [Tests that changed for 0.5.0](checks/changed-tests-0.5.0.md)
+- [Commands killed at each step](checks/commands-killed-at-each-step.md)
+- [The missed targets of failovers, in the simulator](checks/missed-targets-of-failovers.md)
 - [Strictness of the fault tests](checks/strictness-of-the-fault-tests.md)
 - [What the fixes of 0.5.0 cost](checks/what-the-fixes-of-0.5.0-cost.md)
 - [A backup beside a rewrite gave an empty table](bugs/a-backup-beside-a-rewrite-emptied-the-table.md)
 - [A backup destroyed other backups](bugs/a-backup-destroyed-other-backups.md)
+- [A backup took the faster of two clocks](bugs/a-backup-took-the-faster-of-two-clocks.md)
+- [A backup waited for an unreadable catalog](bugs/a-backup-waited-for-an-unreadable-catalog.md)
+- [An `INSERT` got no answer on a full file system](bugs/a-batch-stayed-queued-on-a-full-file-system.md)
 - [A batch that did not fit blocked the promotion](bugs/a-batch-that-did-not-fit-blocked-the-promotion.md)
 - [Under REPEATABLE READ, large work's `UPDATE` and `DELETE` searched the latest rows](bugs/a-bulk-change-under-repeatable-read.md)
 - [A cached sequence ran backwards](bugs/a-cached-sequence-ran-backwards.md)
@@ -749,35 +765,83 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A cut between one site and the third stalls commits (open)](bugs/a-cut-to-the-third-site-stalls-commits.md)
 - [A dead member's truncation wiped a later write](bugs/a-dead-members-truncation-wiped-a-later-write.md)
 - [A default of NULL passed for a value](bugs/a-default-of-null-passed-for-a-value.md)
+- [A disputed clock barred every moment](bugs/a-disputed-clock-barred-every-moment.md)
 - [A drain cut off a command that was writing a file](bugs/a-drain-cut-off-a-files-write.md)
+- [A drain gave drivers no code](bugs/a-drain-gave-drivers-no-code.md)
+- [A flush took leaves back from their new home](bugs/a-flush-took-leaves-from-their-new-home.md)
+- [A flush trimmed its leaves for a run that could not be opened](bugs/a-flush-trimmed-for-a-run-that-could-not-be-opened.md)
 - [Giving up a log's end forked the stream unseen](bugs/a-given-up-log-end-forked-the-stream-unseen.md)
 - [A growing file stopped payments](bugs/a-growing-file-stopped-payments.md)
+- [A handler caught what we lack, and some mistakes were accepted](bugs/a-handler-caught-what-we-lack.md)
+- [A hiccup passed for a slow disk](bugs/a-hiccup-passed-for-a-slow-disk.md)
 - [A read of a log that hung was never sent elsewhere](bugs/a-hung-read-of-a-log-was-never-sent-elsewhere.md)
 - [An upload beside a change of retention was stored in the table's old layout](bugs/a-kept-load-in-another-layout.md)
+- [A large commit lengthened a switchover](bugs/a-large-commit-lengthened-a-switchover.md)
 - [An instance that never had a log broke the archive](bugs/a-life-without-a-log-broke-the-archive.md)
+- [A lost history's position passed for a current one](bugs/a-lost-historys-position-passed-for-a-current-one.md)
 - [The lost last block of a plain file could not be written again](bugs/a-lost-last-block-could-not-be-rewritten.md)
+- [A lost page without rows stopped growth and backups](bugs/a-lost-page-without-rows-stopped-growth-and-backups.md)
+- [A manifest that was set aside lost its key](bugs/a-manifest-that-was-set-aside-lost-its-key.md)
+- [One misplaced frame of the metadata stopped the cluster](bugs/a-misplaced-frame-stopped-the-cluster.md)
+- [One misplaced block of a log stopped its recovery](bugs/a-misplaced-log-block-stopped-recovery.md)
+- [A move freed a copy that it could not read](bugs/a-move-freed-a-copy-unread.md)
 - [A small move from a table without a key took a thousand times as long](bugs/a-move-without-a-key-crawls.md)
 - [A seat that had just moved could deny nothing](bugs/a-moved-seat-could-deny-nothing.md)
+- [A name that was given up lost its backlog, and two changes left no mark](bugs/a-name-that-was-given-up-lost-its-backlog.md)
 - [A new built-in function took the calls of the user's](bugs/a-new-built-in-took-a-functions-calls.md)
+- [A newcomer was out of step until a tick](bugs/a-newcomer-was-out-of-step-until-a-tick.md)
+- [A path named an archive](bugs/a-path-named-an-archive.md)
+- [A recovery read empty frames that were gone](bugs/a-recovery-read-empty-frames-that-were-gone.md)
 - [A slot that had been refused was still listed](bugs/a-refused-slot-was-listed.md)
 - [A removed instance's commits were applied over later ones](bugs/a-removed-instances-commits-were-applied-again.md)
 - [A renamed publication skipped its backlog](bugs/a-renamed-publication-skipped-its-backlog.md)
 - [A repeated query lost its index](bugs/a-repeated-query-lost-its-index.md)
+- [A replay changed a setting](bugs/a-replay-changed-a-setting.md)
 - [A replay swapped an answered lock, and took a sequence for locked that was not](bugs/a-replay-takes-other-locks.md)
+- [A restart made a wrong clock believed](bugs/a-restart-made-a-wrong-clock-believed.md)
+- [A restore believed one copy of its bookmark](bugs/a-restore-believed-one-copy-of-its-bookmark.md)
 - [A resync kept junk beyond the end of a run's file](bugs/a-resync-kept-junk-beyond-a-run.md)
+- [A rise of the horizon had merges go flat out](bugs/a-rise-of-the-horizon-had-merges-go-flat-out.md)
 - [A role closed every listener](bugs/a-role-closed-every-listener.md)
 - [A routine's cursors acted otherwise](bugs/a-routines-cursors-acted-otherwise.md)
 - [A row borrowed the register of FOUND](bugs/a-row-borrowed-the-register-of-found.md)
+- [A run that only a reader needed was nobody's](bugs/a-run-that-only-a-reader-needed-was-nobodys.md)
 - [A scheduled backup pruned a new archive](bugs/a-scheduled-backup-pruned-a-new-archive.md)
 - [`scrub` passed without a disk](bugs/a-scrub-passed-without-a-disk.md)
+- [A search stopped at a schema without `USAGE`](bugs/a-search-stopped-at-a-closed-schema.md)
+- [A sleeping backup swapped another's draft](bugs/a-sleeping-backup-swapped-anothers-draft.md)
+- [A slot stopped for what was never published](bugs/a-slot-stopped-for-what-was-never-published.md)
+- [A slow link hid the primary's lead](bugs/a-slow-link-hid-the-primarys-lead.md)
+- [A standby took rows of a later level](bugs/a-standby-took-rows-of-a-later-level.md)
+- [A stopped archive failed a load](bugs/a-stopped-archive-failed-a-load.md)
+- [A stuck checkpoint was only called "Stalled"](bugs/a-stuck-checkpoint-was-only-called-stalled.md)
 - [A timer gave up redo that an absent disk had](bugs/a-timer-gave-up-redo-that-an-absent-disk-had.md)
+- [A wait for a page heeded no timeout](bugs/a-wait-for-a-page-heeded-no-timeout.md)
+- [A worker scanned its whole queue](bugs/a-worker-scanned-its-whole-queue.md)
 - [A wrong clock made restores and promotions claim commits that they lacked](bugs/a-wrong-clock-made-restores-and-promotions-claim-too-much.md)
 - [A statement that had been answered committed other rows than it had worked out](bugs/an-answered-statement-commits-other-rows.md)
+- [An archive built on a lost history's backup](bugs/an-archive-built-on-a-lost-historys-backup.md)
+- [An earlier database's page was served](bugs/an-earlier-databases-page-was-served.md)
+- [An empty file lengthened an encrypted archive](bugs/an-empty-file-lengthened-an-encrypted-archive.md)
 - [An evicted instance answered on an old proof](bugs/an-evicted-instance-answered-on-an-old-proof.md)
+- [An evicted instance described statements](bugs/an-evicted-instance-described-statements.md)
+- [An example waited for a dead machine](bugs/an-example-waited-for-a-dead-machine.md)
+- [A cast that did nothing outlasted a change of type](bugs/an-idle-cast-outlasted-a-change-of-type.md)
+- [The cached values of an instance ran backwards between its sessions](bugs/an-instances-cached-values-ran-back.md)
 - [Large work committed an oid that another table had got meanwhile](bugs/an-oid-that-a-draft-has-used.md)
+- [An old, a blank and a rotten vote disk of five stop a recovery](bugs/an-old-a-blank-and-a-rotten-vote-disk-stop-a-recovery.md)
+- [A view that is no longer accepted stopped every dump, and repeats of a notification were counted](bugs/an-old-view-stopped-every-dump.md)
 - [An older will replaced a newer one](bugs/an-older-will-replaced-a-newer.md)
+- [An open transaction kept revoked rights](bugs/an-open-transaction-kept-revoked-rights.md)
+- [An open transaction met a false deadlock](bugs/an-open-transaction-met-a-false-deadlock.md)
+- [An outgrown archiver stood still](bugs/an-outgrown-archiver-stood-still.md)
+- [An overloaded instance without a mesh stayed for 10 s](bugs/an-overloaded-instance-without-a-mesh-stayed.md)
+- [An undone write waited for a later lock](bugs/an-undone-write-waited-for-a-later-lock.md)
 - [Any lack of room beside a large delete cost all slots](bugs/any-lack-of-room-beside-a-delete-cost-the-slots.md)
+- [Backups counted on runs that they had not read](bugs/backups-counted-on-runs-that-they-had-not-read.md)
+- [Backups ended at once without an instance](bugs/backups-ended-at-once-without-an-instance.md)
 - [The births of runs had no level](bugs/births-had-no-level.md)
+- [All blocks that end in their own CRC had one checksum](bugs/blocks-with-their-own-crc-had-one-sum.md)
 - [A CALL under a row limit was answered at its first COMMIT](bugs/call-was-answered-at-its-first-commit.md)
 - [A cancelled COPY shifted all later answers](bugs/cancelled-copy-shifted-all-answers.md)
 - [A pipelined call began before the last had ended](bugs/chained-call-began-before-the-last-ended.md)
@@ -787,42 +851,67 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [`standby compare` missed a fresh patch](bugs/compare-missed-a-fresh-patch.md)
 - [Copies of a type stayed as they were](bugs/copies-of-a-type-stayed-old.md)
 - [Copies stayed on a dead disk, and `status` did not say so](bugs/copies-stayed-on-a-dead-disk.md)
+- [Cursors showed later commits](bugs/cursors-showed-later-commits.md)
+- [One role's dear calls took the hub](bugs/dear-calls-took-the-hub.md)
+- [Debezium never finished a second copy](bugs/debezium-never-finished-a-second-copy.md)
 - [DISCARD ALL was undone by a later error](bugs/discard-all-was-undone.md)
 - [Each outage lengthened the next](bugs/each-outage-lengthened-the-next.md)
 - [An error took the place of the answer to Close](bugs/error-took-the-place-of-a-close.md)
 - [The examples called a booked payment refused](bugs/examples-refused-a-booked-payment.md)
+- [A `ctid` from before `upgrade finalize` found no row](bugs/finalizing-changed-every-ctid.md)
+- [Finalizing an upgrade split the locks of `postgres`](bugs/finalizing-split-the-locks-of-postgres.md)
 - [FOR UPDATE locked other rows than it said](bugs/for-update-locked-other-rows.md)
 - [A second run sent ParseComplete and its like again](bugs/framing-was-sent-twice.md)
+- [Full disks gave up the copy at a lost site](bugs/full-disks-gave-up-the-copy-at-a-lost-site.md)
 - [Going back found what it could not use](bugs/going-back-found-what-it-could-not-use.md)
 - [Grouping sets merged two keys](bugs/grouping-sets-merged-two-keys.md)
+- [Holds that were taken again used up a draft's runs](bugs/holds-taken-again-used-up-a-drafts-runs.md)
+- [Identifiers fell after a promotion](bugs/identifiers-fell-after-a-promotion.md)
 - [Innocent holders were ended with 25P03](bugs/innocent-holders-were-ended.md)
 - [A whole block that timed out had ended](bugs/interrupted-block-had-ended.md)
 - [A transaction with one snapshot saw later commits, or missed earlier ones](bugs/later-commits-in-one-snapshot.md)
+- [Listeners heard nothing on slow disks](bugs/listeners-heard-nothing-on-slow-disks.md)
 - [Listening again dropped notifications](bugs/listening-again-dropped-notifications.md)
 - [After a transaction had written a table anew, its locks excluded nobody](bugs/locks-after-a-rewrite.md)
+- [All logs filled up behind a silent instance](bugs/logs-filled-up-behind-a-silent-instance.md)
 - [A request of thousands of short statements got 57P03 on a sound cluster](bugs/many-short-statements-were-overdue.md)
 - [Monitoring said that all was well when it was not](bugs/monitors-said-well-when-it-was-not.md)
 - [A notification was garbled](bugs/notification-was-garbled.md)
+- [One of two equally slow mirrors went offline](bugs/one-of-two-slow-mirrors-went-offline.md)
 - [One rotten bit cost the stream's files their sound copy too](bugs/one-rotten-bit-cost-the-spool-its-sound-copy.md)
 - [One slow disk stopped all commits](bugs/one-slow-disk-stopped-all-commits.md)
+- [One slow link set the pace of a whole recovery](bugs/one-slow-link-set-the-pace-of-a-recovery.md)
+- [Ordinary commits filled a standby](bugs/ordinary-commits-filled-a-standby.md)
+- [Floods on other channels still closed a listener](bugs/other-channels-still-closed-a-listener.md)
+- [Overload collapsed the rate, for as long as it lasted](bugs/overload-collapsed-the-rate.md)
 - [A pipelined COPY committed without its first rows](bugs/pipelined-copy-dropped-its-first-rows.md)
 - [A portal that had a snapshot asked for another](bugs/portal-with-a-snapshot-asked-for-another.md)
 - [Preparing a statement fixed the snapshot](bugs/preparing-fixed-the-snapshot.md)
+- [Pruning a bucket ended a restore](bugs/pruning-a-bucket-ended-a-restore.md)
 - [READ COMMITTED read one old snapshot for ever](bugs/read-committed-on-an-old-snapshot.md)
 - [A READ COMMITTED transaction committed ahead of large work that came before it](bugs/read-committed-passes-a-bar.md)
+- [Recovering instances evicted each other, or a join began their work again](bugs/recovering-instances-evicted-each-other.md)
 - [A COMMIT that got an error was committed](bugs/refused-commit-was-committed.md)
+- [Rows whose fields had different types were unequal](bugs/rows-of-different-types-were-unequal.md)
 - [A savepoint turned the timeouts off](bugs/savepoint-turned-the-timeouts-off.md)
 - [Secrets that everybody could read were used](bugs/secrets-that-everybody-could-read.md)
 - [`setval(s, max(id))` went back over values that others had drawn](bugs/setval-from-an-old-snapshot.md)
+- [Silent connections from a client's host pushed out its login](bugs/silent-connections-pushed-out-a-login.md)
 - [Small faults of a promotion](bugs/small-faults-of-promotion.md)
 - [Small silent differences](bugs/small-silent-differences.md)
+- [Strangers got any number of handshakes](bugs/strangers-got-any-number-of-handshakes.md)
 - [Text was read in the former encoding](bugs/text-was-read-in-the-former-encoding.md)
+- [The clock ran back under a lock](bugs/the-clock-ran-back-under-a-lock.md)
 - [The feed did not hear a slow client](bugs/the-feed-did-not-hear-a-slow-client.md)
 - [The feed ignored its client's encoding](bugs/the-feed-ignored-its-clients-encoding.md)
 - [The feed named rows otherwise than was asked](bugs/the-feed-named-rows-otherwise.md)
+- [The pages' checker knew only one history](bugs/the-pages-checker-knew-one-history.md)
+- [Three regressions at the ends of blocks](bugs/three-regressions-at-the-ends-of-blocks.md)
 - [JDBC could not set a time](bugs/time-with-an-offset-was-refused.md)
 - [A fetch that timed out skipped its rows](bugs/timed-out-fetch-skipped-its-rows.md)
 - [The maintenance database shared locks and channels, and roles saw all objects](bugs/two-databases-shared-their-names.md)
+- [Two outages passed for a late link](bugs/two-outages-passed-for-a-late-link.md)
 - [Unrelated commits changed places when two clocks differed](bugs/unrelated-commits-changed-places-under-skewed-clocks.md)
+- [Waiting for a table ended a session](bugs/waiting-for-a-table-ended-a-session.md)
+- [What release 0.4 added could hide a table, or reach an instance that lacked it](bugs/what-0.4-added-met-older-schemas.md)
 - [What the sum of writes and the promise of a level had missed](bugs/what-the-sum-and-the-promise-missed.md)
-- [Tests that changed for 0.5.0](checks/changed-tests-0.5.0.md)
