@@ -11,3 +11,13 @@ Each run had a new cluster of 3 instances and 6 disks, and `conclave bench --cas
 
 The p99 of whole transfers was 11.7 to 13.0 ms, and is 11.6 to 12.2. The fixes were not timed one by one. The loss is put down to the
 [proof of membership](../bugs/an-evicted-instance-answered-on-an-old-proof.md), which each request now needs, also while it holds a hot row.
+
+The same for 475c03aa, which has the admission of work and the watchdog. The host was busier, most of all in the fixes' last run.
+
+| transfers a second | 0.4.1 | with the fixes | medians |
+|---|---|---|---|
+| sent whole | 140,429; 137,626; 141,499 | 131,902; 129,520; 109,410 | −8% |
+| statement by statement, 200 connections | 1,673; 1,741; 2,099 | 1,343; 1,341; 1,176 | −23% |
+| statement by statement, one connection | 428; 300; 475 | 254; 263; 179 | −41% |
+
+Which fix costs whole transfers that was not traced.
