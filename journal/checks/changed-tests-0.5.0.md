@@ -107,5 +107,5 @@ The two finders of pages were to be mended apart. **All else that is not "yes" i
 - Still open: no planted bug shows the audit's objection to a lost slot.
 - Not changed, and not read: `office::…on_the_homes_of_ranges`.
 
-After that reading, and with no second reader: the three tests that looked for pages by their old label find the new one. The upgrade's planted `UpgradeBelievesOneCopy` is now caught
+After that reading, and with no second reader: the tests that looked for pages by their old label find the new one. The upgrade's planted `UpgradeBelievesOneCopy` is now caught
 by the server itself, which refuses a page beyond its mark, so `one_bad_disk_changes_nothing` expects that symptom.

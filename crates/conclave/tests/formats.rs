@@ -121,7 +121,7 @@ fn unknown_formats_are_refused() {
     psql("UPDATE t SET n = 43");
     cluster.kill(Process::Instance(1));
     // Those from 256 on belong to tables, so that nothing but the recovery reads them.
-    let pages = find(&cluster, |block| block[5..8] == [0; 3] && block[4] != 0 && block[9] != 0);
+    let pages = find(&cluster, |block| block[4] == 1 && block[9] != 0);
     assert_instance_refuses(&cluster, &pages, 4, "has format 99");
     cluster.restart_everything();
     assert_eq!(psql("SELECT n FROM t"), b"43\n");
