@@ -58,7 +58,7 @@ async fn ask_everything(world: World) {
     let take_all = "UPDATE counts SET n = n + 1; SELECT pg_try_advisory_lock(id)::int FROM counts";
     assert_eq!(ask(&mut rival, take_all).await.error, None);
 
-    let questions = sessions.into_iter().map(async |(mut connection, text)| {
+    let questions = sessions.into_iter().map(|(mut connection, text)| async move {
         let reply = connection.query(&[text.clone().into()]).await.ok()?;
         let is_refused =
             matches!(drains::code(&reply), Some("57P01" | "57P03" | "08007" | "40001"));
