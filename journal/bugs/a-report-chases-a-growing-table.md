@@ -84,4 +84,24 @@ leaf from the gap's end with each batch, and skips what has since been added aft
 so pursuits found nothing. Each was fetched by a search of its own, in 135 ms, and a search replaces its parent only at its second link.
 
 A batch that keeps missing now fetches the parent again, and ends if that names a leaf which it lacks, so that the next fetches them together. With that alone 31 of 32 seeds pass.
-The scout also goes on with batches of the scan's size, since all that is added before it passes the growth must be read. With both, 32 of 32 pass. Unposted splits remain a known issue.
+The scout also goes on with batches of the scan's size, since all that is added before it passes the growth must be read. With both, 32 of 32 pass.
+
+## Unposted splits
+
+This time each batch of a failing seed was timed, step by step. The walks were bounded, but so slow that the table had grown manifold by the next stage.
+
+| cause | fix |
+|---|---|
+| Each leaf that its parent lacks cost a round trip of its own. | A batch follows the links at all its holes together, for as long as there are several (`Forest::fill_holes`). The earlier attempt had only this. |
+| So did those before a batch's first listed leaf, and after a parent's last. A scout meets them at every parent. | They are holes too. |
+| A search that met a link among its cached inner nodes began again at the root, and walked along every node that the root lacks: 150 ms. | It starts from the cached nodes' guess, which follows their links. |
+| The scout read one leaf, and then nothing until the scan had come to the growth. All that was added meanwhile had to be read. | It reads one batch as the scan comes to its full pace. |
+
+Giving the scout four batches for each of the scan's gained nothing, and was not kept.
+
+**Tests.** The three known issues pass unchanged: `reports::a_check_catches_up…`, `a_slow_report_ends_before_last_leaves…` and `a_slow_report_passes_leaves…`.
+
+**Left.** With a quarter of all splits lost, some other seeds miss the tests' limits: 3 of 12 for the check, and 1 of 12 for growth in the middle of a report. Three of those four were run with longer limits.
+The checks ended in 6 and 8 s, and the report in 14. With every split posted they take 2.6, 1.2 and 3.7 s.
+
+**Cost.** A long scan of a changing tree reads up to 128 more leaves.

@@ -13,6 +13,9 @@ use crate::{Direction, Forest, LeafCopy, Result, Side, TreeId, Want};
 /// A scan that fetches fewer leaves at a time is still short, and follows the links.
 const PURSUED_BATCH_MIN: usize = 16;
 
+/// A longer row of missing nodes, if it is the only one, is left to a pursuit or a newer parent.
+const LINKS_INTO_ONE_HOLE: usize = 6;
+
 /// How a reader that needs only copies gets leaves that are elsewhere.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fetch {
@@ -29,6 +32,14 @@ pub(crate) struct Stretch<'a> {
     pub low: &'a [u8],
     pub high: Option<&'a [u8]>,
     pub direction: Direction,
+}
+
+/// The lowest of the nodes that a row lacks at `index`, and the link that leads to it.
+struct Hole {
+    index: usize,
+    left: PageId,
+    boundary: Boundary,
+    page: PageId,
 }
 
 impl<'a> Stretch<'a> {
@@ -48,6 +59,34 @@ impl<'a> Stretch<'a> {
             Direction::Backward => Self { high: Some(node.low()), ..self },
         };
         rest.high.is_none_or(|high| rest.low < high).then_some(rest)
+    }
+
+    /// Where nodes are missing beside those of a `row`, which goes in the stretch's direction.
+    fn holes(&self, row: &[PageCopy]) -> Vec<Hole> {
+        let Self { tree, level, .. } = *self;
+        let node = |at: usize| Node::of(row[at].body(), tree).filter(|it| it.level() == level);
+        let hole_above = |left: usize, has_others: bool| {
+            let (index, right) = match self.direction {
+                Direction::Forward => (left + 1, Some(left + 1).filter(|&at| at < row.len())),
+                Direction::Backward => (left, left.checked_sub(1)),
+            };
+            let (fence, page) = node(left)?.next()?;
+            let is_one = match right {
+                Some(right) => fence < node(right)?.low(),
+                // Whether the parent lacks what follows the row is not worth a wave of its own.
+                None if has_others => self.high.is_none_or(|high| fence < high),
+                None => self.first().place().reaches(fence),
+            };
+            is_one.then(|| {
+                let boundary = Boundary { tree, level, fence: fence.to_vec() };
+                Hole { index, left: row[left].page(), boundary, page }
+            })
+        };
+        let mut holes = Vec::new();
+        for left in 0..row.len() {
+            holes.extend(hole_above(left, !holes.is_empty()));
+        }
+        holes
     }
 
     /// The children of `parent` that the stretch reaches, in its direction.
@@ -132,8 +171,36 @@ impl Forest {
         }
         let borrows = likely[fetched.len()..].iter().map(|&page| self.borrow_page(page));
         fetched.extend(try_join_all(borrows.collect::<Vec<_>>()).await?);
+        if count >= PURSUED_BATCH_MIN {
+            Box::pin(self.fill_holes(stretch, &mut fetched, count)).await?;
+        }
         fetched.reverse();
         self.put_in_order(stretch, fetched, count).await
+    }
+
+    /// Adds the nodes that their parent lacks between those of a `row`, at all such places together. One after
+    /// another, each batch would take so long that a writer could add more than a batch meanwhile.
+    async fn fill_holes(
+        &self,
+        stretch: Stretch<'_>,
+        row: &mut Vec<PageCopy>,
+        count: usize,
+    ) -> Result<()> {
+        for wave in 0..count {
+            let holes = stretch.holes(row);
+            let inner_holes = holes.iter().filter(|hole| hole.index < row.len()).count();
+            if holes.is_empty() || (wave >= LINKS_INTO_ONE_HOLE && inner_holes <= 1) {
+                break;
+            }
+            self.0.runtime.probe("tree: unlisted nodes were borrowed together");
+            let borrows = Vec::from_iter(holes.iter().map(|hole| self.borrow_page(hole.page)));
+            for (hole, copy) in holes.into_iter().zip(try_join_all(borrows).await?).rev() {
+                self.crossed(hole.boundary, hole.left, hole.page);
+                row.insert(hole.index, copy);
+            }
+            row.truncate(count);
+        }
+        Ok(())
     }
 
     /// Takes the nodes of `stretch` from the end of `fetched`, and borrows those that are missing between.
@@ -197,7 +264,11 @@ impl Forest {
 
     pub(crate) async fn borrow_node(&self, want: Want<'_>) -> Result<PageCopy> {
         let mut search = Search::default();
-        let mut page = self.descend(want, Descent::Cached).await?;
+        // A descent that meets a link begins again at the root, and walks along all that the root lacks.
+        let mut page = match self.guess(want) {
+            Some(page) => page,
+            None => self.descend(want, Descent::Cached).await?,
+        };
         loop {
             if search.should_ask_by_key()
                 && let Some(copy) = Box::pin(self.ask_for_node(want)).await

@@ -150,10 +150,9 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
-/// A quarter of the splits are never posted, so the check fetches those leaves one at a time.
+/// A quarter of the splits are never posted.
 #[test]
-#[should_panic(expected = "it is still chasing")]
-fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
+fn a_check_catches_up_with_a_table_that_outgrows_the_caches() {
     simulate(0..2, |world| async move {
         world.force_buggify(UNPOSTED, 0.25);
         let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
@@ -182,8 +181,7 @@ async fn a_report_is_slower_than_the_writer(world: World, unposted: Option<f64>)
 }
 
 #[test]
-#[should_panic(expected = "did not happen within 10s")]
-fn known_issue_a_slow_report_ends_before_last_leaves_that_their_parents_lack() {
+fn a_slow_report_ends_before_last_leaves_that_their_parents_lack() {
     simulate(0..4, |world| a_report_is_slower_than_the_writer(world, Some(0.25)));
 }
 
@@ -218,8 +216,7 @@ fn a_slow_report_passes_rows_that_are_added_in_its_middle() {
 }
 
 #[test]
-#[should_panic(expected = "did not happen within 10s")]
-fn known_issue_a_slow_report_passes_leaves_that_their_parents_lack() {
+fn a_slow_report_passes_leaves_that_their_parents_lack() {
     simulate(0..2, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.25));
 }
 

@@ -4,8 +4,8 @@
 //! tree that is being written has a *scout*, which comes from its far end and reads like any other reader of the snapshot.
 //! Where that finds no row of the cut there is none, whatever is added there later, and the scan leaps over such a *void*.
 //!
-//! The scout reads one batch at first, and one more for each in which the scan has found only changes. Keys
-//! that run away from the scan come towards the scout, so they do not hold it up.
+//! The scout reads one leaf at first, a batch as the scan comes to its full pace, and one more for each in which the
+//! scan has found only changes. Keys that run away from the scan come towards the scout, so they do not hold it up.
 
 use super::{Era, Snapshot};
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
@@ -73,7 +73,7 @@ impl Snapshot {
         let is_lost = has_changed
             && rows.is_empty()
             && horizon.beyond_void(&cursor.rest, direction).is_none();
-        if is_first || is_lost {
+        if is_first || is_lost || 2 * cursor.read_ahead == cursor.max_read_ahead {
             Box::pin(self.scout(database, cursor, &mut horizon)).await?;
         }
         // A draft must hear whether what it reads has changed, so only such a batch takes in a void.
