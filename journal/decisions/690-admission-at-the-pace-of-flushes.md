@@ -35,7 +35,7 @@ Then it missed the cache, in waves of 64 leaves. Only commits of over 16 KiB wer
 | **A door on the hub's queue.** While a flush runs, the trees may grow as fast as it goes, plus the room that is left over 2 s | Chosen. It holds whatever slows the flush. |
 
 The door lets in at least a quarter of what is flushed, and 2,000 commits a second. It opens if no flush runs, as on tight disks, or if one has stood still for 10 s.
-Transactions that have begun never wait at it, so neither do interactive ones. Large commits wait for the flushes by themselves, and are not counted against payments.
+Transactions that have begun never wait at it. At first [neither did interactive ones](../bugs/open-transactions-passed-the-door.md). Large commits wait for the flushes by themselves, and are not counted against payments.
 
 ## Figures
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use conclave_compaction::{Compactor, Gate, Prefixers, Settings};
-use conclave_routing::{Router, Terms};
+use conclave_routing::{Router, Standing, Terms};
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::{self, Cluster, Setup, create_tree, drain};
@@ -28,7 +28,8 @@ struct Ledger {
     _cluster: Cluster<(Router, Compactor)>,
     /// Payments wait at its door, if there is one.
     router: Option<Router>,
-    are_whole: bool,
+    /// Those of one payment.
+    requests: &'static [Standing],
     database: Database,
     accounts: TreeId,
     transfers: TreeId,
@@ -97,7 +98,7 @@ impl Ledger {
             world,
             _cluster: cluster,
             router,
-            are_whole: true,
+            requests: &[Standing::Whole],
             database,
             accounts,
             transfers,
@@ -110,10 +111,12 @@ impl Ledger {
         let account = self.world.random_in(0..busy_accounts).to_be_bytes();
         let reference = self.world.random_in(0..1 << 62).to_be_bytes();
         let mut payment = self.database.begin();
-        let terms = Terms { calls: 1, is_new: self.are_whole, ..Terms::default() };
-        while let Some(router) = self.router.as_ref().filter(|it| it.is_behind())
-            && router.give_way(&mut payment, terms).await.is_err()
-        {}
+        for &standing in self.requests {
+            let terms = Terms { calls: 1, standing, ..Terms::default() };
+            while let Some(router) = self.router.as_ref().filter(|it| it.is_behind())
+                && router.give_way(&mut payment, terms).await.is_err()
+            {}
+        }
         committed!(payment, {
             let row = payment.get(self.accounts, &account, Intent::Write).await?;
             let row = [row.expect("the account exists")[0] + 1; ROW_BYTES];
@@ -186,10 +189,10 @@ fn flushes_catch_up_although_a_thousand_clients_are_missing_the_cache() {
 }
 
 /// Four runs can be written in a second, which hold about 2,000 transfers.
-async fn more_is_offered_than_flushes_can_carry(world: World, are_whole: bool) {
+async fn more_is_offered_than_flushes_can_carry(world: World, requests: &'static [Standing]) {
     const BUSY_ACCOUNTS: u64 = 1000;
     let settings = Settings { slice_bytes: 64 << 10, least_admitted: 100.0, ..Settings::default() };
-    let ledger = Ledger { are_whole, ..Ledger::start_with(&world, settings).await };
+    let ledger = Ledger { requests, ..Ledger::start_with(&world, settings).await };
     ledger.router.as_ref().unwrap().serve_forwarded(|_| unreachable!("there is one instance"));
     let slow_writing = async {
         loop {
@@ -218,14 +221,13 @@ async fn more_is_offered_than_flushes_can_carry(world: World, are_whole: bool) {
 
 #[test]
 fn what_flushes_cannot_carry_waits_and_does_not_outgrow_the_cache() {
-    let scenario = |world| more_is_offered_than_flushes_can_carry(world, true);
+    let scenario = |world| more_is_offered_than_flushes_can_carry(world, &[Standing::Whole]);
     simulate(0..2, scenario).assert_reached(&["flush: work was held to its pace"]);
     catch_bug(Bug::AdmissionIgnoresFlushes, 0..1, scenario);
 }
 
-/// Others may be waiting for one that has begun, and the hub cannot tell its first statement from the rest.
 #[test]
-#[should_panic(expected = "rates and misses")]
-fn known_issue_open_transactions_do_not_outgrow_the_cache_beside_slow_flushes() {
-    simulate(0..1, |world| more_is_offered_than_flushes_can_carry(world, false));
+fn open_transactions_do_not_outgrow_the_cache_beside_slow_flushes() {
+    let requests = &[Standing::Opening, Standing::Begun, Standing::Begun, Standing::Begun];
+    simulate(0..1, |world| more_is_offered_than_flushes_can_carry(world, requests));
 }

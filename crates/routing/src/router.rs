@@ -189,9 +189,9 @@ impl Router {
         self.forwarder.inbox.limit(calls_per_second);
     }
 
-    /// How many calls have passed the queue so far.
+    /// How many such calls have passed the queue so far. Those of transactions that have begun do not count.
     pub fn admitted_calls(&self) -> u64 {
-        self.forwarder.inbox.taken_calls()
+        self.forwarder.inbox.admitted_calls()
     }
 
     /// Whether a request of another role is waiting for a worker.

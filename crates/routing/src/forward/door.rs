@@ -13,6 +13,7 @@ pub(super) struct Door {
     calls_per_second: Option<f64>,
     credit: f64,
     credited_at: Instant,
+    pub admitted_calls: u64,
 }
 
 impl Door {
@@ -42,5 +43,6 @@ impl Door {
 
     pub fn let_in(&mut self, calls: u32) {
         self.credit -= f64::from(calls);
+        self.admitted_calls += u64::from(calls);
     }
 }

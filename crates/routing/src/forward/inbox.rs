@@ -40,7 +40,6 @@ struct State {
     /// These were taken by a worker that has since had to wait. They go first.
     returned: VecDeque<Forwarded>,
     width: Width,
-    taken_calls: u64,
     seated: usize,
     /// A worker has been given a seat, and has yet to take requests.
     is_one_called: bool,
@@ -74,16 +73,8 @@ impl Inbox {
     pub fn new(runtime: &Runtime) -> Self {
         let (queue, returned, idle, is_long, is_narrow, vacancy) = Default::default();
         let width = Width::new(runtime.parallelism());
-        let state = State {
-            queue,
-            returned,
-            width,
-            taken_calls: 0,
-            seated: 0,
-            is_one_called: false,
-            idle,
-            spare: 0,
-        };
+        let state =
+            State { queue, returned, width, seated: 0, is_one_called: false, idle, spare: 0 };
         Self {
             runtime: runtime.clone(),
             state: Shared(Mutex::new(state)),
@@ -110,8 +101,8 @@ impl Inbox {
         }
     }
 
-    pub fn taken_calls(&self) -> u64 {
-        self.state.0.lock().taken_calls
+    pub fn admitted_calls(&self) -> u64 {
+        self.state.0.lock().queue.door.admitted_calls
     }
 
     /// Calls a worker whenever a narrow door has opened again.
@@ -229,7 +220,6 @@ impl Inbox {
                 Entry::Place(place) => places.push((place, verdict.err())),
             }
         }
-        state.taken_calls += u64::from(calls) - count as u64;
         state.width.count(calls, conflicts);
         self.review(state);
         for refusal in

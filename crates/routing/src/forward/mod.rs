@@ -39,7 +39,7 @@ use self::inbox::{Inbox, SHORT_QUEUE};
 use self::note::Note;
 pub use self::pressure::Pressure;
 use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
-pub use self::queue::{Refusal, Terms};
+pub use self::queue::{Refusal, Standing, Terms};
 pub use self::workers::{GROUP_CALLS, Pauses, Worker};
 
 /// Names one piece of forwarded work.

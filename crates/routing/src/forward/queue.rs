@@ -33,11 +33,26 @@ pub struct Terms {
     pub role: u32,
     /// How many statements it has.
     pub calls: u32,
-    /// It begins its transaction. Others may be waiting for one that does not, so that has a line of its own, and is
-    /// never refused.
-    pub is_new: bool,
+    pub standing: Standing,
     /// What is left of its `statement_timeout`.
     pub timeout: Option<Duration>,
+}
+
+/// How far a request's transaction has come. A role has a line for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// Others may be waiting for it, so it passes the door, and is never refused.
+    #[default]
+    Begun,
+    Whole,
+    /// It holds nothing yet, and will stay open. It is let in when a whole one would be refused. From level 5 on.
+    Opening,
+}
+
+impl Standing {
+    fn is_new(self) -> bool {
+        self != Self::Begun
+    }
 }
 
 impl Terms {
@@ -56,7 +71,9 @@ pub enum Refusal {
     Overloaded,
 }
 
-type LineName = (u32, bool);
+/// A request's calls, or why it is refused.
+type Verdict = Result<u32, Refusal>;
+type LineName = (u32, Standing);
 
 pub(super) struct FairQueue<T> {
     lines: BTreeMap<LineName, Line<T>>,
@@ -66,9 +83,9 @@ pub(super) struct FairQueue<T> {
     /// The count at which the last was taken.
     calls: u64,
     /// These go first.
-    refused: VecDeque<(T, Refusal)>,
+    overdue: VecDeque<(T, Verdict)>,
     length: usize,
-    /// Of those that are not refused.
+    /// Of those that are not overdue.
     waiting_calls: usize,
     bytes: usize,
     next_search: Instant,
@@ -84,14 +101,14 @@ struct Entry<T> {
     item: T,
     calls: u32,
     bytes: usize,
-    deadline: Option<(Instant, Refusal)>,
+    deadline: Option<(Instant, Verdict)>,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lines, order, door, calls, refused, length, waiting_calls, bytes, next_search) =
+        let (lines, order, door, calls, overdue, length, waiting_calls, bytes, next_search) =
             Default::default();
-        Self { lines, order, door, calls, refused, length, waiting_calls, bytes, next_search }
+        Self { lines, order, door, calls, overdue, length, waiting_calls, bytes, next_search }
     }
 }
 
@@ -106,7 +123,7 @@ impl<T> FairQueue<T> {
 
     /// Whether [`Self::pop`] would give anything.
     pub fn has_next(&self) -> bool {
-        !self.refused.is_empty() || self.order[..self.open_orders()].iter().any(|it| !it.is_empty())
+        !self.overdue.is_empty() || self.order[..self.open_orders()].iter().any(|it| !it.is_empty())
     }
 
     fn open_orders(&self) -> usize {
@@ -124,20 +141,27 @@ impl<T> FairQueue<T> {
         {
             self.lines.retain(|_, line| !line.entries.is_empty());
         }
-        let (name, bytes) = ((terms.role, terms.is_new), bytes + size_of::<Entry<T>>());
+        let (name, bytes) = ((terms.role, terms.standing), bytes + size_of::<Entry<T>>());
         let empty = || Line { entries: VecDeque::new(), calls: 0, bytes: 0 };
         let line = self.lines.entry(name).or_insert_with(empty);
         self.length += 1;
         if line.entries.is_empty() {
             line.calls = line.calls.max(self.calls);
-            self.order[usize::from(terms.is_new)].push(Reverse((line.calls, name)));
-        } else if terms.is_new && line.bytes + self.bytes + 2 * bytes > BYTES_MAX {
-            return self.refused.push_back((item, Refusal::Overloaded));
+            self.order[usize::from(terms.standing.is_new())].push(Reverse((line.calls, name)));
+        } else if terms.standing == Standing::Whole
+            && line.bytes + self.bytes + 2 * bytes > BYTES_MAX
+        {
+            return self.overdue.push_back((item, Err(Refusal::Overloaded)));
         }
-        let deadline = terms.is_new.then(|| match terms.timeout {
+        let (due, refusal) = match terms.timeout {
             Some(timeout) if timeout <= LONGEST_WAIT => (now + timeout, Refusal::TimedOut),
             _ => (now + LONGEST_WAIT, Refusal::Overloaded),
-        });
+        };
+        let deadline = match terms.standing {
+            Standing::Begun => None,
+            Standing::Whole => Some((due, Err(refusal))),
+            Standing::Opening => Some((due, Ok(terms.calls.max(1)))),
+        };
         self.next_search = deadline.map_or(self.next_search, |it| it.0.min(self.next_search));
         line.entries.push_back(Entry { item, calls: terms.calls.max(1), bytes, deadline });
         line.bytes += bytes;
@@ -145,11 +169,10 @@ impl<T> FairQueue<T> {
         self.waiting_calls += terms.calls.max(1) as usize;
     }
 
-    /// The next item, with its calls or with why it is refused.
-    pub fn pop(&mut self) -> Option<(T, Result<u32, Refusal>)> {
+    pub fn pop(&mut self) -> Option<(T, Verdict)> {
         self.length -= self.has_next().then_some(1)?;
-        if let Some((item, refusal)) = self.refused.pop_front() {
-            return Some((item, Err(refusal)));
+        if let next @ Some(_) = self.overdue.pop_front() {
+            return next;
         }
         let open_orders = self.open_orders();
         let firsts = self.order[..open_orders].iter_mut().filter_map(BinaryHeap::peek_mut);
@@ -160,7 +183,7 @@ impl<T> FairQueue<T> {
         // Nor has it saved anything up behind the door.
         self.calls = self.calls.max(line.calls);
         line.calls = self.calls + u64::from(calls);
-        self.door.let_in(if name.1 { calls } else { 0 });
+        self.door.let_in(if name.1.is_new() { calls } else { 0 });
         line.bytes -= bytes;
         self.bytes -= bytes;
         self.waiting_calls -= calls as usize;
@@ -175,17 +198,17 @@ impl<T> FairQueue<T> {
 
     /// Counts so many more calls for a request that has been taken.
     pub fn charge(&mut self, terms: Terms, calls: u64) {
-        let name = (terms.role, terms.is_new);
+        let name = (terms.role, terms.standing);
         let Some(line) = self.lines.get_mut(&name) else { return };
         line.calls += calls;
         if !line.entries.is_empty() {
-            let order = &mut self.order[usize::from(terms.is_new)];
+            let order = &mut self.order[usize::from(terms.standing.is_new())];
             order.retain(|it| it.0.1 != name);
             order.push(Reverse((line.calls, name)));
         }
     }
 
-    /// Refuses those whose deadlines have passed, wherever they stand.
+    /// Ends the wait of those whose deadlines have passed, wherever they stand.
     pub fn expire(&mut self, now: Instant) {
         if now < self.next_search {
             return;
@@ -200,7 +223,7 @@ impl<T> FairQueue<T> {
             for Entry { item, calls, bytes, deadline } in due {
                 self.waiting_calls -= calls as usize;
                 (line.bytes, self.bytes) = (line.bytes - bytes, self.bytes - bytes);
-                self.refused.extend(deadline.map(|(_, refusal)| (item, refusal)));
+                self.overdue.extend(deadline.map(|(_, verdict)| (item, verdict)));
             }
             let deadlines = line.entries.iter().filter_map(|entry| Some(entry.deadline?.0));
             earliest = deadlines.fold(earliest, Instant::min);
@@ -217,7 +240,7 @@ mod tests {
     use super::*;
 
     fn of(role: u32, calls: u32) -> Terms {
-        Terms { role, calls, is_new: true, timeout: None }
+        Terms { role, calls, standing: Standing::Whole, timeout: None }
     }
 
     fn at(millis: u64) -> Instant {
@@ -257,7 +280,7 @@ mod tests {
         queue.door.limit(Some(100.0), at(0));
         (0..6).for_each(|number| queue.push(number, of(1, 1), 0, at(0)));
         assert_eq!(drain(&mut queue), [(0, None), (1, None)]);
-        queue.push(6, Terms { is_new: false, ..of(1, 50) }, 0, at(0));
+        queue.push(6, Terms { standing: Standing::Begun, ..of(1, 50) }, 0, at(0));
         assert_eq!(drain(&mut queue), [(6, None)]);
         queue.door.pass_time(at(15));
         assert_eq!(drain(&mut queue), [(2, None), (3, None)]);
@@ -270,7 +293,9 @@ mod tests {
         let (mut queue, eighth) = (FairQueue::default(), BYTES_MAX / 8);
         (0..4).for_each(|number| queue.push(number, of(1, 1), eighth, at(0)));
         (4..6).for_each(|number| queue.push(number, of(2, 1), eighth, at(0)));
-        (6..20).for_each(|it| queue.push(it, Terms { is_new: false, ..of(1, 1) }, eighth, at(0)));
+        (6..20).for_each(|it| {
+            queue.push(it, Terms { standing: Standing::Begun, ..of(1, 1) }, eighth, at(0))
+        });
         let all = drain(&mut queue);
         assert_eq!((all.len(), all[0], queue.bytes), (20, (3, Some(Refusal::Overloaded)), 0));
         assert!(all[1..].iter().all(|it| it.1.is_none()));
@@ -283,11 +308,30 @@ mod tests {
         let all = [of(1, 1), of(1, 1), hasty(1), of(1, 1), hasty(2), Terms::default()];
         all.into_iter().zip(0..).for_each(|(terms, number)| queue.push(number, terms, 0, at(0)));
         queue.expire(at(24));
-        assert!(queue.refused.is_empty());
+        assert!(queue.overdue.is_empty());
         queue.expire(at(27));
-        assert_eq!(queue.refused, [(2, Refusal::TimedOut), (4, Refusal::TimedOut)]);
+        assert_eq!(queue.overdue, [2, 4].map(|it| (it, Err(Refusal::TimedOut))));
         queue.expire(at(0) + LONGEST_WAIT);
         let late = Some(Refusal::Overloaded);
         assert_eq!(drain(&mut queue)[2..], [(0, late), (1, late), (3, late), (5, None)]);
+    }
+
+    #[test]
+    fn an_open_transaction_waits_at_the_door_and_is_let_in_when_a_whole_one_is_refused() {
+        let mut queue = FairQueue::default();
+        queue.door.limit(Some(0.0), at(0));
+        queue.push(1, of(1, 1), 0, at(0));
+        queue.push(2, Terms { standing: Standing::Opening, ..of(1, 1) }, 0, at(0));
+        assert_eq!(queue.pop(), None);
+        queue.expire(at(0) + LONGEST_WAIT);
+        let verdicts = [Some((1, Err(Refusal::Overloaded))), Some((2, Ok(1))), None];
+        assert_eq!([queue.pop(), queue.pop(), queue.pop()], verdicts);
+    }
+
+    /// Earlier releases have a boolean in place of the first two.
+    #[test]
+    fn standings_keep_their_bytes() {
+        let all = [Standing::Begun, Standing::Whole, Standing::Opening];
+        assert_eq!(conclave_types::codec::encode(&all), [0, 1, 2]);
     }
 }

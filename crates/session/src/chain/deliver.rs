@@ -8,7 +8,7 @@ use conclave_execute::answers::responses;
 use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop, blames_a_failure};
 use conclave_profile::Stopwatch;
-use conclave_routing::{Outcome, Terms};
+use conclave_routing::{Outcome, Standing, Terms};
 use conclave_transaction::{Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlError;
@@ -124,7 +124,7 @@ impl Session {
         let terms = Terms {
             role: engine.role().unwrap_or_default(),
             calls: chain.steps.len() as u32,
-            is_new: locker.is_none(),
+            standing: if locker.is_none() { Standing::Whole } else { Standing::Begun },
             timeout: self
                 .configuration
                 .statement_timeout

@@ -11,6 +11,7 @@ use conclave_execute::{Engine, Identity};
 use conclave_locks::Grants;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_routing::{Standing, Terms};
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
 
@@ -133,28 +134,28 @@ impl Script {
             assert!(self.phase != Phase::Behind || self.first == 0, "it has no writes to commit");
             self.phase = Phase::InDoubt;
         }
+        let mut opening = self.is_opening(identity).then_some(Standing::Opening);
         loop {
             let Some(on_duty) = hub_or_heir(engine, hub) else { return Ok(None) };
             hub = on_duty;
             let stay = self.stay(engine, hub, identity);
-            let request = self.request(
-                stay,
-                (time_left_for_hub(identity, engine, runtime.now())?, deadlines.patience(engine)),
-                with_texts,
-            );
+            let time_left = time_left_for_hub(identity, engine, runtime.now())?;
+            let request = self.request(stay, (time_left, deadlines.patience(engine)), with_texts);
             if request.len() > REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len() {
                 return Ok(None);
             }
-            let reply = match self.send(engine, identity, hub, &request, deadlines).await {
-                Err(Stop::Retry(Retry::Conflict)) => {
-                    let Some(next) = self.next_hub(engine, access_set, hubs)? else {
-                        return Ok(None);
-                    };
-                    (hub, hubs) = (next, hubs + 1);
-                    continue;
-                }
-                reply => reply?,
-            };
+            let reply =
+                match self.send(engine, identity, (hub, opening.take()), &request, deadlines).await
+                {
+                    Err(Stop::Retry(Retry::Conflict)) => {
+                        let Some(next) = self.next_hub(engine, access_set, hubs)? else {
+                            return Ok(None);
+                        };
+                        (hub, hubs) = (next, hubs + 1);
+                        continue;
+                    }
+                    reply => reply?,
+                };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { version, answers, drawn } => {
                     engine.hear_of_schema(version);
@@ -245,11 +246,12 @@ impl Script {
         &mut self,
         engine: &Engine,
         identity: &Identity,
-        hub: Member,
+        (hub, opening): (Member, Option<Standing>),
         request: &[u8],
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
         let terms = self.terms(engine, deadlines.statement);
+        let terms = Terms { standing: opening.unwrap_or(terms.standing), ..terms };
         if !self.work.request.is_interactive {
             return Ok(
                 forward_commit(engine, (&mut self.work, identity), hub, (request, terms)).await?

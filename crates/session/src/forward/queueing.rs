@@ -1,13 +1,16 @@
 //! Waiting in a hub's queue, for the hub's own clients and for others'.
 
-use conclave_execute::Engine;
 use conclave_execute::executor::timed_out;
+use conclave_execute::{Engine, Identity};
 use conclave_plan::stop::{Abort, Flow, Stop, error};
-use conclave_routing::{Refusal, Terms};
+use conclave_routing::{Refusal, Standing, Terms};
 use conclave_runtime::Instant;
+use conclave_transaction::AccessSet;
+use conclave_types::Level;
 use conclave_value::SqlError;
 
 use crate::script::Script;
+use crate::step::Step;
 
 pub(super) fn refused(refusal: Refusal) -> SqlError {
     match refusal {
@@ -17,17 +20,58 @@ pub(super) fn refused(refusal: Refusal) -> SqlError {
     }
 }
 
+fn uses_no_row(step: &Step) -> bool {
+    let Step::Execute(run) = step else { return step.is_framing() };
+    match &run.bound {
+        Some((plan, _)) => {
+            plan.is_plain_query() && plan.uses.tables.is_empty() && !plan.uses.has_effects
+        }
+        None => step.control().is_some() || step.setting().is_some(),
+    }
+}
+
 impl Script {
     /// For the new steps, the first of which times out at `deadline`.
     pub(super) fn terms(&self, engine: &Engine, deadline: Option<Instant>) -> Terms {
+        let is_whole = self.first == 0
+            && !self.work.request.is_interactive
+            && self.work.locks.locker().is_none();
         Terms {
             role: engine.role().unwrap_or_default(),
             calls: self.new_steps().iter().filter(|step| !step.is_framing()).count() as u32,
-            is_new: self.first == 0
-                && !self.work.request.is_interactive
-                && self.work.locks.locker().is_none(),
+            standing: if is_whole { Standing::Whole } else { Standing::Begun },
             timeout: deadline.map(|at| at - engine.runtime().now()),
         }
+    }
+
+    /// Whether the new steps are the first of an open transaction that may use rows. Nobody can be waiting for it
+    /// yet, and it has shown nothing that could change meanwhile, so this is where it can be held back.
+    pub(super) fn is_opening(&self, identity: &Identity) -> bool {
+        self.work.request.is_interactive
+            && self.work.locks.locker().is_none()
+            && self.steps[..self.first].iter().all(uses_no_row)
+            && self.new_steps().iter().any(|step| step.is_query() && !uses_no_row(step))
+            && identity.locks.is_empty()
+            && self.work.transaction.level() >= Level::V0_5
+    }
+
+    /// On a hub that is behind, has an open transaction wait in line before it begins there. Returns whether it has.
+    pub(crate) async fn wait_to_open(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        access_set: &mut AccessSet,
+    ) -> bool {
+        if !self.is_opening(identity) {
+            return false;
+        }
+        // Only its plan shows that a check of the connection needs no row.
+        self.predict(engine, self.first, access_set);
+        access_set.clear();
+        let terms = self.terms(engine, self.deadlines(engine.runtime()).statement);
+        let terms = Terms { standing: Standing::Opening, ..terms };
+        self.is_opening(identity)
+            && engine.router().give_way(&mut self.work.transaction, terms).await.is_ok()
     }
 
     /// On a hub that is behind with forwarded work, waits in line with that.

@@ -51,7 +51,12 @@ impl Script {
                 return Ok(ended);
             }
             access_set.clear();
-        } else if self.first > 0 {
+        }
+        if engine.router().is_behind()
+            && !Box::pin(self.wait_to_open(engine, origin.identity, access_set)).await
+            && !may_go_remote
+            && self.first > 0
+        {
             self.give_way(engine).await?;
         }
         let rolls_back = self

@@ -143,3 +143,44 @@ fn what_would_wait_too_long_is_refused_and_the_rest_settles() {
     })
     .assert_reached(&["forward: an overloaded hub refused a request"]);
 }
+
+/// On the hub and off it, and however they begin. None is refused, and one that has begun does not wait.
+#[test]
+fn open_transactions_begin_no_faster_than_a_home_admits_work() {
+    const BEGINNINGS: [&str; 3] = [
+        "BEGIN",
+        "BEGIN; SET LOCAL lock_timeout = '9s'; SELECT 1",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+    ];
+    simulate(0..9, |world| async move {
+        world.configure(|it| it.buggify = false);
+        let (cluster, mut holder, _) = crate::remote_sessions::hot_table(&world).await;
+        let (node, begin) =
+            (1 + world.seed() as u16 % 3, BEGINNINGS[world.seed() as usize / 3 % 3]);
+        let mut clients = join_all((0..30).map(|_| connect(&cluster, node))).await;
+        holder.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await;
+        for node in 1..=3 {
+            cluster.next_life(node).await.layers.router().admit_at_most(Some(5.0));
+        }
+        let (began, mut early) = (world.elapsed(), 0);
+        let insert = async |(id, client): (usize, &mut Connection)| {
+            for text in begin.split(';') {
+                world.within(200 * MILLISECOND, client.run(text)).await;
+            }
+            client.run(&format!("INSERT INTO t VALUES (100 + {id}, 0)")).await;
+            client.run("COMMIT").await;
+            world.elapsed() - began
+        };
+        let go_on = async {
+            world.sleep(500 * MILLISECOND).await;
+            for text in ["UPDATE t SET n = 1 WHERE id = 2", "COMMIT"] {
+                world.within(100 * MILLISECOND, holder.run(text)).await;
+            }
+        };
+        for time in join(join_all(clients.iter_mut().enumerate().map(insert)), go_on).await.0 {
+            assert!(time < 5000 * MILLISECOND, "one took {time:?}");
+            early += u32::from(time < 2000 * MILLISECOND);
+        }
+        assert!((2..=11).contains(&early), "{early} were let in within two seconds");
+    });
+}
