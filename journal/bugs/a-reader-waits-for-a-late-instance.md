@@ -16,4 +16,13 @@ or a pause of 0.6 s. That evicts a healthy instance to shorten a wait, so it was
 **What is left has no mend that keeps the other promises.** A reader may not pass a commit that may yet become durable, nor may a page overtake its own write. Both take the late instance's round trip,
 unless it is fenced, and late heartbeats must evict nobody.
 
+Two ways to make those cases rarer were written, run and undone.
+
+| attempt | what it showed |
+|---|---|
+| A late instance sends every commit that it can to the hub, as it does a batch | The reader no longer waited behind a `DO` block that inserts. It still did behind one that scans, and behind a change of schema: neither can be sent. |
+| It keeps offering its changed pages to a quicker member, as in a drain | In four seeds it began no write, and nobody waited. But an heir takes pages only into free frames, which a busy cache lacks, and a write that began before the lateness was noticed stays. |
+
+Each would have made a known issue's test pass, and left the bug.
+
 **Tests.** `lanes::known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing` and `a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up`.

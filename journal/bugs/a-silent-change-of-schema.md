@@ -18,7 +18,7 @@ no survivor can know that, or which table it was about. To serve any table could
 
 ## Announcing the change first
 
-This was designed, and not written. The roll call could tell every member which objects the change touches. A transaction whose premise they leave standing would then commit without the version's leaf, while that is away.
+The roll call could tell every member which objects the change touches. A transaction whose premise they leave standing would then commit without the version's leaf, while that is away.
 So the wait is not needed in principle. But four other things rest on every commit's latching that leaf:
 
 - Its position follows that of each change of schema before it (invariant 11 of `pages`), by which the feed decodes its rows.
@@ -27,3 +27,18 @@ So the wait is not needed in principle. But four other things rest on every comm
 - The holds of large work are published through the same version.
 
 Each would need a new argument, and a mistake in any is a wrong answer. The wait that it would spare is bounded, so it stays.
+
+**The attempt.** It was written for the simulator with the best case for the protocol: the changer's new catalog reaches all members at once before its commit, and they know at once that it is silent.
+A transaction then reads no version, and its premise is judged against the announced catalog. The changer was paused after each change:
+
+| change, and request on another table | wait |
+|---|---|
+| a new table or a temporary one, and a query or an update by key, also a forwarded one | under 3 ms |
+| a temporary table, and an insert with a serial key | 2.1 s, as before |
+| the same, and an open transaction that begins or commits; or a login | 2.1 s, as before |
+
+Those waits were not traced.
+
+Two things spoke against going on. The premise had to be judged against a catalog that is not committed, so the assertion of invariant 3 had to go. And the first version then **acknowledged an update of a table
+that had been dropped or truncated,** since only a committed catalog knows which topics have changed. With that mended, such updates waited and got the right answers.
+So even a perfect announcement left the stall for several common kinds of request, and one slip in it loses rows. It was undone.

@@ -153,7 +153,7 @@ async fn start_apart(world: &World, service: Duration, lag: Duration) -> Simulat
     cluster
 }
 
-/// Slow devices stand for many pages. Whoever asks for one waits behind all that are rebuilt unasked.
+/// Slow devices stand for many pages.
 #[test]
 #[should_panic(expected = "a client waited")]
 fn known_issue_the_death_of_a_hub_with_many_changed_pages_and_no_standby_costs_half_a_second() {
