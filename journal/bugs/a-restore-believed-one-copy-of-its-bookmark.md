@@ -10,4 +10,7 @@
 
 **Test.** `a_restore_goes_on_from_the_furthest_copy_of_its_bookmark`.
 
+That left the same failure when the mirror was away, or had been given the stale copy. The one fact that must not go back is now in the storage metadata: the file grows by a block before the first page changes.
+With a stale bookmark a restore then only applies the archive from its start again. Test: `a_restore_writes_no_page_again_although_every_copy_of_its_bookmark_is_stale`.
+
 **Cost.** None.

@@ -18,7 +18,8 @@ use crate::rebuild::next_batch;
 use crate::run::{BLOCK, Piece, Run};
 use crate::{Contents, Error, Progress, Result, Settings, Tally, archive, outcome_of};
 
-/// Exists from before the first page is restored until after the last.
+/// Exists from before the first page is restored until after the last. It gets a second block before an archive changes
+/// any page. That stays empty: a disk may drop a write, but not the size of a file.
 const BOOKMARK_FILE: &str = "db/restore";
 
 /// How far a restore has come. On disk it is one block: a CRC-32C of the rest, and this.
@@ -40,7 +41,6 @@ impl Bookmark {
             Err(conclave_storage::Error::NotFound(_)) => return Ok(None),
             file => file?,
         };
-        // A disk may have dropped a write, and pages that have begun to change must not be written again.
         let copies = file.read_copies(0, BLOCK_SIZE, Priority::Read).await?;
         let sound = copies.current.iter().filter_map(|block| Self::decode(block));
         let furthest =
@@ -103,10 +103,14 @@ pub async fn restore<'a>(
     });
     let restore = Restore { runtime, contents, group, settings, progress };
     if bookmark.applied.is_none() {
-        restore.write_runs(&mut place).await?;
-        restore.write_pages(&mut place).await?;
+        if place.file.size() == BLOCK {
+            restore.write_runs(&mut place).await?;
+            restore.write_pages(&mut place).await?;
+        }
         if let Some(route) = contents.route {
             // From here on the pages change, and none may be written again.
+            group.raise_stamp().await?;
+            group.extend(BOOKMARK_FILE, 2 * BLOCK).await?;
             place.bookmark.applied = Some(route.anchor.0);
             place.save().await?;
         }
@@ -137,6 +141,7 @@ impl Restoration<'_> {
 
     /// Returns the last members that the data may name.
     pub async fn finish(self) -> Result<BTreeMap<NodeId, Incarnation>> {
+        self.place.runtime.probe("backup: a restore has written everything");
         self.place.group.raise_stamp().await?;
         self.progress.update(|progress| progress.done_pages = self.contents.page_count());
         self.place.group.delete(BOOKMARK_FILE).await?;

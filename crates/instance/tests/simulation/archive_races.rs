@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use conclave_backup::{Goal, MemoryStore, Route, Series, Store, Time, encrypt_if_empty, unlock};
+use conclave_backup::{
+    Contents, Goal, Manifest, MemoryStore, Route, Series, Store, Time, encrypt_if_empty, unlock,
+};
 use conclave_instance::admin::Session;
+use conclave_instance::config::Layout;
+use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Watched};
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{Probe, World, simulate};
 
 use crate::archive_events::answer_at;
 use crate::archive_rules::{Reader, run, start};
@@ -213,16 +217,6 @@ fn an_archive_and_a_standby_have_the_values_that_a_change_of_type_works_out() {
 
 #[test]
 fn a_restore_goes_on_from_the_furthest_copy_of_its_bookmark() {
-    read_a_bookmark_that_one_disk_has_dropped(false);
-}
-
-#[test]
-#[should_panic(expected = "a stale bookmark is believed")]
-fn known_issue_a_restore_waits_for_the_only_current_copy_of_its_bookmark() {
-    read_a_bookmark_that_one_disk_has_dropped(true);
-}
-
-fn read_a_bookmark_that_one_disk_has_dropped(is_other_away: bool) {
     simulate(0..2, async |world: World| {
         let cluster = &start(&world, 1, |_| {}).await;
         let block = |rest: &[u8]| {
@@ -242,15 +236,77 @@ fn read_a_bookmark_that_one_disk_has_dropped(is_other_away: bool) {
                 conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
             cluster.drive(copy.disk.0).poke(offset, &block);
         }
-        if is_other_away {
-            cluster.disk(copies[1 - world.seed() as usize % 2].disk.0).kill();
-            world.sleep(3 * SECOND).await;
-        }
-        match conclave_backup::Bookmark::find(&group).await {
-            Ok(found) => assert_eq!(found.unwrap().backup, Some(8), "a stale bookmark is believed"),
-            Err(error) => assert!(is_other_away, "{error}"),
-        }
+        let found = conclave_backup::Bookmark::find(&group).await.unwrap();
+        assert_eq!(found.unwrap().backup, Some(8), "a stale bookmark is believed");
     });
+}
+
+/// As when one disk has dropped its writes, and the mirror is away or has been given the same.
+#[test]
+fn a_restore_writes_no_page_again_although_every_copy_of_its_bookmark_is_stale() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let archive = Archive::begin(cluster).await;
+        for row in 1..=6 {
+            run(cluster, 1, &increment(row)).await;
+            archive.catch_up().await;
+        }
+        let route = Route::plan(&*archive.files, None, Goal::Latest).await.unwrap();
+        let store = archive.files.clone();
+        let sum = elsewhere(world.seed(), |world| restore_by_a_stale_bookmark(world, store, route));
+        assert_eq!(sum, [6]);
+    });
+}
+
+async fn restore_by_a_stale_bookmark(
+    world: World,
+    store: Arc<dyn Store>,
+    route: Route,
+) -> Vec<i64> {
+    let mut settings = conclave_instance::Settings::varied(&world, 256);
+    (settings.stream.batch_bytes, settings.backup.save_period) = (1, std::time::Duration::ZERO);
+    let layout = Layout { instances: 1, disks: 3, ..Layout::default() };
+    let cluster = SimulatedCluster::blank(&world, layout, settings.clone());
+    let manifest = Manifest::open_number(&*store, Some(route.base)).await.unwrap();
+    let contents = Contents { route: Some(&route), ..(&store, &manifest).into() };
+    let (runtime, progress) = (world.runtime(), Watched::default());
+    let restore = || {
+        conclave_instance::backup::restore(
+            &runtime,
+            &cluster.deployment,
+            &settings,
+            contents,
+            &progress,
+        )
+    };
+    let (sender, written) = tokio::sync::oneshot::channel();
+    let mut sender = Some(sender);
+    world.observe(move |_, Probe(name)| {
+        sender
+            .take_if(|_| *name == "backup: a restore has written everything")
+            .map(|it| it.send(()));
+    });
+    tokio::select! {
+        biased;
+        _ = written => {}
+        outcome = restore() => panic!("it was not interrupted: {:?}", outcome.err()),
+    }
+    world.sleep(5 * SECOND).await;
+    let mut rest = conclave_types::codec::encode(&Some(contents.id()));
+    let head = rest.clone();
+    rest.resize(4092, 0);
+    let (first, mut copies) = ([&crc32c::crc32c(&rest).to_le_bytes()[..], &rest].concat(), 0);
+    for drive in (1..=3).map(|disk| cluster.drive(disk)) {
+        let places = drive.used_blocks().into_iter();
+        for at in places.filter(|at| drive.peek(*at, 4096)[4..].starts_with(&head)) {
+            drive.poke(at, &first);
+            copies += 1;
+        }
+    }
+    assert_eq!(copies, 2);
+    world.within(PATIENCE, restore()).await.unwrap();
+    cluster.start_instances().await;
+    crate::switchovers::query(&cluster, 1, "SELECT sum(n)::bigint FROM counts").await
 }
 
 #[test]
