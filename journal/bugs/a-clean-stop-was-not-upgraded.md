@@ -14,4 +14,7 @@ Two things that would have gone wrong, found by reading:
 **Tests.** The fixture made by kills now upgrades, and answers as it did after the old release's own recovery. In the simulator it is killed, and loses power, at every write.
 With real processes, 12 of 12 clean stops upgraded and were sound; 9 of them had records to carry.
 
-**Cost.** What was not cut is read twice and written once. That was not timed for a large log. A clean stop that ends between the two copies of a background write is still refused.
+**Cost.** What was not cut is read twice and written once. That was not timed for a large log.
+
+**A stop between the two copies of a write** was still refused, as a review found. Such a last block is now carried, if the other copies soundly deny it and two deny the next.
+Rot, a gap or a hedged block at the end is still left to the old release. Test: `a_last_write_that_has_missed_one_copy_is_carried`.

@@ -185,6 +185,10 @@ impl Ring<'_> {
         self.is_of_kind(b'L', block) && order(block) == [life, number]
     }
 
+    fn is_filler_or_logged(&self, block: &[u8]) -> bool {
+        self.is_of_kind(b'F', block) || self.is_of_kind(b'L', block)
+    }
+
     fn is_of_kind(&self, kind: u8, block: &[u8]) -> bool {
         self.looks_like(kind, block) && is_sound(block)
     }
@@ -203,7 +207,8 @@ impl Ring<'_> {
     async fn all_agree_on_the_end(&self, log: &Log) -> Result<bool> {
         if log.bytes > 0 {
             let last = self.read_ring(log.end - 1, 1).await?;
-            if !last[0].iter().all(|copy| self.is_block(copy, log.life, log.end - 1)) {
+            // Its writer may have ended between the copies, and a recovery would keep the block too.
+            if !last[0].iter().all(|copy| self.is_filler_or_logged(copy)) {
                 return Ok(false);
             }
         }
@@ -224,7 +229,7 @@ impl Ring<'_> {
         if tracks.iter().flatten().flatten().any(is_later) {
             return Ok(false);
         }
-        let denies = |block: &&Bytes| self.is_of_kind(b'F', block) || self.is_of_kind(b'L', block);
+        let denies = |block: &&Bytes| self.is_filler_or_logged(block);
         let is_intact = |block: &Bytes| denies(&block) || block.iter().all(|&byte| byte == 0);
         if tracks[0][0].iter().filter(denies).count() < 2 {
             return Err(self.damage());

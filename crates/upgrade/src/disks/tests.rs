@@ -321,18 +321,31 @@ fn logs_that_were_carried_are_recovered_without_any_one_disk() {
     );
 }
 
+/// Returns the place of one copy of a log's last block.
+async fn start_after_kills(world: &World) -> (Rig, Place) {
+    let (rig, old) = Rig::start_from(world, &KILLED).await;
+    let ring = old.catalog.named("db/redo-1").unwrap();
+    let copy = |block| places(&old, &ring.extents, block)[world.seed() as usize % 2];
+    let logged = (0..ring.size / BLOCK).map(copy).filter(|&it| rig.peek(it)[4] == b'L');
+    let last = logged.max_by_key(|&it| number_at(&rig.peek(it), 16)).unwrap();
+    (rig, last)
+}
+
 #[test]
-fn a_log_whose_copies_end_differently_is_left_to_the_old_release() {
-    simulate(0..4, async |world| {
-        let (rig, old) = Rig::start_from(&world, &KILLED).await;
-        let ring = old.catalog.named("db/redo-1").unwrap();
-        let copy = |block| places(&old, &ring.extents, block)[world.seed() as usize % 2];
-        let logged = (0..ring.size / BLOCK).map(copy).filter(|&it| rig.peek(it)[4] == b'L');
-        let last = logged.max_by_key(|&it| number_at(&rig.peek(it), 16)).unwrap();
-        match world.seed() / 2 % 2 {
-            0 => rig.forge(last, |block| block[4] = b'F'),
-            _ => rig.cluster.drive(last.0).corrupt(last.1),
-        }
+fn a_last_write_that_has_missed_one_copy_is_carried() {
+    simulate(0..2, async |world| {
+        let (rig, last) = start_after_kills(&world).await;
+        rig.forge(last, |block| block[4] = b'F');
+        assert_eq!(rig.upgrade().await.unwrap().unwrap(), Outcome::Upgraded);
+        rig.assert_whole().await;
+    });
+}
+
+#[test]
+fn a_log_whose_last_block_has_rotted_on_one_copy_is_left_to_the_old_release() {
+    simulate(2..4, async |world| {
+        let (rig, last) = start_after_kills(&world).await;
+        rig.cluster.drive(last.0).corrupt(last.1);
         assert!(matches!(rig.upgrade().await, Some(Err(Error::NotClean(_)))));
     });
 }
