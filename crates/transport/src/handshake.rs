@@ -14,6 +14,9 @@
 //!
 //! The pass is four bytes of HMAC(secret, "pass" what precedes it), for each of the two secrets. It can be
 //! replayed, so it proves nothing. It only keeps the caller's place in a [`Lobby`](crate::Lobby).
+//!
+//! A callee that refuses a caller with a pass sends a seal in place of its nonce: eight bytes of
+//! HMAC(secret, "refusal" greeting what precedes it), for each secret.
 
 use std::time::Duration;
 
@@ -32,6 +35,7 @@ const CHALLENGE_BYTES: usize = 27;
 const PROOF_BYTES: usize = 32;
 const WELCOME: u8 = 0;
 const PASS_BYTES: usize = 8;
+const SEAL_BYTES: usize = 16;
 
 pub(crate) type Pass = [u8; PASS_BYTES];
 
@@ -112,7 +116,12 @@ pub(crate) async fn call(
     stream.write_all(&greeting).await?;
     let mut challenge = [0; CHALLENGE_BYTES];
     stream.read_exact(&mut challenge).await?;
-    Refusal::check(after_offer(&challenge, credentials)?.get_u8())?;
+    let mut fields = after_offer(&challenge, credentials);
+    if let Err(Error::OtherRelease(other)) = &mut fields {
+        let (head, shown) = challenge.split_at(CHALLENGE_BYTES - SEAL_BYTES);
+        other.is_proven = share_a_half(&seal_for(&greeting, head, credentials), shown);
+    }
+    Refusal::check(fields?.get_u8())?;
 
     let transcript = [&greeting[..], &challenge].concat();
     match &credentials.keys().tls {
@@ -163,7 +172,12 @@ impl Incoming {
                 Err(error) => {
                     let refusal =
                         if let Error::Refused(it) = error { it } else { Refusal::OtherVersion };
-                    stream.write_all(&challenge(runtime, credentials, refusal as u8)).await?;
+                    let mut answer = challenge(runtime, credentials, refusal as u8);
+                    if pass_in(&greeting, credentials).is_some() {
+                        let (head, end) = answer.split_last_chunk_mut().expect("it has a nonce");
+                        *end = seal_for(&greeting, head, credentials);
+                    }
+                    stream.write_all(&answer).await?;
                     Err(error)
                 }
             }
@@ -178,10 +192,7 @@ impl Incoming {
     /// Present if it was made with one of the cluster's secrets. It is ours, since a caller could vary
     /// one half of its own.
     pub(crate) fn pass(&self, credentials: &Credentials) -> Option<Pass> {
-        let (head, shown) = self.greeting.split_at(GREETING_BYTES - PASS_BYTES);
-        let own = pass_for(head, credentials);
-        let is_shown = |half| shown.chunks(PASS_BYTES / 2).any(|it| it == half);
-        own.chunks(PASS_BYTES / 2).any(is_shown).then_some(own)
+        pass_in(&self.greeting, credentials)
     }
 
     /// Hands the socket to the thread behind `runtime`.
@@ -235,11 +246,29 @@ fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> (
 }
 
 fn pass_for(head: &[u8], credentials: &Credentials) -> Pass {
-    let (mut pass, message) = (Pass::default(), [b"pass", head].concat());
-    for (half, secret) in pass.chunks_mut(PASS_BYTES / 2).zip(&credentials.keys().secrets) {
-        half.copy_from_slice(&hmac::sign(secret, &message).as_ref()[..PASS_BYTES / 2]);
+    sign_with_both(&[b"pass", head].concat(), credentials)
+}
+
+fn pass_in(greeting: &[u8; GREETING_BYTES], credentials: &Credentials) -> Option<Pass> {
+    let (head, shown) = greeting.split_at(GREETING_BYTES - PASS_BYTES);
+    Some(pass_for(head, credentials)).filter(|own| share_a_half(own, shown))
+}
+
+fn seal_for(greeting: &[u8], head: &[u8], credentials: &Credentials) -> [u8; SEAL_BYTES] {
+    sign_with_both(&[b"refusal", greeting, head].concat(), credentials)
+}
+
+/// Each half is made with one of the two secrets.
+fn sign_with_both<const BYTES: usize>(message: &[u8], credentials: &Credentials) -> [u8; BYTES] {
+    let mut both = [0; BYTES];
+    for (half, secret) in both.chunks_mut(BYTES / 2).zip(&credentials.keys().secrets) {
+        half.copy_from_slice(&hmac::sign(secret, message).as_ref()[..BYTES / 2]);
     }
-    pass
+    both
+}
+
+fn share_a_half(own: &[u8], shown: &[u8]) -> bool {
+    own.chunks(own.len() / 2).any(|half| shown.chunks(half.len()).any(|it| it == half))
 }
 
 fn challenge(runtime: &Runtime, credentials: &Credentials, verdict: u8) -> Vec<u8> {

@@ -35,7 +35,7 @@ impl Offer {
     /// Fails unless the peer's offer and this one have a protocol in common.
     pub(crate) fn meet(self, theirs: Self) -> Result<(), OtherRelease> {
         let overlap = self.oldest <= theirs.newest && theirs.oldest <= self.newest;
-        if overlap { Ok(()) } else { Err(OtherRelease { ours: self, theirs }) }
+        if overlap { Ok(()) } else { Err(OtherRelease { ours: self, theirs, is_proven: false }) }
     }
 }
 
@@ -56,6 +56,9 @@ impl fmt::Display for Offer {
 pub struct OtherRelease {
     pub ours: Offer,
     pub theirs: Offer,
+    /// Whether the peer has shown that it holds the cluster's secret. No release before 0.5 does.
+    #[serde(skip)]
+    pub is_proven: bool,
 }
 
 impl OtherRelease {

@@ -57,8 +57,12 @@ impl Agent {
         Err(Error::OtherHistory)
     }
 
-    /// A newcomer gives up if it cannot talk to the release that most disk servers run.
+    /// A newcomer gives up if it cannot talk to the release that most disk servers run. Anybody may claim to be
+    /// one, so without proof it waits as for any disk that does not answer.
     pub(super) fn note_other_release(&self, disk: DiskId, other: OtherRelease) {
+        if !other.is_proven {
+            return;
+        }
         let mut strangers = self.strangers.lock();
         strangers.of_other_release.insert(disk);
         let is_hopeless = 2 * strangers.of_other_release.len() > self.config.disks.len();

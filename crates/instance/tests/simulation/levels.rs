@@ -113,6 +113,23 @@ fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
     });
 }
 
+/// To this one, all that answer at the disks' addresses are impostors.
+#[test]
+fn a_newcomer_gives_up_for_no_later_release_that_lacks_its_secret() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (1, 3), |_| {}).await;
+        let mut config = cluster.deployment.cluster_config(&Default::default());
+        let own = conclave_transport::Credentials::new(config.credentials.cluster(), [8; 32]);
+        config.credentials = own.posing_as(OLD);
+        let addresses =
+            conclave_cluster::NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
+        config.nodes.insert(NodeId(9), addresses);
+        let runtime = world.process("node9").restart();
+        let join = conclave_cluster::join(&runtime, &config, NodeId(9));
+        assert!(world.runtime().timeout(PATIENCE, join).await.is_err(), "it has given up");
+    });
+}
+
 /// Only the user's `hashtext` gives 7.
 #[test]
 fn a_function_keeps_its_calls_from_a_built_in_one_that_comes_later() {
