@@ -18,6 +18,7 @@ from pathlib import Path
 
 SMALL = "--instances 2 --cache 128MiB --redo 16MiB --disk-size 1GiB"
 PATIENCE_SECONDS = 180
+FIXTURES = Path(__file__).resolve().parents[2] / "testing" / "fixtures"
 # Most late steps only poll, so they are tried less and less densely.
 DENSE_STEPS = 20
 
@@ -59,19 +60,24 @@ class Trial:
     def fill(self) -> None:
         self.sql("CREATE TABLE paid AS SELECT n FROM generate_series(1, 1000) n", "a")
 
-    def start(self) -> None:
+    def start(self, options: str = "") -> None:
         if not Path("a").exists():
-            self.run(f"up --detach {SMALL}")
+            self.run(f"up --detach {SMALL} {options}")
             self.fill()
 
     def verify(self, cluster: str = "a") -> None:
         total = self.sql("UPDATE paid SET n = n; SELECT sum(n) FROM paid", cluster)
         assert total == "500500", f"step {self.step}: the sum is {total}"
         self.run("check", cluster)
+        self.await_status("All is well", cluster)
+
+    def await_status(self, pattern: str, cluster: str = "a") -> str:
+        """Returns the words that match."""
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while "All is well" not in (status := self.run("status", cluster)):
+        while not (found := re.search(pattern, status := self.run("status", cluster))):
             assert time.monotonic() < deadline, f"step {self.step}: {status}"
             time.sleep(0.5)
+        return found[0]
 
     def remove(self, cluster: str) -> None:
         self.attempt("down", cluster)
@@ -122,10 +128,12 @@ def disks(trial: Trial) -> None:
 
 
 def secrets(trial: Trial) -> None:
-    trial.start()
+    trial.start("--tls on")
+    trial.interrupt("secrets renew")
     trial.interrupt("secrets add-key", done="two keys")
     trial.interrupt("secrets retire-key", done="only one")
     trial.interrupt("secrets password")
+    trial.run("instances restart 2")
     trial.verify()
 
 
@@ -164,7 +172,56 @@ def standby(trial: Trial) -> None:
     trial.remove("a")
 
 
-GROUPS: list[Callable[[Trial], None]] = [making, instances, disks, secrets, files, backups, standby]
+def forgetting(trial: Trial) -> None:
+    trial.start()
+    with trial.blank_disks():
+        trial.run(f"standby create seed{trial.step} --peer a", "b")
+    trial.remove("b")
+    with trial.running([f"archive archive{trial.step}"], "a"):
+        trial.await_status(f"archive{trial.step}#")
+    name = trial.await_status(r"(?<=standby cluster )\d+")
+    trial.interrupt(f"standby forget {name}", done="no standby")
+    trial.interrupt(f"archive archive{trial.step} --forget", done="no archive")
+    status = trial.run("status")
+    assert not re.search("The archive|standby cluster", status), f"step {trial.step}: {status}"
+    trial.verify()
+
+
+def sites(trial: Trial) -> None:
+    trial.start("--disk-sites 1,2 --instance-sites 1,2")
+    with_sites = Path("a/cluster.toml").read_text()
+    trial.interrupt("sites clear")
+    Path("a/cluster.toml").write_text(with_sites)
+    trial.interrupt("sites apply")
+    trial.await_status("The loss of site 1")
+    trial.run("check")
+    trial.run("down")
+    with trial.running([f"disk {disk}" for disk in (2, 4, 6)], "a"):
+        time.sleep(1)
+        _, said = trial.attempt("sites open", "a")
+        flag = re.search(r"--give-up-missing-disks [\d:,]*\d", said)
+        assert flag, said
+        trial.interrupt(f"sites open {flag[0]}", done="already")
+        with trial.running(["instance 1", "instance 2"], "a"):
+            trial.await_status("2 of 2 instances serve")
+            assert trial.sql("SELECT sum(n) FROM paid", "a") == "500500", f"step {trial.step}: rows are missing"
+    trial.remove("a")
+
+
+def upgrades(trial: Trial) -> None:
+    for release, needs_a_stop in [("20d960c", True), ("0.2.0", True), ("0.4.0", False)]:
+        subprocess.run(["tar", "--zstd", "-xf", FIXTURES / release / "killed.tar.zst"], check=True)
+        Path("cluster").rename("a")
+        if needs_a_stop:
+            trial.interrupt("upgrade")
+        trial.run("up --detach")
+        trial.interrupt("upgrade finalize")
+        trial.fill()
+        trial.verify()
+        trial.remove("a")
+
+
+GROUPS = [making, instances, disks, secrets, files, backups, standby, forgetting, sites, upgrades]
 
 
 def try_every_step(program: Path, group: Callable[[Trial], None]) -> None:
