@@ -194,6 +194,29 @@ fn known_issue_a_cold_start_on_three_hosts_goes_on_without_any_one_disk() {
     });
 }
 
+/// In the two tests above, the disks that are there hold what they held when the power failed. So do they here,
+/// where some had left at that moment, and the others of one host have been put back to it after one more commit.
+#[test]
+fn to_go_on_there_would_lose_a_commit_in_a_history_that_leaves_the_same_disks() {
+    simulate(0..2, |world| async move {
+        let (cluster, left, put_back): (_, &[u16], &[u16]) = match world.seed() % 2 {
+            0 => (start(&world, 4, 2).await, &[3], &[1]),
+            _ => (start(&world, 6, 3).await, &[1, 3, 6], &[2, 5]),
+        };
+        let copies = Vec::from_iter(put_back.iter().map(|it| cluster.drive(*it).snapshot()));
+        left.iter().for_each(|disk| cluster.disk(*disk).kill());
+        world.sleep(5 * SECOND).await;
+        crate::archive_rules::run(&cluster, 1, &crate::drains::increment(1)).await;
+        stop_everything(&cluster);
+        put_back.iter().zip(copies).for_each(|(disk, copy)| cluster.drive(*disk).restore(copy));
+        let present = left.iter().chain(put_back).map(|disk| cluster.disk(*disk));
+        present.chain(cluster.nodes()).for_each(|it| drop(it.restart()));
+        world.sleep(20 * SECOND).await;
+        assert!((1..=3).all(|id| cluster.stack(id).is_none()), "it serves without the commit");
+        assert!(cluster.status().await.lost_mirror_sets.is_empty(), "it waits for another reason");
+    });
+}
+
 /// P16.
 #[test]
 fn service_goes_on_if_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_behind() {

@@ -112,6 +112,16 @@ fn nor_after_two_hosts_have_become_three() {
     }
 }
 
+/// The first seat moves, and the third then leaves. The seats would read the same had the first been away before its move,
+/// and the second dropped a write of that time. So it would not help to let the moved one deny.
+#[test]
+fn a_move_and_a_death_on_three_seats_look_like_a_history_with_a_dropped_write() {
+    assert!(quorum(&[11, 12, 13], 0b110, 0b001, 0).is_durable(0b110));
+    let mut now = quorum(&[3, 2, 1], 0b011, 0b100, 0b001);
+    now.seats.iter_mut().for_each(|seat| seat.moved = Epoch(2));
+    assert!(now.may_have_been_durable(0b011, before(&[11, 12, 13])));
+}
+
 #[test]
 fn nor_after_five_seats_have_become_three_or_three_five() {
     for five in [FIVE_GROUPS, &[1, 2, 3, 1, 2]] {

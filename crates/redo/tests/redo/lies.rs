@@ -440,3 +440,26 @@ fn known_issue_five_seats_outlast_one_that_has_gone_back_beside_a_blank_and_a_ro
         scene.expect(Outcome::Whole).await;
     });
 }
+
+/// To believe those two would lose this commit. One of them was late for it, and the other has dropped it.
+#[test]
+fn five_seats_in_that_state_have_the_bytes_of_five_that_have_lost_a_commit() {
+    simulate(0..2, |world| async move {
+        let mut scene = Scene::set(&world, 5).await;
+        let earlier = scene.cluster.drive(3).snapshot();
+        scene.commit(b"a payment").await;
+        world.sleep(std::time::Duration::from_secs(1)).await;
+        let without_it = [4, 5].map(|disk| scene.image(disk));
+        let last = scene.commit(b"another").await;
+        world.sleep(std::time::Duration::from_secs(1)).await;
+        [4, 5].into_iter().for_each(|disk| scene.drop_write(disk, last));
+        assert!([4, 5].map(|disk| scene.image(disk)) == without_it);
+        scene.kill_writer().await;
+        scene.stop(&[3]).await;
+        scene.cluster.drive(3).restore(earlier);
+        scene.bring_back(&[3]).await;
+        scene.make_blank(2).await;
+        (0..scene.blocks).for_each(|block| scene.poke(1, block, &GARBAGE));
+        scene.expect(Outcome::Stops).await;
+    });
+}

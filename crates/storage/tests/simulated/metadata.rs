@@ -444,3 +444,34 @@ fn known_issue_three_vote_disks_outlast_dropped_fillers_while_one_is_away() {
         assert_eq!(refusal_to_open(&cluster).await, None);
     });
 }
+
+/// So no rule can serve in the test above without losing a file in this one.
+#[test]
+fn dropped_fillers_and_a_lost_record_leave_the_same_log_on_all_three_vote_disks() {
+    simulate(0..2, |world| async move {
+        let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
+        let look = |disk: u16| {
+            let drive = cluster.drive(disk);
+            let places = drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES);
+            let blocks = places.map(|offset| (offset, drive.peek(offset, BLOCK_SIZE)));
+            Vec::from_iter(blocks.filter(|(_, block)| block[..] != [0; BLOCK_SIZE]))
+        };
+        let drop_writes_since = |disk: u16, earlier: &[(u64, Bytes)]| {
+            look(disk).iter().for_each(|(at, _)| cluster.drive(disk).poke(*at, &[0; BLOCK_SIZE]));
+            earlier.iter().for_each(|(at, block)| cluster.drive(disk).poke(*at, block));
+        };
+        let (group, at_first) = (cluster.group(1).await, look(1));
+        cluster.disk(3).kill();
+        for number in 0..20 {
+            group.create(&format!("file{number}"), 0, Options::database()).await.unwrap();
+        }
+        let without_the_fillers = [at_first, look(2), look(3)];
+
+        group.create("another", 0, Options::database()).await.unwrap();
+        cluster.stop_everything();
+        drop_writes_since(1, &without_the_fillers[0]);
+        drop_writes_since(2, &without_the_fillers[1]);
+        assert!([1, 2, 3].map(look) == without_the_fillers);
+        assert!(refusal_to_open(&cluster).await.is_some(), "a file is lost in silence");
+    });
+}
