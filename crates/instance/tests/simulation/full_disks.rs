@@ -4,7 +4,7 @@ use conclave_instance::Settings;
 use conclave_instance::admin::Session;
 use conclave_instance::config::{ByteSize, Layout};
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{Probe, World, simulate};
 
 use crate::connection::Connection;
 use crate::drains::{ask, code, connect};
@@ -288,6 +288,49 @@ fn deletes_from_before_a_cold_start_give_their_space_back() {
         fill(&mut [connect(&cluster, 1).await.unwrap()], 0).await;
         let is_flushed = || world.probe_count("flush: only tombstones were taken") > 0;
         world.until(30 * SECOND, is_flushed).await;
+    });
+}
+
+/// Each death leaves tombstones both in a run and in their leaves, from where they are flushed again.
+#[test]
+fn flushes_of_tombstones_that_die_before_their_trims_do_not_use_up_the_headroom() {
+    simulate(0..2, |world| async move {
+        let mut settings = with_runs(&world);
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        assert_eq!(ask(&mut connections[0], CREATE).await.error, None);
+        let rows = fill(&mut connections, 0).await;
+        let (mut deaths, is_over) = (0..30, conclave_runtime::Watched::new(false));
+        let seen = is_over.clone();
+        world.observe(move |origin, Probe(name)| {
+            if *name == "flush: published" && !seen.get() && deaths.next().is_some() {
+                origin.process.kill();
+            }
+        });
+        let revive = async || {
+            cluster.node(1).revive();
+            world.sleep(SECOND / 4).await;
+        };
+        for delete in scattered_deletes(rows) {
+            let reply = loop {
+                if let Ok(mut connection) = connect(&cluster, 1).await
+                    && let Ok(reply) = connection.query(&[delete.clone().into()]).await
+                {
+                    break reply;
+                }
+                revive().await;
+            };
+            assert_eq!(reply.error, None);
+        }
+        for _ in 0..240 {
+            revive().await;
+        }
+        is_over.set(true);
+        let again = fill(&mut [connect(&cluster, 1).await.unwrap()], 0).await;
+        assert!(again > rows / 10 * 9, "{again} rows fit where {rows} had");
     });
 }
 
