@@ -8,6 +8,9 @@
 
 **Fix.** From level 5 on sums are written with XXH3, and either kind is admitted. So old files need no migration, and each later write is guarded. An old sum that fits two different copies gives an error.
 
-**Cost.** Rot passes once in 2^31, not 2^32. Nothing can find a write that was lost so. **Open:** while its mirror is away, an old sum still admits a misplaced block of that kind.
+**Cost.** Rot passes once in 2^31, not 2^32. Nothing can find a write that was lost so.
+
+**Old sums.** While its mirror was away, one of those still admitted a misplaced block of that kind. So the control node now reads all plain files when the upgrade is finalized, and renews each sum on whose block all copies agree.
+The scrub and `check --repair` renew what it leaves, as when it dies or a mirror is away. Test: `old_sums_are_renewed_once_the_upgrade_is_final`.
 
 **Tests.** `a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc` (storage).

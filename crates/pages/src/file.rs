@@ -76,13 +76,14 @@ impl DataFile {
     pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
         let (file, witness) =
             tokio::join!(biased; group.open_file(DATA_FILE), Witness::open(context, group));
-        let file = file?;
+        let (file, witness) = (file?, witness?);
+        witness.speak_for(&file);
         Ok(Self {
             context: context.clone(),
             group: group.clone(),
             tag: tag_of(&file),
             file,
-            witness: witness?,
+            witness,
             growing: Default::default(),
             stand_ins: Default::default(),
         })

@@ -1,6 +1,6 @@
 //! What every member has, and how it talks to the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +19,9 @@ use crate::errand::Errands;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
 use crate::metadata::layout::Root;
+use crate::metadata::map::FileId;
 use crate::metadata::sums;
-use crate::mirror::{Disks, Grain, Stamps};
+use crate::mirror::{Disks, Grain, IsLastWrite, Stamps};
 use crate::protocol::{ControlRequest, MemberRequest, Piece, Request};
 use crate::{Error, FileMap, Settings};
 
@@ -47,6 +48,7 @@ pub(crate) struct Node {
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
+    pub last_writes: Mutex<BTreeMap<FileId, IsLastWrite>>,
     requests: Mutex<Requests>,
 }
 
@@ -91,6 +93,7 @@ impl Drop for Running {
         self.0.stamps.close();
         // They may hold this node.
         self.0.before_a_seat_moves.lock().take();
+        self.0.last_writes.lock().clear();
         self.0.voucher.lock().take();
     }
 }
@@ -121,6 +124,7 @@ impl Node {
             census: Census::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
+            last_writes: Mutex::default(),
             voucher: Mutex::default(),
             requests: Mutex::default(),
             settings,

@@ -28,7 +28,7 @@ use self::sheet::Sheet;
 pub use self::sheet::{OPTIONS as WITNESS_OPTIONS, SHEET_PAGES, sheet_of_marks};
 use crate::context::Context;
 use crate::error::Error;
-use crate::page::PageId;
+use crate::page::{PageId, label_of};
 use crate::queue::Queue;
 
 /// The file of the disk group that holds the marks.
@@ -36,6 +36,9 @@ pub const WITNESS_FILE: &str = "db/witness";
 
 /// The pause before sheets that no disk could give are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long a move or a resync waits for a mark.
+const COPIERS_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) type Marks = Vec<(PageId, Mark)>;
 
@@ -75,6 +78,7 @@ impl Testimony {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Witness {
     context: Context,
     group: DiskGroup,
@@ -120,6 +124,20 @@ impl Witness {
             _ => self.file.read_editions_soonest(numbers.clone(), priority).await?,
         };
         Ok(Testimony(numbers.zip(heard).map(|(number, heard)| Sheet::new(number, heard)).collect()))
+    }
+
+    /// Lets storage ask which copies in `data` are the marked ones.
+    pub fn speak_for(&self, data: &File) {
+        let witness = self.clone();
+        data.recognise_last_writes(move |block| {
+            let (witness, page, mark) = (witness.clone(), label_of(block).0, Mark::of(block));
+            Box::pin(async move {
+                // The vote disks may be waiting for the very resync that asks.
+                let read = witness.read(page.0..page.0 + 1, Priority::Read);
+                let heard = witness.context.runtime.timeout(COPIERS_PATIENCE, read).await;
+                matches!(heard, Ok(Ok(testimony)) if testimony.mark(page) == mark)
+            })
+        });
     }
 
     /// Whether a mark for `page` would have to wait for a disk, by `testimony`.

@@ -26,7 +26,11 @@ pub struct Mirror {
 
 /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
 pub async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
-    let rig = quiet(world, Setup::small(100)).await;
+    prepare_with(world, Setup::small(100)).await
+}
+
+pub async fn prepare_with(world: &World, setup: Setup) -> (Rig, Vec<Mirror>) {
+    let rig = quiet(world, setup).await;
     change(&rig, 1, PAGE).await.unwrap();
     checkpoint(&rig).await;
     let identity = [PAGE.0, 1].map(u64::to_le_bytes).concat();

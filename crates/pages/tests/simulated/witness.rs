@@ -5,8 +5,8 @@ use std::time::Duration;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Flaw, PageId, WITNESS_FILE, export};
 use conclave_simulator::{Drive, LinkQuality, Process, World, simulate};
-use conclave_storage::{Priority, invert_checksum};
-use conclave_types::BLOCK_SIZE;
+use conclave_storage::{Priority, Reshape, invert_checksum};
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
 use crate::damage::{
@@ -418,11 +418,69 @@ fn a_full_resync_spreads_no_page_of_an_earlier_database() {
     simulate(0..2, |world| resync_beside_a_stranger(world, false));
 }
 
-/// Their pages name no database. Storage knows nothing of marks, and takes the higher version.
+/// Their pages name no database, and the disk may have missed any write. So the higher version wins.
 #[test]
 #[should_panic(expected = "the resync has spread it")]
 fn known_issue_a_resync_tells_two_databases_of_earlier_releases_apart() {
     simulate(0..1, |world| resync_beside_a_stranger(world, true));
+}
+
+/// So a resync that spared the marked copy there would serve an old page here, with no error.
+#[test]
+fn a_strangers_page_looks_to_a_full_resync_like_a_write_whose_mark_was_dropped() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, online] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        let places = [sheets(&rig), vec![(away.drive.clone(), away.offset)]].concat();
+        let look = || Vec::from_iter(places.iter().map(|(drive, at)| drive.peek(*at, BLOCK_SIZE)));
+        let beside_a_stranger = look();
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        sheets(&rig).iter().zip(&beside_a_stranger).for_each(|(it, old)| it.0.poke(it.1, old));
+        assert!(look() == beside_a_stranger && online.block()[16] > away.block()[16]);
+        resync_in_full(&rig, away.disk).await;
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        assert_eq!(trust_damaged_marks(&rig).await, 1);
+        rig.verify_on(1).await;
+    });
+}
+
+/// Only its neighbour is written without the disk.
+#[test]
+fn a_short_resync_tells_two_databases_of_earlier_releases_apart() {
+    simulate(0..2, |world| async move {
+        let mut setup = Setup::small(100);
+        setup.storage.extent_size = 1 << 20;
+        let (rig, mirrors) = crate::damage::prepare_with(&world, setup).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        world.sleep(5 * SECOND).await;
+        stop(&rig, good.disk).await;
+        leave_a_strangers_page(bad, 50);
+        for neighbour in [PageId(PAGE.0 - 1), PAGE.next()] {
+            change(&rig, 1, neighbour).await.unwrap();
+        }
+        checkpoint(&rig).await;
+        rig.cluster.disk(good.disk).restart();
+        world.within(PATIENCE, rig.cluster.whole()).await;
+        assert!(change(&rig, 1, PAGE).await.is_ok(), "the resync has spread it");
+        rig.verify_on(2).await;
+    });
+}
+
+#[test]
+fn so_does_a_move() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        leave_a_strangers_page(bad, [2, 50][world.seed() as usize / 2 % 2]);
+        let disk = DiskId([good, bad][world.seed() as usize / 4 % 2].disk);
+        let order = Reshape { remove: Some(disk), ..Reshape::default() };
+        rig.on(1, |pages, _| async move { pages.group().reshape(order).await.unwrap() }).await;
+        world.until(PATIENCE, || !rig.life(1).membership.view().disks.contains_key(&disk)).await;
+        assert!(change(&rig, 1, PAGE).await.is_ok(), "the move has spread it");
+        rig.verify_on(2).await;
+    });
 }
 
 #[test]

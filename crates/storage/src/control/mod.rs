@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use conclave_cluster::Need;
 use conclave_runtime::{Instant, Watched};
-use conclave_types::{DiskId, Member, codec};
+use conclave_types::{DiskId, Level, Member, codec};
 use tokio::sync::{Mutex, mpsc};
 
 use self::commit::{BATCH_RECORDS, Proposal};
@@ -59,6 +59,8 @@ pub(crate) struct Control {
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// Why the copies of a disk that is overdue have not begun to leave it.
     refused_mending: parking_lot::Mutex<Option<Obstacle>>,
+    /// When a move first found junk on each disk, in a block that no mirror has.
+    junk_since: parking_lot::Mutex<BTreeMap<DiskId, Instant>>,
     /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
     /// When the rebalancing last ended a rest.
@@ -98,6 +100,7 @@ impl Control {
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
             refused_mending: parking_lot::Mutex::default(),
+            junk_since: parking_lot::Mutex::default(),
             unvouched: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
             dead_turn: Watched::new(None),
@@ -111,6 +114,9 @@ impl Control {
         control.spawn(control.clone().end_dead_turns());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
+        if view.level < Level::V0_5 {
+            control.spawn(crate::check::renew_sums_once_final(node.clone()));
+        }
         for file in shrinking {
             node.runtime.probe("storage: a new control node finished a quarantine");
             control.spawn(control.clone().end_quarantine(file));

@@ -30,10 +30,10 @@ use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
-use crate::mirror::{ChunkMask, Chunks, Span};
+use crate::mirror::{ChunkMask, Chunks, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::MemberRequest;
-use crate::{Error, File};
+use crate::{Copies, Error, File};
 
 /// The turn that a switch takes among a plain file's writers. It is no member's, so it never dies.
 pub(super) const SWITCH_TURN: RequestId = RequestId::NOBODYS;
@@ -52,6 +52,11 @@ const HOLES_AT_ONCE: usize = 64;
 
 /// An error that comes and goes can let the owner read a block that the move cannot, but hardly so often in a row.
 const FAILED_READS_MAX: u32 = 8;
+
+/// Junk on a disk that stays in the cluster is taken for rot after so long. Otherwise a lost block would stop a rebalancing for ever.
+const JUNK_PATIENCE: Duration = Duration::from_secs(30);
+/// The disk is given that time again after this.
+const JUNK_MEMORY: Duration = Duration::from_mins(5);
 
 /// Some chunks of one new copy, which may not be right yet.
 #[derive(Clone, Copy)]
@@ -245,7 +250,7 @@ impl Mover<'_> {
                     {
                         let index = self.planned.rows.index_of(piece.row);
                         if !self.control.vouches_for(&self.file, index).await? {
-                            self.hold(piece.row, self.replaced_by(target).map(|it| it.disk));
+                            self.hold(piece.row, self.culprit(target));
                             return Ok(false);
                         }
                         pieces.push_back(Piece { failed_reads: piece.failed_reads + 1, ..*piece });
@@ -391,16 +396,11 @@ impl Mover<'_> {
         };
         let index = self.planned.rows.index_of(row);
         let old = self.replaced_by(target).map(|it| it.disk);
-        // A disk that is to leave may be failing. Junk on any other is rot, or a lost block would stop all mending.
-        let may_misread = old.is_some_and(|it| self.control.leaving().contains(&it));
         let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
             Ok(match disks.fill(target.plus(row), (&span, &verifier), priority).await? {
-                Some(sources)
-                    if old.is_some_and(|it| self.view.is_online(it))
-                        && verifier.may_need_the_first(&sources, may_misread) =>
-                {
+                Some(sources) if old.is_some_and(|it| self.may_need(it, &verifier, &sources)) => {
                     Copied::Unread
                 }
                 Some(sources) if verifier.are_intact(&sources) => Copied::Intact,
@@ -409,6 +409,28 @@ impl Mover<'_> {
             })
         });
         Copied::worst(join_all(copies).await)
+    }
+
+    /// Whether `disk`, which gave the first of `sources`, may have the only good copy of a block that it did not read aright.
+    fn may_need(&self, disk: DiskId, verifier: &Verifier, sources: &Copies) -> bool {
+        if !self.view.is_online(disk) || !verifier.may_need_the_first(sources, true) {
+            return false;
+        }
+        if verifier.may_need_the_first(sources, false) || self.control.leaving().contains(&disk) {
+            return true;
+        }
+        let (now, mut junk_since) =
+            (self.control.node.runtime.now(), self.control.junk_since.lock());
+        junk_since.retain(|_, since| now - *since < JUNK_MEMORY);
+        now - *junk_since.entry(disk).or_insert(now) < JUNK_PATIENCE
+    }
+
+    /// Whom `status` names for a copy that was not read. The operator should sooner give up a disk that is to leave anyway.
+    fn culprit(&self, target: Location) -> Option<DiskId> {
+        let (leaving, mut disks) =
+            (self.control.leaving(), self.planned.from.iter().map(|it| it.disk));
+        let unwanted = disks.find(|it| leaving.contains(it) && self.view.is_online(*it));
+        unwanted.or(self.replaced_by(target).map(|it| it.disk))
     }
 
     /// Not if a truncation has taken the extents away.

@@ -399,7 +399,17 @@ impl File {
             liar: None,
             spares_contents: false,
             register: Register::of(&access.map, self.node.root.salt),
+            is_last_write: self.node.last_writes.lock().get(&self.id()).cloned(),
         })
+    }
+
+    /// A disk that drops writes may keep an earlier database's block, with a higher version. So a move or a resync
+    /// prefers a lower one that has missed no write, if `hook` knows it for the last write to its place.
+    pub fn recognise_last_writes(
+        &self,
+        hook: impl Fn(&[u8]) -> futures::future::BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        self.node.last_writes.lock().insert(self.id(), Arc::new(hook));
     }
 
     /// The cached map, unless the file has been deleted.

@@ -40,6 +40,13 @@ impl Survey {
         self.blocks.iter().all(|block| block.is_on_every_copy)
             && self.sums.0.iter().all(|group| !group.is_damaged)
     }
+
+    /// The blocks that have a sum from before level 5, and on which all copies agree.
+    fn renewable(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+        let agreed = self.blocks.iter().filter(|it| it.is_on_every_copy && !it.has_copy_away);
+        let blocks = agreed.filter_map(|it| Some((it.place, it.right.as_ref()?)));
+        blocks.filter(|(place, block)| self.sums.entry(*place).is_old_for(block))
+    }
 }
 
 /// One member's turn at some blocks, by a map that it holds on to.
@@ -226,9 +233,13 @@ impl File {
         disks.write(&puts.collect::<Vec<Put>>(), Priority::Read).await
     }
 
-    /// Verifies every online copy of some `blocks`. With `repair`, mends what has a sound copy.
+    /// Verifies every online copy of some `blocks`. With `repair`, mends what has a sound copy, and renews old sums.
     pub(crate) async fn check(&self, blocks: Range<u64>, repair: bool) -> Result<Extent, Error> {
-        if self.is_sound(&blocks).await? {
+        let Some(survey) = self.survey_within(&blocks).await? else { return Ok(Extent::Equal) };
+        let renews = repair
+            && self.node.disks.view()?.level >= Level::V0_5
+            && survey.renewable().next().is_some();
+        if survey.is_sound() && !renews {
             return Ok(Extent::Equal);
         }
         // It may be no more than a write under way.
@@ -236,6 +247,9 @@ impl File {
         let look_again = async move {
             let (file, blocks) = (&file, &blocks);
             let look = |began_at| async move {
+                if renews && let Some(turn) = file.turn(began_at).await {
+                    turn.renew_sums(turn.access.within(blocks.clone())).await?;
+                }
                 if file.is_sound(blocks).await? {
                     return Ok(Extent::Equal);
                 }
@@ -281,10 +295,17 @@ impl File {
     }
 
     async fn is_sound(&self, blocks: &Range<u64>) -> Result<bool, Error> {
-        let Some(access) = self.access().await else { return Ok(true) };
+        Ok(self.survey_within(blocks).await?.is_none_or(|it| it.is_sound()))
+    }
+
+    /// `None` if the file has none of these `blocks`.
+    async fn survey_within(&self, blocks: &Range<u64>) -> Result<Option<Survey>, Error> {
+        let Some(access) = self.access().await else { return Ok(None) };
         let blocks = access.within(blocks.clone());
-        Ok(blocks.is_empty()
-            || self.survey(&access, blocks, Priority::Background).await?.is_sound())
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        self.survey(&access, blocks, Priority::Background).await.map(Some)
     }
 }
 
@@ -352,6 +373,21 @@ impl Turn<'_> {
             (run[0].0 * BLOCK, Bytes::from_iter(data))
         });
         self.write_copies(Vec::from_iter(runs)).await?;
+        self.write_sums(&mut sums).await
+    }
+
+    /// A group that is in doubt is left for [`Self::mend`].
+    async fn renew_sums(&self, blocks: Range<u64>) -> Result<(), Error> {
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let survey = self.survey(blocks).await?;
+        let entry = |(place, block): (u64, &Bytes)| (place, Entry::of(block, Level::V0_5));
+        let (entries, mut sums) = (Vec::from_iter(survey.renewable().map(entry)), survey.sums);
+        if sums.0.iter().any(|group| group.is_in_doubt) {
+            return Ok(());
+        }
+        entries.into_iter().for_each(|(place, entry)| sums.set(place, entry));
         self.write_sums(&mut sums).await
     }
 

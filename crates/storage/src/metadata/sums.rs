@@ -64,6 +64,11 @@ impl Entry {
         self.0.contains(&hash(block)) || self.0.contains(&crc(block))
     }
 
+    /// Whether it admits this block only by a CRC, which others may share.
+    pub fn is_old_for(self, block: &[u8]) -> bool {
+        !self.is_of_zeros() && self.0[0] == self.0[1] && self.0[0] != hash(block)
+    }
+
     pub fn is_of_zeros(self) -> bool {
         static OF_ZEROS: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK_SIZE]));
         self.0 == [0; 2] || self.0 == [*OF_ZEROS; 2]

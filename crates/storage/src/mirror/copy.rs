@@ -5,12 +5,13 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_disk::{Error as DiskError, Priority};
 use conclave_runtime::{Bug, Durability};
 use conclave_types::{BLOCK_SIZE, DiskId};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 
 use super::{Blocks, Disks, Payload, Put, Span};
 use crate::blocks::{
@@ -21,6 +22,9 @@ use crate::register::{Answers, Register, SECTOR_BYTES};
 use crate::{BlockFormat, Copies, Error, Location};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+/// See [`crate::File::recognise_last_writes`].
+pub(crate) type IsLastWrite = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// Judges the blocks of one span of a file.
 pub(crate) struct Verifier<'a> {
@@ -42,6 +46,7 @@ pub(crate) struct Verifier<'a> {
     /// For opaque blocks that are written once: the disk is given only the sectors that it lacks.
     pub spares_contents: bool,
     pub register: Option<Register<'a>>,
+    pub is_last_write: Option<IsLastWrite>,
 }
 
 impl Verifier<'_> {
@@ -59,6 +64,38 @@ impl Verifier<'_> {
         let votes = |block: &[u8]| copies.of_block(index).filter(|other| *other == block).count();
         let judged = copies.of_block(index).map(|block| (block, self.quality(index, block)));
         judged.rev().max_by_key(|(block, quality)| (*quality, votes(block))).expect("there is one")
+    }
+
+    /// Puts the last write of each block in the place of sound `sources` that would outrank it, as an earlier
+    /// database's may. `other` gives one more copy that has missed no write, if there is one.
+    async fn disown_strangers<'a>(
+        &self,
+        sources: &mut Copies,
+        other: impl Fn(usize) -> Option<&'a [u8]>,
+    ) {
+        let Some(is_last_write) = &self.is_last_write else { return };
+        let mut outranked = Vec::new();
+        for index in 0..sources.current[0].len() / BLOCK_SIZE {
+            let all = Vec::from_iter(sources.of_block(index).chain(other(index)));
+            if all.iter().all(|it| *it == all[0]) {
+                continue;
+            }
+            let (best, rank) = self.best(sources, index);
+            let is_outranked = |it: &&[u8]| {
+                let quality = self.quality(index, it);
+                *it != best && quality.is_sound() && quality <= rank
+            };
+            outranked.extend(all.into_iter().filter(is_outranked).map(|it| (index, it.to_vec())));
+        }
+        let asked = Vec::from_iter(outranked.iter().map(|(_, block)| is_last_write(block)));
+        let verdicts = join_all(asked).await;
+        for ((index, block), _) in outranked.iter().zip(verdicts).filter(|(_, is_last)| *is_last) {
+            for copy in &mut sources.current {
+                let mut mended = copy.to_vec();
+                mended[index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(block);
+                *copy = mended.into();
+            }
+        }
     }
 
     /// Whether no other copy could be better than these, unless a write was lost. Only the owner can tell that.
@@ -229,7 +266,7 @@ impl Disks {
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
         let offset = self.offset(*copy, span.bytes.start);
         let found = client.read(offset, span.len(), priority);
-        let sources = match verifier.register {
+        let mut sources = match verifier.register {
             Some(register) => {
                 let answers = self.seats_as_sources(span, priority).await?;
                 register.judge_all(verifier.first, span.len() / BLOCK_SIZE, &answers)?;
@@ -247,10 +284,16 @@ impl Disks {
                 return Ok(false);
             }
         };
+        let at = |index: usize| offset + (index * BLOCK_SIZE) as u64;
+        let is_suspect = |index| {
+            suspects.contains(at(index)) && verifier.missed.is_none_or(|it| it.contains(at(index)))
+        };
+        if let Sources::Mirrors(copies) = &mut sources {
+            let unless_suspect = |it| found.chunks(BLOCK_SIZE).nth(it).filter(|_| !is_suspect(it));
+            verifier.disown_strangers(copies, unless_suspect).await;
+        }
         let remedy = |(index, found)| {
-            let at = offset + (index * BLOCK_SIZE) as u64;
-            let is_suspect =
-                suspects.contains(at) && verifier.missed.is_none_or(|it| it.contains(at));
+            let is_suspect = is_suspect(index);
             match &sources {
                 Sources::Mirrors(copies) => verifier.remedy(index, (found, copies), is_suspect),
                 Sources::Seats(register, answers) => {
@@ -263,7 +306,6 @@ impl Disks {
         };
         let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
         let runs = differing_runs(&found, &wanted);
-        let at = |index: usize| offset + (index * BLOCK_SIZE) as u64;
         if !runs.is_empty() {
             let mut blocks = Blocks::default();
             runs.iter().for_each(|run| blocks.add(at(run.start)..at(run.end)));
@@ -294,8 +336,8 @@ impl Disks {
         (span, verifier): (&Span, &Verifier<'_>),
         priority: Priority,
     ) -> Result<Option<Copies>, Error> {
-        let sources = self.sources(span, priority).await?;
-
+        let mut sources = self.sources(span, priority).await?;
+        verifier.disown_strangers(&mut sources, |_| None).await;
         let data = match sources.current.iter().all(|copy| *copy == sources.current[0])
             && sources.current[0].chunks(BLOCK_SIZE).all(|block| block != UNREADABLE)
         {

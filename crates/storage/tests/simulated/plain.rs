@@ -91,6 +91,38 @@ fn an_old_sum_that_fits_two_copies_chooses_neither() {
     });
 }
 
+/// With an odd seed the control node dies before it has come to that, and a repair or a scrub does it.
+#[test]
+fn old_sums_are_renewed_once_the_upgrade_is_final() {
+    use conclave_types::Level;
+    simulate(0..4, |world| async move {
+        let mut shape = five_votes();
+        shape.settings.first_level = Level::V0_4;
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 4 * BLOCK, Options::plain()).await.unwrap();
+        file.write(0, with_trailer(2), Priority::Read).await.unwrap();
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let offset = device_offset(&group, copies[0]);
+        let instances = cluster.whole().await.members.iter().map(|it| it.node).collect();
+        let change = conclave_cluster::Change::RaiseLevel { level: Level::V0_5, instances };
+        cluster.next_life(1).await.membership.propose(change).await.unwrap();
+        if world.seed() % 2 == 1 {
+            cluster.stop_everything();
+            world.heal_and_demand(PATIENCE, cluster.whole()).await;
+            assert_eq!(cluster.group(1).await.check(true).await.unwrap().problems, []);
+        }
+        world.sleep(Duration::from_secs(5)).await;
+        assert_sound(&cluster).await;
+        cluster.disk(copies[1].disk.0).kill();
+        until_state(&cluster, copies[1].disk.0, DiskState::Offline, PATIENCE).await;
+        let file = cluster.file(1, "file").await;
+        assert!(first_block(&file).await == Ok(with_trailer(2)));
+        cluster.drive(copies[0].disk.0).poke(offset, &with_trailer(1));
+        assert!(first_block(&file).await.is_err(), "a misplaced block is served");
+    });
+}
+
 #[test]
 fn a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc() {
     simulate(0..2, |world| async move {
