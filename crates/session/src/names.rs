@@ -36,6 +36,9 @@ pub(super) struct Names {
     undo: Vec<(usize, Name, Option<Arc<Prepared>>)>,
     portals: Vec<(Bytes, Portal)>,
     portal_count: u64,
+    savepoints: Vec<Savepoint>,
+    /// What the transaction control of this batch has done to both.
+    retreats: Vec<Retreat>,
     /// The portals that this batch has dropped before it runs anything.
     pub dropped: Vec<u64>,
     lifter: Lifter,
@@ -44,6 +47,18 @@ pub(super) struct Names {
     shape: Vec<u8>,
     /// For the names. The statements are shared, and paid for once.
     charge: Charge,
+}
+
+/// Its name, and the last portal that was bound before it.
+type Savepoint = (String, u64);
+
+/// What to put back if the step at `position` does not succeed.
+struct Retreat {
+    position: usize,
+    /// Those that followed the first `kept`.
+    savepoints: Vec<Savepoint>,
+    kept: usize,
+    portals: Vec<(Bytes, Portal)>,
 }
 
 struct Portal {
@@ -146,8 +161,33 @@ impl Names {
         if steps.get(position).is_some_and(|it| !it.is_framing() && !it.is_way_out()) {
             self.open_bound_queries(steps, position);
         }
-        if steps[position..].iter().any(Step::ends_transaction) {
-            self.portals.clear();
+        for (position, step) in steps.iter().enumerate().skip(position) {
+            if let (Step::Execute(_), Some(control)) = (step, step.control()) {
+                self.follow_control(control, position);
+            }
+        }
+    }
+
+    /// A portal ends with its transaction, or with the savepoint that it was bound after.
+    fn follow_control(&mut self, control: &ast::TransactionControl, position: usize) {
+        use ast::TransactionControl::{Commit, Release, Rollback, RollbackTo, Savepoint};
+        let find = |name: &String| self.savepoints.iter().rposition(|it| it.0 == *name);
+        let (kept, last_portal) = match control {
+            Savepoint(_) => (self.savepoints.len(), u64::MAX),
+            Release(name) if let Some(at) = find(name) => (at, u64::MAX),
+            RollbackTo(name) if let Some(at) = find(name) => (at + 1, self.savepoints[at].1),
+            // After an error there would be no way back into its transaction.
+            Commit | Rollback if self.savepoints.is_empty() => return self.portals.clear(),
+            Commit | Rollback => (0, 0),
+            // It will fail, so nothing after it counts.
+            Release(_) | RollbackTo(_) => (0, 0),
+            _ => return,
+        };
+        let savepoints = self.savepoints.drain(kept..).collect();
+        let portals = self.portals.extract_if(.., |it| it.1.id > last_portal).collect();
+        self.retreats.push(Retreat { position, savepoints, kept, portals });
+        if let Savepoint(name) = control {
+            self.savepoints.push((name.clone(), self.portal_count));
         }
     }
 
@@ -228,7 +268,7 @@ impl Names {
         }
     }
 
-    /// Ends a batch: takes back what the steps from the one that `failed` did to the statements.
+    /// Ends a batch: takes back what the steps from the one that `failed` did to the names.
     pub fn settle(&mut self, failed: Option<usize>, has_transaction_ended: bool, is_limited: bool) {
         for (position, name, before) in self.undo.drain(..).rev() {
             match before {
@@ -237,11 +277,18 @@ impl Names {
                 None => self.statements.remove(&name),
             };
         }
+        let retreats = std::mem::take(&mut self.retreats).into_iter().rev();
+        for retreat in retreats.take_while(|it| failed.is_some_and(|at| at <= it.position)) {
+            self.savepoints.splice(retreat.kept.., retreat.savepoints);
+            self.portals.retain(|later| retreat.portals.iter().all(|it| it.0 != later.0));
+            self.portals.extend(retreat.portals);
+        }
         if failed.is_some() && is_limited {
             self.shapes.retain(|_, prepared| prepared.statement.is_paid());
         }
         if has_transaction_ended {
             self.portals.clear();
+            self.savepoints = Vec::new();
         }
     }
 

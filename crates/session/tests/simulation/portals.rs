@@ -214,3 +214,42 @@ fn a_portal_that_is_older_than_a_savepoint_is_spent_but_not_gone_after_going_bac
         }
     });
 }
+
+#[test]
+fn a_portal_that_was_bound_after_a_savepoint_goes_with_that() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        let bind = || {
+            let [parse, Request::Bind(mut bind), ..] = extended(CREDIT, &[], 0) else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            bind.portal = "p".into();
+            [parse, Request::Bind(bind), Request::Sync]
+        };
+        let run = || [Request::Execute { portal: "p".into(), row_limit: 0 }, Request::Sync];
+        let cases: [(&[&str], bool); 7] = [
+            (&["ROLLBACK TO s"], false),
+            (&["MOVE nowhere", "ROLLBACK TO s"], false),
+            (&["SAVEPOINT s; RELEASE s; ROLLBACK TO s"], false),
+            (&["SAVEPOINT u; SELECT 1 / 0; SAVEPOINT s", "ROLLBACK TO s"], false),
+            (&["SAVEPOINT s; ROLLBACK TO s"], true),
+            (&["SAVEPOINT u; SELECT 1 / 0; ROLLBACK TO s", "ROLLBACK TO u"], true),
+            (&["SAVEPOINT u; SELECT 1 / 0; COMMIT", "ROLLBACK TO u"], true),
+        ];
+        for ((texts, is_kept), is_run) in cases.into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            client.run("BEGIN; SAVEPOINT s").await;
+            client.send(bind()).await.unwrap();
+            for text in texts {
+                _ = client.query(text).await;
+            }
+            let (outcome, error) = match is_run {
+                true => (client.send(run()).await, (!is_kept).then_some("34000")),
+                false => (client.send(bind()).await, is_kept.then_some("42P03")),
+            };
+            assert_eq!(outcome.err().as_deref(), error, "{texts:?}");
+            client.run("ROLLBACK").await;
+        }
+    });
+}
