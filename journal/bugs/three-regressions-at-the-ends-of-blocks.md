@@ -8,4 +8,5 @@
 | `DISCARD ALL` after an empty statement got 25001. | That counted as a statement. | It does not. | `losses::a_request_that_fails_outside_a_block_is_answered_and_leaves_nothing` |
 | After `ROLLBACK TO`, a portal from before the savepoint gave 34000, not 55000. | It was dated by its run, and dropped by an error. | It is kept as spent. | `portals::a_portal_that_is_older_than_a_savepoint_is_spent_but_not_gone_after_going_back` |
 
-**Left.** A hub says that a transaction waits, but not for what, so there the block stays failed. To bring such work home would take the hot rows along.
+**At a hub** the first remained, since that said that a transaction waits, but not for what. From level 5 on it does (`Reply::QueuedToCommit`).
+`losses::a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended` was a known issue.

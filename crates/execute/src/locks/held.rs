@@ -27,6 +27,8 @@ pub struct TransactionLocks {
     pub principal: Option<u64>,
     /// Its client knows of some lock.
     pub are_told: bool,
+    /// On a hub: the wait that has been put off is that of its `COMMIT`.
+    pub is_queued_to_commit: bool,
     /// Once it may hold a row, it must not rest with it.
     pub(super) has_asked_for_rows: bool,
     /// Since answers last left, it has let go in a deadlock, which may not be over.

@@ -169,7 +169,9 @@ impl Session {
                     Halt::Declined
                 }
                 Ok(Reply::Lost(error)) => Halt::Failed(self.redacted(engine, error)),
-                Ok(Reply::Paused { .. } | Reply::Queued) | Err(_) => Halt::Unknown,
+                Ok(Reply::Paused { .. } | Reply::Queued | Reply::QueuedToCommit) | Err(_) => {
+                    Halt::Unknown
+                }
             };
             return (count, Some(halt));
         }

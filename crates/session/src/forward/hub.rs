@@ -18,7 +18,7 @@ use conclave_profile::Stopwatch;
 use conclave_routing::{Chain, Forwarded, RequestId};
 use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{AccessSet, Error, SessionId};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use conclave_value::SqlState;
 use smallvec::SmallVec;
 
@@ -177,8 +177,14 @@ pub(super) async fn run_request(
     let outcome = match script.is_still_queued(engine).await {
         true => Err(Stop::Retry(Retry::Queued)),
         false => {
-            until(engine, (forwarded, pid, deadline), pin!(script.run(engine, None, &access_set)))
-                .await
+            let outcome = until(
+                engine,
+                (forwarded, pid, deadline),
+                pin!(script.run(engine, None, &access_set)),
+            )
+            .await;
+            script.work.locks.is_queued_to_commit = script.work.attempt.effects.awaits_only_commit;
+            outcome
         }
     };
     let was_blocked =
@@ -240,7 +246,9 @@ impl Script {
     fn put_off(&mut self, engine: &Engine) -> Vec<u8> {
         self.steps.truncate(self.first);
         self.start_over(engine);
-        codec::encode(&Reply::Queued)
+        let tells =
+            self.work.locks.is_queued_to_commit && self.work.transaction.level() >= Level::V0_5;
+        codec::encode(&if tells { Reply::QueuedToCommit } else { Reply::Queued })
     }
 
     /// Goes on with a wait that was put off. A replay would ask for other locks first, and lose its place.

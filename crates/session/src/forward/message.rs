@@ -218,6 +218,8 @@ pub(crate) enum Reply<'a> {
     Declined,
     /// Send it again with the texts of its statements, and if that was done, with all of them.
     Unacquainted,
+    /// From level 5 on: it is `Queued` for a lock that only its `COMMIT` needs.
+    QueuedToCommit,
 }
 
 pub(crate) fn farewell(number: u64) -> Vec<u8> {
@@ -231,6 +233,11 @@ mod tests {
     #[test]
     fn a_cancel_keeps_its_bytes() {
         assert_eq!(conclave_types::codec::encode(&Message::Cancel(7)), [5, 7]);
+    }
+
+    #[test]
+    fn a_wait_of_a_commit_keeps_its_bytes() {
+        assert_eq!(conclave_types::codec::encode(&Reply::QueuedToCommit), [6]);
     }
 
     #[test]

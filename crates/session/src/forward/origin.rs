@@ -90,6 +90,9 @@ impl Script {
             if let Some(ended) = self.forward(engine, origin, hub, access_set).await? {
                 return Ok(Some(ended));
             }
+            // A hub declines what is cancelled. Otherwise the waits to come need not be those of its commit.
+            self.work.attempt.effects.awaits_only_commit &=
+                origin.identity.canceller.reason().is_some();
             let only_commits = chosen.is_none() && self.first > 0;
             if only_commits || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
                 break;
@@ -174,9 +177,14 @@ impl Script {
                     self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Queued
-                    if Box::pin(self.queues_on(engine, origin, hub, deadlines)).await? => {}
-                Reply::Queued => return Ok(None),
+                reply @ (Reply::Queued | Reply::QueuedToCommit) => {
+                    let is_of_commit = matches!(reply, Reply::QueuedToCommit);
+                    if !Box::pin(self.queues_on(engine, origin, hub, (deadlines, is_of_commit)))
+                        .await?
+                    {
+                        return Ok(None);
+                    }
+                }
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Abort(Abort::Lost(error)));
@@ -223,8 +231,9 @@ impl Script {
         engine: &Engine,
         origin: &mut Origin<'_>,
         hub: Member,
-        deadlines: Deadlines,
+        (deadlines, is_of_commit): (Deadlines, bool),
     ) -> Flow<bool> {
+        self.work.attempt.effects.awaits_only_commit = is_of_commit;
         engine.runtime().probe("sql: a transaction is still queued on the hub");
         deadlines.require_time_to_queue(engine.runtime())?;
         go_on_queueing(origin.identity, engine)?;

@@ -398,10 +398,8 @@ fn a_commit_that_times_out_ends_its_block_whatever_shares_its_request() {
     });
 }
 
-/// A hub says that a transaction waits, but not for what.
 #[test]
-#[should_panic(expected = "its block has outlived its commit")]
-fn known_issue_a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended() {
+fn a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended() {
     simulate(0..2, async |world| {
         world.configure(|settings| settings.buggify = false);
         let (cluster, _, mut other) = crate::remote_sessions::hot_table(&world).await;
@@ -413,6 +411,9 @@ fn known_issue_a_block_that_times_out_on_a_deferred_key_at_a_hub_has_ended() {
             "BEGIN; UPDATE t SET n = 1 WHERE id = 1; INSERT INTO entries VALUES (1); COMMIT";
         assert_eq!(client.refusal(block).await, "55P03");
         assert!(client.session.is_idle(), "its block has outlived its commit");
+        let earlier = block.replace("COMMIT", "UPDATE accounts SET n = 1 WHERE id = 2; COMMIT");
+        assert_eq!(client.refusal(&earlier).await, "55P03");
+        assert_eq!(client.inbox.status, Some(TransactionStatus::Failed));
     });
 }
 
