@@ -18,4 +18,4 @@ An independent test found that the first version missed those routines and outpu
 
 Moving every reader with an unfinished portal to a snapshot was tried: `fetchrow` then froze a payment's transaction. So a short query under a row limit has a twin even in a reader.
 
-**Left.** A cursor that locks gives the latest rows. PostgreSQL gives their latest versions too, but passes over new ones. Here that could only be 40001, for every worker of a growing table.
+**Since then,** [a cursor that locks](../bugs/a-cursor-that-locks-showed-later-rows.md) has been given an opening too, and [neither a volatile condition nor a death](../bugs/refusals-without-a-conflict.md) need fail one.

@@ -45,6 +45,8 @@ pub struct Strategy {
     pub prefers_loads: bool,
     /// A statement has done what its lowered form did not allow for.
     pub(crate) is_interpreted: bool,
+    /// It has met rows that differ from its anchor's, so each scan asks whether it would show that.
+    pub(crate) weighs_changes: bool,
     /// What its patches have found.
     pub space: Space,
     pub(crate) log_of_deletes: LogOfDeletes,
@@ -114,6 +116,7 @@ impl Default for Strategy {
             first_planned_by_cost: None,
             prefers_loads: false,
             is_interpreted: false,
+            weighs_changes: false,
             space: Space::Ample,
             log_of_deletes: LogOfDeletes::Inline,
             is_replayable: true,

@@ -353,7 +353,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         self.prepare_to_read(portal).await?;
         let present = self.executor.work.enter_snapshot_of(portal).await?;
         let is_new = self.executor.replay_patience.is_none();
-        let mut fetch = self.executor.work.begin_fetch(portal, is_new);
+        let mut fetch = self.executor.begin_fetch(portal, is_new);
         let is_scanning =
             portal.stored.is_none() && portal.plan.uses.scans && portal.name.is_none();
         let reading = async {
@@ -455,7 +455,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
         let present = self.executor.work.enter_snapshot_of(portal).await?;
-        let fetch = self.executor.work.begin_fetch(portal, false);
+        let fetch = self.executor.begin_fetch(portal, false);
         let reading = async {
             while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
                 self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;

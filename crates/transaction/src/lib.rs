@@ -134,7 +134,7 @@ pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
 pub use snapshot::{Bequest, Cut, ExportedSnapshot, era_of};
 pub use stream::{Attachment, LoggedCommit, commits_of};
-pub use transaction::{KeptSnapshot, Premise, Transaction};
+pub use transaction::{Aside, KeptSnapshot, Premise, Transaction};
 pub use writes::Savepoint;
 
 /// The longest key. It leaves room for the marks that an overflow value's pieces add to it.

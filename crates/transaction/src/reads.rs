@@ -51,6 +51,7 @@ pub(crate) struct Segment {
     /// What the runs have in the range, whether or not the leaf hid it.
     cold: Cold,
     source: Option<Source>,
+    is_exempt: bool,
 }
 
 pub(crate) enum Verdict {
@@ -134,14 +135,32 @@ impl ReadSet {
 
     /// The ranges that have yet to be compared with the anchor, each with its rows.
     pub fn uncompared(&self, is_wanted: impl Fn(TreeId) -> bool) -> Vec<(TreeId, KeyRange, Rows)> {
-        let points = (self.compared.0..self.points.len())
+        self.ranges_from(self.compared, is_wanted)
+    }
+
+    pub fn ranges_since(&self, mark: ReadMark) -> Vec<(TreeId, KeyRange, Rows)> {
+        self.ranges_from((mark.points, mark.segments), |_| true)
+    }
+
+    pub fn exempt_since(&mut self, mark: ReadMark) {
+        self.points[mark.points..].iter_mut().for_each(|it| it.is_exempt = true);
+        self.segments[mark.segments..].iter_mut().for_each(|it| it.is_exempt = true);
+    }
+
+    fn ranges_from(
+        &self,
+        first: (usize, usize),
+        is_wanted: impl Fn(TreeId) -> bool,
+    ) -> Vec<(TreeId, KeyRange, Rows)> {
+        let points = (first.0..self.points.len())
             .filter(|&at| is_wanted(self.points[at].tree) && !self.points[at].is_exempt)
             .map(|at| {
                 let key = self.point_rows.row(at).0;
                 let rows = Rows::from_iter(self.value(at).map(|value| (key, value)));
                 (self.points[at].tree, KeyRange::only(key), rows)
             });
-        let segments = self.segments[self.compared.1..].iter().filter(|it| is_wanted(it.tree));
+        let segments =
+            self.segments[first.1..].iter().filter(|it| is_wanted(it.tree) && !it.is_exempt);
         points.chain(segments.map(|it| (it.tree, it.range.clone(), it.rows.clone()))).collect()
     }
 
@@ -281,7 +300,14 @@ impl ReadSet {
         let rows = rows.clone().ordered(direction);
         let cold = Cold { rows: cold.rows.ordered(direction), ..cold };
         self.segment_bytes += size_of::<Segment>() + rows.memory_bytes() + cold.rows.memory_bytes();
-        self.segments.push(Segment { tree, range, rows, cold, source: Some(source) });
+        self.segments.push(Segment {
+            tree,
+            range,
+            rows,
+            cold,
+            source: Some(source),
+            is_exempt: false,
+        });
     }
 
     /// The tree of each key that was looked up, and whether that needed its runs.
@@ -410,7 +436,7 @@ impl ReadSet {
             let (rows, generation) = (lower.rows.split_off(&edge), lower.cold.generation);
             let cold = Cold { generation, rows: lower.cold.rows.split_off(&edge) };
             let range = KeyRange { low: edge, high };
-            let upper = Segment { tree: lower.tree, range, rows, cold, source: None };
+            let upper = Segment { range, rows, cold, source: None, ..*lower };
             self.segments.push(upper);
         }
     }

@@ -206,7 +206,7 @@ impl Changer<'_, '_> {
             }
         };
         let count = outcome?;
-        Box::pin(self.compare_watches_with_anchor(watches)).await.map(|()| count)
+        Box::pin(self.hold_watches_to_promise(watches)).await.map(|()| count)
     }
 
     /// Whether anything could tell that all changes were worked out before the first was made.

@@ -33,16 +33,21 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// For a statement whose watches begin with the `first`. It must have found the rows that its anchor has.
-    pub(super) async fn compare_watches_with_anchor(&mut self, first: usize) -> Flow<()> {
+    /// For a statement whose watches begin with the `first`. It must have found the rows that its anchor has, or
+    /// the latest if it has been promised those.
+    pub(super) async fn hold_watches_to_promise(&mut self, first: usize) -> Flow<()> {
         let work = &mut *self.executor.work;
-        let round = work.transaction.round_since_anchor().filter(|_| !work.answers.is_replaying());
-        let Some(round) = round else { return Ok(()) };
+        let (round, retry) = match work.transaction.round_since_anchor() {
+            _ if work.answers.is_replaying() || work.watch_count() == first => return Ok(()),
+            Some(round) => (round, Retry::Diverged),
+            None if work.may_miss_commits() => (work.transaction.open_round().await?, Retry::Again),
+            None => return Ok(()),
+        };
         for watch in work.draft().watches.split_off(first) {
             if !self.executor.work.is_fresh(watch.table.storage_id())
                 && !self.stands_as_then(&watch, &round).await?
             {
-                return Err(Stop::Retry(Retry::Diverged));
+                return Err(Stop::Retry(retry));
             }
             self.executor.work.draft().watches.push(watch);
         }

@@ -225,6 +225,11 @@ impl Executor<'_> {
                 Ok(value) => (None, value),
                 Err(Halt::Error(error)) => return Err(self.stop_for(error)),
                 Err(Halt::Interrupted) => return Err(self.interrupts().stop()),
+                Err(Halt::Needs(task, operands))
+                    if frame.escort.is_some() && task.is_volatile() =>
+                {
+                    (Some(task), Box::pin(self.perform_for_cursor(task, operands, frame)).await?)
+                }
                 Err(Halt::Needs(task, operands)) => {
                     (Some(task), self.perform(task, operands, frame).await?)
                 }

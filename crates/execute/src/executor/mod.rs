@@ -147,6 +147,7 @@ pub struct Frame {
     pub snapshot: Option<KeptSnapshot>,
     /// It must give its rows in another run's order, and so has only those plans by cost that it was given.
     pub(crate) is_twin: bool,
+    pub(crate) escort: Option<Box<crate::replay::cursors::Escort>>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
     /// For the large values in it.

@@ -131,8 +131,10 @@ impl Executor<'_> {
     /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
     /// itself, since a table whose rows have been written anew may keep its old indexes.
     pub(crate) fn is_still(&self, table: &Table) -> bool {
-        // What is read outside the transaction could not be compared with its anchor.
-        let is_held = || self.keeps_writers_out_of(table) && !self.work.transaction.has_anchor();
+        // What is read outside the transaction could not be compared with its anchor, nor be a twin's older rows.
+        let is_held = || {
+            self.keeps_writers_out_of(table) && !self.work.transaction.has_anchor() && !self.is_mute
+        };
         let is_still = |tree| {
             (self.work.is_fresh(tree) || is_held()) && !self.work.transaction.has_changes_for(tree)
         };

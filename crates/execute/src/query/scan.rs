@@ -9,7 +9,7 @@ use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::Task;
 use conclave_transaction as transaction;
 use conclave_transaction::{
-    AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId, prefix_end,
+    AccessSet, Direction, Intent, KEY_LENGTH_MAX, ReadMark, Rows, Transaction, TreeId, prefix_end,
 };
 use conclave_value::{Value, key};
 
@@ -282,13 +282,51 @@ async fn read_row(
     key: &[u8],
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let Some(value) =
-        executor.get(&scan.table, scan.table.tree_for(key), key, scan.intent, frame.as_of).await?
-    else {
-        return Ok(false);
+    let reads = reads_to_weigh(executor);
+    let value =
+        executor.get(&scan.table, scan.table.tree_for(key), key, scan.intent, frame.as_of).await?;
+    let is_there = value.map(|it| decode(scan, key, it, frame)).transpose()?.is_some();
+    if let Some(reads) = reads {
+        Box::pin(exempt_moot_reads(executor, scan, reads, frame)).await?;
+    }
+    Ok(is_there)
+}
+
+#[inline]
+fn reads_to_weigh(executor: &Executor) -> Option<ReadMark> {
+    executor.work.strategy.weighs_changes.then(|| executor.work.transaction.mark_reads())
+}
+
+/// Those `reads` need not agree with the transaction's anchor, if the scan would give the same of that.
+async fn exempt_moot_reads(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    reads: ReadMark,
+    frame: &Frame,
+) -> Flow<()> {
+    let (work, mut slots) = (&mut *executor.work, frame.slots.clone());
+    let conditions = Vec::from_iter(scan.filter.iter().filter(|it| !it.has_task()));
+    let is_moot = |key: &[u8], values: [Option<&[u8]>; 2]| {
+        let given = values.map(|value| -> conclave_value::Result<_> {
+            let Some(value) = value else { return Ok(None) };
+            scan.table.decode_wanted(key, value, &scan.wanted, &mut slots[scan.row()])?;
+            for condition in &conditions {
+                if !condition.evaluate(&slots, &work.context)?.is_true() {
+                    return Ok(None);
+                }
+            }
+            Ok(Some(slots[scan.row()].to_vec()))
+        });
+        let only_reads = scan.intent == Intent::Read && !scan.is_locked && !frame.verifies;
+        match given {
+            [Ok(None), Ok(None)] => true,
+            [Ok(Some(then)), Ok(Some(now))] => {
+                only_reads && then.iter().zip(&now).all(|(a, b)| a.is_identical(b))
+            }
+            _ => false,
+        }
     };
-    decode(scan, key, value, frame)?;
-    Ok(true)
+    Ok(work.transaction.exempt_moot_reads(reads, is_moot).await?)
 }
 
 async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
@@ -513,7 +551,10 @@ async fn advance(
     let excused = (scan.skips_locked && transaction.is_draft() && !transaction.has_anchor())
         .then(|| transaction.excuse(&Vec::from_iter(scan.table.trees())));
     let outcome = read_on(executor, scan, state, frame).await;
-    excused.inspect(|trees| _ = executor.work.transaction.excuse(trees));
+    if let Some(trees) = excused {
+        executor.work.transaction.excuse(&trees);
+        executor.work.note_unbounded_reads([scan.table.storage_id()]);
+    }
     if let Some(reads) = reads.filter(|_| outcome.is_ok()) {
         executor.work.forget_reads_since(executor.engine, reads).await?;
     }
@@ -544,6 +585,12 @@ async fn read_on(
         }
         match state.stretches.pop() {
             None => return Ok(false),
+            Some(Stretch::Key(key)) if scan.access.path == Path::Primary => {
+                executor.tick().await?;
+                if read_row(executor, scan, &key, frame).await? {
+                    return Ok(true);
+                }
+            }
             Some(Stretch::Key(key)) => {
                 executor.tick().await?;
                 if let Some(value) =
@@ -600,12 +647,15 @@ async fn read_batch(
     if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
         return Ok(executor.engine.database().scan_still(cursor, scan.table.horizon()).await?);
     }
+    let reads = reads_to_weigh(executor);
     while executor.work.transaction.advance_long_scan(cursor).await? {
         executor.note_long_read()?;
     }
     let rows = executor.work.transaction.scan(cursor, size).await?;
     if scan.access.path != Path::Primary {
         Box::pin(fetch_rows(executor, scan, rows.iter().collect())).await?;
+    } else if let Some(reads) = reads {
+        Box::pin(exempt_moot_reads(executor, scan, reads, frame)).await?;
     }
     Ok(rows)
 }

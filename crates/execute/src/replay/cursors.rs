@@ -5,17 +5,19 @@
 //! the same query on that snapshot. So no change fails it but one that its client would see. In `READ COMMITTED`, where
 //! its rows need not still stand, the twin simply takes its place.
 //!
-//! A cursor that locks gives the latest rows. One of a routine lies within a statement, whose reads are of one instant.
+//! One that locks has `candidates` instead. One of a routine lies within a statement, whose reads are of one instant.
 
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, Table};
-use conclave_plan::plan::{Body, Expression, Node, Operation, Plan, Query, Task};
+use conclave_plan::plan::{Body, Expression, Node, Plan, Query, Task};
 use conclave_plan::stop::{Flow, Retry, Stop};
-use conclave_transaction::{Error, KeptSnapshot};
+use conclave_transaction::{Aside, Error, KeptSnapshot};
 use conclave_types::codec;
 use conclave_value::Value;
 
+use super::calls::{Calls, has_plain_arguments};
+use super::candidates::Candidates;
 use super::promise::Promise;
 use crate::answers::{Hash, Hasher};
 use crate::executor::{Executor, Frame, Portal, RowStore};
@@ -26,8 +28,8 @@ use crate::work::Work;
 #[derive(Clone)]
 pub(crate) struct Opening {
     statement: u32,
-    snapshot: KeptSnapshot,
-    catalog: Arc<Catalog>,
+    pub(super) snapshot: KeptSnapshot,
+    pub(super) catalog: Arc<Catalog>,
 }
 
 /// What one run knows of whether a cursor's rows are those of its opening.
@@ -38,9 +40,17 @@ pub struct Fidelity {
     may_differ: bool,
     /// How many rows it has given.
     given: u64,
+    has_begun: bool,
     twin: Option<Box<Twin>>,
     /// What it has been read ahead under. Its transaction may have changed that since.
     past: Option<Box<Past>>,
+}
+
+/// What sees the volatile tasks of a cursor's frame.
+#[expect(clippy::large_enum_variant, reason = "it is boxed as a whole")]
+pub(crate) enum Escort {
+    Calls(Calls),
+    Candidates(Candidates),
 }
 
 type Past = (Arc<Catalog>, Circumstances);
@@ -71,7 +81,7 @@ impl Fetch {
     }
 }
 
-fn query_of(plan: &Plan) -> &Query {
+pub(super) fn query_of(plan: &Plan) -> &Query {
     let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
     query
 }
@@ -122,13 +132,16 @@ impl Twin {
         let (mut hasher, Self { frame, cursor, given }) = (Hasher::default(), self);
         while *given < until && cursor.next(&query.node, executor, frame).await? {
             *given += 1;
-            if *given > first {
-                let mut row = vec![Value::Null; query.outputs.len()];
-                for (output, value) in query.outputs.iter().zip(&mut row) {
-                    if output.is_steady() {
-                        *value = executor.value(output, frame).await?;
-                    }
+            let mut row = vec![Value::Null; query.outputs.len()];
+            for (output, value) in query.outputs.iter().zip(&mut row) {
+                // The results of a volatile one's calls lie among the others.
+                let is_needed =
+                    if output.is_steady() { *given > first } else { frame.escort.is_some() };
+                if is_needed {
+                    *value = executor.value(output, frame).await?;
                 }
+            }
+            if *given > first {
                 hash_row(&mut hasher, query, &row, frame);
             }
         }
@@ -156,11 +169,10 @@ impl Work {
         }
     }
 
-    /// Must precede reading on in the portal, on its own snapshot if it has one. Only what `is_new` to the client is compared.
-    pub fn begin_fetch(&self, portal: &mut Portal, is_new: bool) -> Fetch {
+    fn begin_reading(&self, portal: &mut Portal, is_new: bool) -> Fetch {
         let Fidelity { opening, may_differ, given, .. } = &mut portal.fidelity;
         let mut is_compared = false;
-        if let Some(opening) = opening {
+        if let Some(opening) = opening.as_ref().filter(|_| !portal.plan.uses.locks_rows) {
             let (snapshot, reads) = (self.transaction.keep_snapshot(), portal.stored.is_none());
             let is_elsewhere = reads && snapshot.as_ref() != Some(&opening.snapshot);
             // A held table is read outside the transaction.
@@ -182,7 +194,12 @@ impl Work {
     }
 
     /// Whether a snapshot with that catalog has the table's rows where they are now looked for.
-    fn is_stored_as_in(&self, table: &Table, earlier: &Catalog, with_indexes: bool) -> bool {
+    pub(super) fn is_stored_as_in(
+        &self,
+        table: &Table,
+        earlier: &Catalog,
+        with_indexes: bool,
+    ) -> bool {
         let mut shared = table
             .trees()
             .filter(|&tree| !self.is_fresh(tree) && (with_indexes || tree == table.storage_id()));
@@ -195,13 +212,47 @@ impl Work {
 }
 
 impl Executor<'_> {
+    /// Must precede reading on in the portal, on its own snapshot if it has one. Only what `is_new` to the client is compared.
+    pub fn begin_fetch(&self, portal: &mut Portal, is_new: bool) -> Fetch {
+        let Portal { plan, frame, fidelity, stored, .. } = &mut *portal;
+        let is_first = !std::mem::replace(&mut fidelity.has_begun, true);
+        let escort = match &fidelity.opening {
+            _ if stored.is_some() || frame.escort.is_some() => None,
+            opening if plan.uses.locks_rows => {
+                opening.as_ref().map(|it| Escort::Candidates(self.candidates_of(plan, frame, it)))
+            }
+            _ => (is_first && self.twin_needs_calls(plan)).then(|| Escort::Calls(Calls::default())),
+        };
+        frame.escort = frame.escort.take().or(escort.map(Box::new));
+        self.work.begin_reading(portal, is_new)
+    }
+
+    /// For a volatile task of a frame with an escort.
+    pub(crate) async fn perform_for_cursor(
+        &mut self,
+        task: &Task,
+        operands: &[Expression],
+        frame: &mut Frame,
+    ) -> Flow<Value> {
+        let mut escort = frame.escort.take().expect("it has one");
+        let candidates = match *escort {
+            Escort::Calls(calls) => return self.call_once(calls, (task, operands), frame).await,
+            Escort::Candidates(ref mut candidates) => candidates,
+        };
+        let mut value = self.perform(task, operands, frame).await?;
+        if let (Task::IsUnchanged(table), true) = (task, value.is_true()) {
+            value = Value::Bool(self.is_candidate(candidates, (table, operands), frame).await?);
+        }
+        frame.escort = Some(escort);
+        Ok(value)
+    }
+
     /// Whether the portal has rows to come that a commit could change.
     fn is_exposed(&self, portal: &Portal) -> bool {
         let Portal { plan, frame, fidelity, .. } = portal;
         let reads_rows =
             || !plan.uses.tables.is_empty() || !self.reach().stable_routines(&plan.uses).is_empty();
         frame.as_of.is_some()
-            && !plan.uses.locks_rows
             && !(fidelity.given > 0 && has_one_row_at_most(&query_of(plan).node, self.catalog()))
             && reads_rows()
     }
@@ -214,6 +265,7 @@ impl Executor<'_> {
         let is_worth_it = || {
             portal.plan.uses.scans
                 || (portal.name.is_some()
+                    && !portal.plan.uses.locks_rows
                     && work.promise() == Promise::Serial
                     && work.strategy.is_replayable
                     && self.is_exposed(portal))
@@ -242,6 +294,11 @@ impl Executor<'_> {
             };
             let mut portal = self.work.attempt.portals.remove(position);
             let (statement, catalog) = (portal.statement, portal.catalog.clone());
+            if self.work.may_miss_commits() {
+                let tables =
+                    self.tables_of(&portal.plan, true).into_iter().map(|it| it.storage_id());
+                self.work.note_unbounded_reads(tables);
+            }
             let outcome = self.move_cursor_onto(&mut portal, &snapshot).await;
             portal.fidelity.opening = Some(Opening { statement, snapshot, catalog });
             self.work.attempt.portals.insert(position, portal);
@@ -257,7 +314,7 @@ impl Executor<'_> {
             || work.attempt.catalog.is_private
             || work.transaction.notes().has_deferred_rows()
             || !self.may_leave_behind(portal)
-            || !self.may_have_twin(&portal.plan)
+            || !self.may_have_twin(portal)
         {
             return Ok(());
         }
@@ -269,25 +326,47 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Whether all but its volatile outputs can be worked out twice, with no effect.
-    fn may_have_twin(&self, plan: &Plan) -> bool {
+    /// Whether this part of the plan can be worked out twice, with no effect.
+    pub(super) fn may_run_twice(&self, plan: &Plan, node: &Node) -> bool {
+        self.has_only(plan, node, &Expression::is_steady)
+    }
+
+    /// The same, but for what such expressions do.
+    fn has_only(&self, plan: &Plan, node: &Node, is_fit: &dyn Fn(&Expression) -> bool) -> bool {
         let stable = self.reach().stable_routines(&plan.uses);
         let is_volatile = |node: &Node| match node {
             Node::Routine { call, .. } if !stable.contains(&call.routine) => true,
             Node::Spooled { source, .. } => !source.rows.is_steady,
-            _ => node.expressions().into_iter().any(|it| !it.is_steady()),
+            _ => !node.expressions().into_iter().all(is_fit),
         };
-        // The inputs of such an output do not stand for it.
-        let reads_rows = |part: &Expression| {
-            matches!(&part.operation, Operation::Task(task) if matches!(
-                **task,
-                Task::Subquery(_) | Task::Routine { is_volatile: false, .. }
-            ))
-        };
-        !query_of(plan).node.any(&is_volatile)
-            && query_of(plan).outputs.iter().all(|it| it.is_steady() || !it.any(&reads_rows))
+        !node.any(&is_volatile)
             && plan.uses.sequences.recalled.is_empty()
             && !self.reach().may_differ_by_itself(&stable)
+    }
+
+    fn twin_needs_calls(&self, plan: &Plan) -> bool {
+        let node = &query_of(plan).node;
+        !node.is_steady()
+            && !self.may_run_twice(plan, node)
+            && self.has_only(plan, node, &|it| it.is_steady() || has_plain_arguments(it))
+    }
+
+    fn may_have_twin(&self, Portal { plan, frame, .. }: &Portal) -> bool {
+        let Query { node, outputs } = query_of(plan);
+        outputs.iter().all(|it| it.is_steady() || has_plain_arguments(it))
+            && (frame.escort.is_some() || self.may_run_twice(plan, node))
+    }
+
+    fn tables_of(&self, plan: &Plan, with_stable_routines: bool) -> Vec<Arc<Table>> {
+        let stable = self.reach().stable_routines(&plan.uses);
+        let is_of_routine = |it: &&Arc<Table>| self.reach().may_use(&stable, it);
+        let others = (with_stable_routines && !stable.is_empty()).then(|| self.catalog().tables());
+        plan.uses
+            .tables
+            .iter()
+            .chain(others.into_iter().flatten().filter(is_of_routine))
+            .cloned()
+            .collect()
     }
 
     /// Must follow reading ahead.
@@ -341,10 +420,10 @@ impl Executor<'_> {
             return Ok(false);
         }
         // The snapshot cannot tell what a new index would have had.
-        let has_twin = self.may_have_twin(&plan) && !has_new_index;
-        let is_of_routine = |it: &&Arc<Table>| !has_twin && self.reach().may_use(&stable, it);
-        let tables = plan.uses.tables.iter().chain(self.catalog().tables().filter(is_of_routine));
+        let has_twin = self.may_have_twin(portal) && !has_new_index;
+        let (tables, snapshot) = (self.tables_of(&plan, !has_twin), snapshot.outlasting_deaths());
         let trees = tables
+            .iter()
             .flat_map(|it| it.trees().filter(|&tree| !has_new_index || tree == it.storage_id()));
         let trees = Vec::from_iter(trees.filter(|&it| !self.work.is_fresh(it)));
         let is_written = match snapshot.is_any_written(&trees).await {
@@ -365,7 +444,9 @@ impl Executor<'_> {
         }
         self.engine.runtime().probe("sql: compared a cursor with its twin");
         let mut twin = portal.fidelity.twin.take().unwrap_or_else(|| Twin::of(portal));
+        twin.frame.escort = portal.frame.escort.take();
         let outcome = self.run_twin(&mut twin, &plan, &snapshot, rows).await;
+        portal.frame.escort = twin.frame.escort.take();
         portal.fidelity.twin = Some(twin);
         match outcome {
             // A conflict says that the snapshot has been given up.
@@ -382,13 +463,19 @@ impl Executor<'_> {
         snapshot: &KeptSnapshot,
         rows: (u64, u64),
     ) -> Flow<Hash> {
-        let aside = self.work.transaction.step_aside(snapshot);
-        let planned = self.work.strategy.first_planned_by_cost;
-        self.is_mute = true;
+        let aside = self.step_aside(snapshot);
         let outcome = twin.read(self, query_of(plan), rows).await;
-        self.is_mute = false;
-        self.work.strategy.first_planned_by_cost = planned;
-        self.work.transaction.step_back(aside);
+        self.step_back(aside);
         outcome
+    }
+
+    pub(super) fn step_aside(&mut self, snapshot: &KeptSnapshot) -> (Aside, Option<u32>) {
+        self.is_mute = true;
+        (self.work.transaction.step_aside(snapshot), self.work.strategy.first_planned_by_cost)
+    }
+
+    pub(super) fn step_back(&mut self, (aside, planned): (Aside, Option<u32>)) {
+        (self.is_mute, self.work.strategy.first_planned_by_cost) = (false, planned);
+        self.work.transaction.step_back(aside);
     }
 }

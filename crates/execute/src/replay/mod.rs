@@ -1,5 +1,7 @@
 //! What lets a transaction run again without its client being able to tell (invariant 13).
 
+pub(crate) mod calls;
+pub(crate) mod candidates;
 pub mod cursors;
 pub mod effects;
 pub mod order;

@@ -32,6 +32,8 @@ pub(crate) struct OldReads {
     has_statement: bool,
     /// By the trees of their rows.
     tables: BTreeSet<TreeId>,
+    /// Those of them of which a draft cannot say what it has read, or a new cursor will.
+    unbounded: BTreeSet<TreeId>,
 }
 
 impl Work {
@@ -72,9 +74,10 @@ impl Work {
         // It has been read-only only within a savepoint.
         self.transaction.forget_anchor();
         match self.attempt.effects.old_reads.as_mut().filter(|it| it.has_statement) {
-            Some(OldReads { tables, .. }) => {
-                let tables = std::mem::take(tables);
-                Box::pin(self.require_fresh_rows(engine, &tables)).await
+            Some(OldReads { tables, unbounded, .. }) => {
+                let (mut tables, unbounded) = (std::mem::take(tables), std::mem::take(unbounded));
+                tables.append(&mut self.transaction.take_trees_read_lately());
+                Box::pin(self.require_fresh_rows(engine, &tables, &unbounded)).await
             }
             None => Ok(()),
         }
@@ -85,6 +88,19 @@ impl Work {
         let matters = self.transaction.is_on_snapshot()
             && matches!(self.promise(), Promise::Fresh | Promise::SerialAndFresh);
         self.attempt.effects.old_reads = matters.then(OldReads::default);
+        self.transaction.take_trees_read_lately();
+    }
+
+    /// Whether the running statement reads a snapshot that may lack commits which it must see.
+    pub(crate) fn may_miss_commits(&self) -> bool {
+        self.attempt.effects.old_reads.as_ref().is_some_and(|it| it.has_statement)
+    }
+
+    /// Counts any commit to these trees as one that it has missed.
+    pub(crate) fn note_unbounded_reads(&mut self, trees: impl IntoIterator<Item = TreeId>) {
+        if let Some(reads) = &mut self.attempt.effects.old_reads {
+            reads.unbounded.extend(trees);
+        }
     }
 
     /// Must precede the binding of each of the client's statements. Even one that reads no row rests on the schema.
@@ -96,16 +112,23 @@ impl Work {
         }
     }
 
-    async fn require_fresh_rows(&mut self, engine: &Engine, tables: &BTreeSet<TreeId>) -> Flow<()> {
+    async fn require_fresh_rows(
+        &mut self,
+        engine: &Engine,
+        tables: &BTreeSet<TreeId>,
+        unbounded: &BTreeSet<TreeId>,
+    ) -> Flow<()> {
         let latest = engine.current_catalog().await?;
         let has_schema = match &self.draft {
             Some(draft) => self.attempt.catalog.lookups_stand(&draft.base, &latest),
             None => latest.version == self.attempt.effects.order.version,
         };
-        if has_schema && !self.transaction.is_any_written_since_snapshot(tables).await? {
-            return Ok(());
-        } else if has_schema && self.is_draft() {
-            return Ok(self.transaction.require_current_reads().await?);
+        if has_schema && !self.transaction.is_any_written_since_snapshot(unbounded).await? {
+            if !self.transaction.is_any_written_since_snapshot(tables).await? {
+                return Ok(());
+            } else if self.is_draft() {
+                return Ok(self.transaction.require_current_reads().await?);
+            }
         }
         engine.runtime().probe("sql: a statement needed a later snapshot");
         Err(Stop::Retry(Retry::Again))

@@ -3,7 +3,8 @@
 //!
 //! It sets an anchor just before that query's answer leaves. Later statements still read the latest rows, which are
 //! compared with the anchor's before each answer. If they differ, one that has only read runs again on the anchor. One
-//! that writes could then not commit as a serializable transaction, and gets 40001.
+//! that writes could then not commit as a serializable transaction, and gets 40001, unless a second run shows that its scans
+//! would have given the same.
 
 use std::sync::Arc;
 
@@ -46,10 +47,14 @@ impl Work {
             return Ok(());
         }
         engine.runtime().probe("sql: a repeatable read met a later commit");
-        let may_go_back = self.strategy.is_replayable
-            && !self.strategy.expects_writes
+        let strategy = &mut self.strategy;
+        let may_help = strategy.is_replayable
+            && !strategy.weighs_changes
             && !self.transaction.is_on_snapshot();
-        Err(Stop::Retry(if may_go_back { Retry::Again } else { Retry::Diverged }))
+        if may_help && strategy.expects_writes {
+            (strategy.weighs_changes, strategy.is_interpreted) = (true, true);
+        }
+        Err(Stop::Retry(if may_help { Retry::Again } else { Retry::Diverged }))
     }
 
     /// For a replay that has come to the new steps. It has given the same answers, so it may have read what it likes,

@@ -446,6 +446,15 @@ impl Pages {
         self.0.recovery.notes_of(dead, since).await
     }
 
+    /// Visits the records of that log, the last first. Returns whether they were all that it has ever had.
+    pub async fn read_back(
+        &self,
+        dead: Member,
+        visit: impl FnMut(&[u8]) -> std::ops::ControlFlow<()>,
+    ) -> Result<bool, Error> {
+        self.0.recovery.read_back(dead, visit).await
+    }
+
     /// Waits until this instance begins to cut its log beyond `last`, and returns where.
     pub async fn cut_beyond(&self, last: Lsn) -> Lsn {
         self.0.checkpointer.cutting.wait_until(|&cutting| cutting > last).await

@@ -1,7 +1,9 @@
-//! Reading one dead member's log in order, for the outcomes of the work that it was sent.
+//! Reading one dead member's log, for the outcomes of the work that it was sent, or for its last commits.
 //!
 //! A cut or a retirement only lets a stretch of a log be overwritten. Until it is, its blocks still
 //! name their life and their place, so the search passes both.
+
+use std::ops::ControlFlow;
 
 use conclave_redo::{Life, LogSpan, Lsn};
 use conclave_types::Member;
@@ -21,6 +23,30 @@ pub struct Notes {
 
 impl Recovery {
     pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Notes>, Error> {
+        let Some((span, whole_from)) = self.remains_of(dead, since).await? else { return Ok(None) };
+        self.read_notes(span, whole_from).await.map(Some)
+    }
+
+    pub async fn read_back(
+        &self,
+        dead: Member,
+        mut visit: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) -> Result<bool, Error> {
+        let Some((span, whole_from)) = self.remains_of(dead, Lsn(0)).await? else {
+            return Ok(false);
+        };
+        let chunks = Vec::from_iter(span.chunks(self.context.settings.scan_chunk_bytes));
+        for chunk in chunks.into_iter().rev() {
+            let records = self.redo.read(chunk).await?;
+            if records.iter().rev().try_for_each(|(_, record)| visit(record)).is_break() {
+                return Ok(false);
+            }
+        }
+        Ok(whole_from == Lsn(0))
+    }
+
+    /// What can still be read of its log from `since` on, and from where no record is missing.
+    async fn remains_of(&self, dead: Member, since: Lsn) -> Result<Option<(LogSpan, Lsn)>, Error> {
         let mut view = self.context.membership.view();
         while view.contains(dead) {
             view = self.context.membership.view_after(view.epoch).await?;
@@ -37,7 +63,7 @@ impl Recovery {
         let span = LogSpan { member: dead, start: since.max(earliest).min(end), end };
         let start = self.first_readable(span).await?;
         let whole_from = if start > span.start { start } else { whole_from };
-        Ok(Some(self.read_notes(LogSpan { start, ..span }, whole_from).await?))
+        Ok(Some((LogSpan { start, ..span }, whole_from)))
     }
 
     /// Where the part of `span` that has not been overwritten begins. One chunk of small records can fill a ring.

@@ -93,6 +93,33 @@ pub enum Task {
     Size(#[serde(serialize_with = "super::never_the_same")] crate::system::Size),
 }
 
+impl Task {
+    pub fn is_volatile(&self) -> bool {
+        use Builtin::*;
+        match *self {
+            Self::Subquery(_) | Self::System(_) | Self::Size(_) | Self::Fold { .. } => false,
+            Self::Routine { is_volatile, .. } | Self::Inlined { is_volatile, .. } => is_volatile,
+            Self::Identity | Self::IsUnchanged(_) | Self::LockRow(_) => true,
+            Self::Builtin(builtin) => matches!(
+                builtin,
+                Random
+                    | RandomUuid
+                    | Clock
+                    | Sleep
+                    | NextValue
+                    | StoredNextValue
+                    | SetValue
+                    | Notify
+                    | SetSetting
+                    | CancelBackend
+                    | TerminateBackend
+                    | Feed(_)
+                    | Lock(_)
+            ),
+        }
+    }
+}
+
 /// The functions that depend on more than their arguments, the time zone and `now()`.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 pub enum Builtin {
@@ -345,34 +372,7 @@ impl Expression {
 
     /// Whether it matters how often it is evaluated.
     pub fn is_volatile(&self) -> bool {
-        use Builtin::*;
-        self.any(&|part| match &part.operation {
-            Operation::Task(task) => match **task {
-                Task::Subquery(_) | Task::System(_) | Task::Size(_) => false,
-                Task::Routine { is_volatile, .. } | Task::Inlined { is_volatile, .. } => {
-                    is_volatile
-                }
-                Task::Fold { .. } => false,
-                Task::Identity | Task::IsUnchanged(_) | Task::LockRow(_) => true,
-                Task::Builtin(builtin) => matches!(
-                    builtin,
-                    Random
-                        | RandomUuid
-                        | Clock
-                        | Sleep
-                        | NextValue
-                        | StoredNextValue
-                        | SetValue
-                        | Notify
-                        | SetSetting
-                        | CancelBackend
-                        | TerminateBackend
-                        | Feed(_)
-                        | Lock(_)
-                ),
-            },
-            _ => false,
-        })
+        self.any(&|part| matches!(&part.operation, Operation::Task(task) if task.is_volatile()))
     }
 
     /// A copy in which each slot is replaced, unless `replace` gives up on one. It gives up on a

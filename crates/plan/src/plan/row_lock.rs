@@ -6,6 +6,7 @@ use conclave_syntax::ast::{LockStrength, LockWait, Locking};
 use conclave_transaction::LockMode;
 use serde::{Serialize, Serializer};
 
+use super::{Expression, Node, Operation, Query, Task};
 use crate::catalog::Table;
 
 /// The lock on each row that a query gives of one table.
@@ -36,5 +37,55 @@ impl RowLock {
 impl Serialize for RowLock {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (&self.table, self.mode, self.wait as u8).serialize(serializer)
+    }
+}
+
+impl Query {
+    /// For a cursor's, if all its rows are locked in one place above its joins: a query for the keys of all that could
+    /// come there. It locks nothing, and has none of the volatile conditions on those tables.
+    pub fn keys_to_lock(&self) -> Option<Self> {
+        let is_check = |it: &&Expression| matches!(&it.operation, Operation::Task(task) if matches!(**task, Task::IsUnchanged(_)));
+        // A subquery may lock too.
+        let may_lock =
+            |it: &Expression| it.any(&|it| it.as_subquery().is_some_and(|it| !it.is_steady));
+        if self.outputs.iter().any(may_lock)
+            || self.node.any(&|it| it.expressions().into_iter().any(may_lock))
+        {
+            return None;
+        }
+        let (mut node, mut outputs) = (&self.node, Vec::new());
+        while outputs.is_empty() {
+            node = match node {
+                Node::Project { input, assignments, .. } => {
+                    let checks = assignments.iter().map(|it| &it.1).filter(is_check);
+                    outputs.extend(checks.flat_map(|it| it.operands.iter().cloned()));
+                    input
+                }
+                Node::Filter { .. } | Node::Limit { .. } | Node::Sort(_) | Node::Adaptive(_) => {
+                    node.inputs()[0]
+                }
+                _ => return None,
+            };
+        }
+        let mut node = node.clone();
+        node.forgo_locks();
+        Some(Self { node, outputs })
+    }
+}
+
+impl Node {
+    fn forgo_locks(&mut self) {
+        match self {
+            Self::Scan(scan) if scan.is_locked => {
+                scan.filter.retain(Expression::is_steady);
+                (scan.is_locked, scan.skips_locked, scan.early_lock) = (false, false, None);
+                scan.intent = conclave_transaction::Intent::Read;
+            }
+            Self::Filter { input, conditions } if input.any_scan(&|it| it.is_locked) => {
+                conditions.retain(Expression::is_steady)
+            }
+            _ => {}
+        }
+        self.inputs_mut().into_iter().for_each(Self::forgo_locks);
     }
 }

@@ -177,14 +177,9 @@ impl Script {
                     self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
                 }
-                reply @ (Reply::Queued | Reply::QueuedToCommit) => {
-                    let is_of_commit = matches!(reply, Reply::QueuedToCommit);
-                    if !Box::pin(self.queues_on(engine, origin, hub, (deadlines, is_of_commit)))
-                        .await?
-                    {
-                        return Ok(None);
-                    }
-                }
+                reply @ (Reply::Queued | Reply::QueuedToCommit)
+                    if Box::pin(self.queues_on(engine, origin, hub, deadlines, &reply)).await? => {}
+                Reply::Queued | Reply::QueuedToCommit => return Ok(None),
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Abort(Abort::Lost(error)));
@@ -231,9 +226,10 @@ impl Script {
         engine: &Engine,
         origin: &mut Origin<'_>,
         hub: Member,
-        (deadlines, is_of_commit): (Deadlines, bool),
+        deadlines: Deadlines,
+        reply: &Reply<'_>,
     ) -> Flow<bool> {
-        self.work.attempt.effects.awaits_only_commit = is_of_commit;
+        self.work.attempt.effects.awaits_only_commit = matches!(reply, Reply::QueuedToCommit);
         engine.runtime().probe("sql: a transaction is still queued on the hub");
         deadlines.require_time_to_queue(engine.runtime())?;
         go_on_queueing(origin.identity, engine)?;

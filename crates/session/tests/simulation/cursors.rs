@@ -140,7 +140,9 @@ fn no_level_shows_a_cursor_a_row_that_has_come_gone_or_been_written_anew() {
             other.run(SCHEMA).await;
             let cursor = (KINDS[world.seed() as usize % KINDS.len()], query);
             for level in ["", "ISOLATION LEVEL READ COMMITTED", "ISOLATION LEVEL REPEATABLE READ"] {
-                for (first, between) in [("", "SELECT sum(n) FROM t"), ("", WRITE), (WRITE, "")] {
+                for (first, between) in
+                    [("", "SELECT sum(n) FROM t"), ("", WRITE), (WRITE, ""), (WRITE, "LOCK t")]
+                {
                     for change in changes {
                         let steps = [&format!("BEGIN {level}; {first}"), change, between];
                         // A change of schema would wait for the cursor.
@@ -240,11 +242,53 @@ fn neither_a_row_beyond_its_range_nor_a_new_index_fails_a_cursor() {
     read_a_range_beside("true", "CREATE INDEX ON t (unread)");
 }
 
-/// It has no twin, so whole rows are compared.
 #[test]
-#[should_panic(expected = "it is refused for what it does not show")]
-fn known_issue_a_cursor_with_a_volatile_condition_outlasts_a_change_that_it_does_not_show() {
-    read_a_range_beside("random() < 2", "UPDATE t SET unread = 1");
+fn a_cursor_with_a_volatile_condition_outlasts_a_change_that_it_does_not_show() {
+    for condition in ["random() < 2", "echo(n) = 0", "clock_timestamp() > now() - interval '1h'"] {
+        read_a_range_beside(condition, "UPDATE t SET unread = 1");
+    }
+}
+
+#[test]
+fn a_twin_repeats_no_volatile_call_and_notices_other_arguments() {
+    simulate(0..3, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}")).await;
+        let logged = "CREATE FUNCTION logged(k int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO log VALUES (k); RETURN k; END $$";
+        other.run(logged).await;
+        let kind = KINDS[world.seed() as usize % KINDS.len()];
+        client.run(&format!("BEGIN; {WRITE}")).await;
+        kind.open(&mut client, "SELECT id FROM t WHERE logged(id) % 5 = 0 ORDER BY id").await;
+        other.run(UNSEEN).await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["10", "15", "20"]);
+        assert_eq!(client.run("SELECT count(*) FROM log; COMMIT; CLOSE ALL").await, "21");
+        for condition in ["echo(n) = 0", "echo(balance(id)) = 0", "(SELECT echo(n)) = 0"] {
+            let query = format!("SELECT id FROM t WHERE {condition} ORDER BY id");
+            let steps = ["BEGIN; INSERT INTO log VALUES (1)", CREDIT, ""];
+            assert!(!read_beside((&mut client, &mut other), (kind, &query), steps).await);
+        }
+    });
+}
+
+#[test]
+fn a_cursor_outlasts_the_death_of_an_instance_that_has_changed_none_of_its_rows() {
+    let cases = [(WRITE, ""), (WRITE, CREDIT), ("", CREDIT), (WRITE, "UPDATE t SET n = 1")];
+    for (first, change) in cases {
+        simulate(0..3, move |world| async move {
+            world.configure(|settings| settings.buggify = false);
+            let (cluster, mut client, mut other) = pair(&world).await;
+            other.run(&format!("{SCHEMA}; {FILL}")).await;
+            let kind = KINDS[world.seed() as usize % KINDS.len()];
+            client.run(&format!("BEGIN; {first}")).await;
+            kind.open(&mut client, "SELECT balance(k) FROM generate_series(1, 15) k").await;
+            other.run(&format!("{WRITE}; {}", change.replace("= 1", "= sign(id - 1)"))).await;
+            cluster.node(2).kill();
+            let rest = kind.rest(&mut client).await;
+            let may_fail = change == cases[3].1 && rest == Err("40001".into());
+            assert!(may_fail || rest == Ok(vec!["0".to_owned(); 14]), "{change}: {rest:?}");
+        });
+    }
 }
 
 #[test]
@@ -289,15 +333,58 @@ fn a_routines_cursors_and_loops_show_no_half_of_a_transfer() {
     });
 }
 
-/// A serializable transaction could only fail in its place, and so would every worker of a growing table.
+const LOCKING_QUERIES: [&str; 5] = [
+    "SELECT id FROM t WHERE n = 0 FOR UPDATE",
+    "SELECT id FROM t WHERE n = 0 ORDER BY id LIMIT 17 FOR UPDATE SKIP LOCKED",
+    "SELECT echo(id) FROM t WHERE n = 0 AND random() < 2 ORDER BY id + 0 FOR SHARE",
+    "SELECT a.id FROM t a JOIN t b USING (id) WHERE b.n = 0 ORDER BY id FOR UPDATE OF a",
+    "SELECT a.id FROM t a LEFT JOIN t b ON b.id = a.id + 50 WHERE a.n = 0 FOR UPDATE OF a",
+];
+const GAPS: &str = "DELETE FROM t WHERE id = 15; UPDATE t SET n = 1 WHERE id = 16; COMMIT; BEGIN";
+const ARRIVALS: [&str; 2] =
+    ["INSERT INTO t VALUES (15, 0), (21, 0)", "UPDATE t SET n = 0 WHERE id = 16"];
+
 #[test]
-#[should_panic(expected = "FOR UPDATE; [INSERT")]
-fn known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_since() {
-    simulate(0..1, async |world| {
+fn a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit() {
+    simulate(0..2, async |world| {
+        let (cluster, mut serializable, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let mut committed = log_in(&cluster, 1).await;
+        for (query, change) in LOCKING_QUERIES.iter().flat_map(|it| ARRIVALS.map(|by| (*it, by))) {
+            let (cursor, steps) = ((kind, query), [GAPS, change, ""]);
+            let is_through = read_beside((&mut serializable, &mut other), cursor, steps).await;
+            assert_eq!(is_through, query.ends_with("SKIP LOCKED"), "{query}");
+            assert!(read_beside((&mut committed, &mut other), cursor, steps).await, "{query}");
+            let steps =
+                [GAPS, "UPDATE t SET unread = 1 WHERE id = 20; INSERT INTO t VALUES (21, 1)", ""];
+            assert!(read_beside((&mut serializable, &mut other), cursor, steps).await, "{query}");
+        }
+        let nested = "SELECT id FROM generate_series(1, 21) k,
+            LATERAL (SELECT id FROM t WHERE id = k AND n = 0 LIMIT 1 FOR UPDATE) locked";
+        for (change, is_through) in [("", true), (ARRIVALS[0], true), (ARRIVALS[1], false)] {
+            let reading =
+                read_beside((&mut committed, &mut other), (kind, nested), [GAPS, change, ""]);
+            assert_eq!(reading.await, is_through, "{change}");
+        }
+    });
+}
+
+#[test]
+fn a_cursor_that_locks_gives_the_latest_values_of_the_rows_that_still_fit() {
+    simulate(0..2, async |world| {
         let (_cluster, mut client, mut other) = pair(&world).await;
-        other.run(SCHEMA).await;
-        let cursor = (Kind::Declared, "SELECT n FROM t FOR UPDATE");
-        let steps = ["BEGIN", "INSERT INTO t VALUES (21, 0)", ""];
-        read_beside((&mut client, &mut other), cursor, steps).await;
+        other.run(&format!("{SCHEMA}; {FILL}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        client.run("BEGIN; INSERT INTO t VALUES (21, 2)").await;
+        kind.open(&mut client, "SELECT id, n FROM t WHERE id > 16 AND n < 5 FOR UPDATE").await;
+        other
+            .run(&format!(
+                "DELETE FROM t WHERE id = 18; UPDATE t SET n = 5 WHERE id = 19; {CREDIT}"
+            ))
+            .await;
+        client.run("INSERT INTO t VALUES (22, 0)").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["20|1", "21|2"]);
+        client.run("LOCK log; COMMIT").await;
     });
 }

@@ -309,3 +309,50 @@ fn large_work_that_polls_for_a_table_notices_when_it_has_come() {
         assert_eq!(client.query(LOOK).await, Err("40001".into()), "it has missed the table again");
     });
 }
+
+#[test]
+fn no_statement_of_large_work_misses_an_earlier_commit() {
+    const RAISE: &str = "UPDATE rates SET v = 7 WHERE id = 2";
+    const NEW: &str = "INSERT INTO rates VALUES (9, 7)";
+    let schema = "DROP TABLE IF EXISTS upload, fees, rates, busy; CREATE TABLE upload (id int PRIMARY KEY);
+        CREATE TABLE rates (id int PRIMARY KEY, v int); INSERT INTO rates VALUES (1, 0), (2, 0), (3, 0);
+        CREATE TABLE fees (id int PRIMARY KEY REFERENCES rates, v int); INSERT INTO fees TABLE rates;
+        CREATE TABLE busy AS SELECT 0 AS v;
+        CREATE OR REPLACE FUNCTION rate() RETURNS int STABLE LANGUAGE plpgsql AS
+            'BEGIN RETURN (SELECT v FROM rates WHERE id = 2); END'";
+    let cases: [(&str, &[&str], &str); 7] = [
+        (
+            RAISE,
+            &["UPDATE fees f SET v = r.v FROM rates r WHERE r.id = f.id AND r.v > 0"],
+            "UPDATE 1",
+        ),
+        (RAISE, &["DELETE FROM fees f USING rates r WHERE r.id = f.id AND r.v = 0"], "DELETE 2"),
+        (RAISE, &["DECLARE c CURSOR FOR SELECT FROM rates WHERE v = 7", "FETCH c"], "FETCH 1"),
+        (RAISE, &["DECLARE c CURSOR FOR SELECT WHERE rate() = 7", "FETCH c"], "FETCH 1"),
+        (NEW, &["INSERT INTO fees VALUES (9, 0)"], "INSERT 0 1"),
+        (NEW, &["SELECT FROM rates WHERE v = 7 FOR UPDATE SKIP LOCKED"], "SELECT 1"),
+        (NEW, &["DECLARE c CURSOR FOR SELECT FROM rates FOR SHARE", "MOVE ALL c"], "MOVE 4"),
+    ];
+    simulate(0..2, move |world| async move {
+        let cluster = crate::large_work::start(&world).await;
+        let mut other = connect(&cluster, 2).await;
+        other.run(GRANT).await;
+        let mut client = log_in(&cluster, 1).await;
+        let mut wrong = Vec::new();
+        for (change, statements, tag) in cases {
+            other.run(schema).await;
+            client.run("BEGIN; LOCK upload; INSERT INTO upload VALUES (1); UPDATE fees SET v = 0 WHERE id = 1").await;
+            other.run("UPDATE busy SET v = 1").await;
+            client.run("TABLE busy").await;
+            other.run(change).await;
+            for statement in statements {
+                _ = client.query(statement).await;
+            }
+            wrong.extend(
+                (client.inbox.tags != [tag]).then(|| (statements, client.inbox.tags.clone())),
+            );
+            _ = client.query("COMMIT").await;
+        }
+        assert_eq!(wrong, []);
+    });
+}

@@ -28,10 +28,8 @@ fn new_jobs_do_not_disturb_a_worker_that_removes_its_own_by_an_array() {
     });
 }
 
-/// The dead instance has taken along the old rows of whatever it has changed.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_repeatable_read_outlasts_another_instances_death() {
+fn a_repeatable_read_outlasts_another_instances_death() {
     simulate(0..1, async |world| {
         let (cluster, mut client, _) = pair(&world).await;
         client.run(TABLE).await;
@@ -42,10 +40,64 @@ fn known_issue_a_repeatable_read_outlasts_another_instances_death() {
     });
 }
 
-/// What it has read is kept as ranges of keys, without the conditions.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_repeatable_read_may_pass_a_changed_row_that_it_does_not_want() {
+fn a_repeatable_read_sees_nothing_that_a_dead_instance_has_changed() {
+    let changes = [
+        "UPDATE t SET n = 1 WHERE id = 3",
+        "DELETE FROM t WHERE id = 3",
+        "INSERT INTO t VALUES (51, 1)",
+    ];
+    simulate(0..6, move |world| async move {
+        let (cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        client.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 1 WHERE id = 1").await;
+        other.run(changes[world.seed() as usize % 3]).await;
+        cluster.node(2).kill();
+        client.run("UPDATE t SET n = 1 WHERE id = 2").await;
+        assert_eq!(client.refusal("SELECT n FROM t WHERE id IN (3, 51)").await, "40001");
+    });
+}
+
+#[test]
+fn a_repeatable_read_is_failed_by_just_the_changes_that_its_statement_would_show() {
+    let add = "UPDATE t SET n = 2 WHERE id = 2";
+    let cases = [
+        (add, "SELECT id FROM t WHERE id < 4", Ok("1 2 3")),
+        (add, "SELECT id FROM t WHERE id = 2", Ok("2")),
+        (add, "SELECT n FROM t WHERE id IN (1, 2) AND n = 1", Ok("1")),
+        (add, "UPDATE t SET n = 3 WHERE n = 1 RETURNING id", Ok("1")),
+        (
+            "INSERT INTO t VALUES (51, 0); DELETE FROM t WHERE id = 9",
+            "SELECT id FROM t WHERE n > 0",
+            Ok("1"),
+        ),
+        (add, "SELECT id FROM t WHERE n > 0", Err("40001")),
+        (add, "SELECT count(*) FROM t WHERE n = 0", Err("40001")),
+        (add, "SELECT sum(n) FROM t", Err("40001")),
+        (add, "SELECT t FROM t WHERE id = 2", Err("40001")),
+        (add, "SELECT id FROM t WHERE id = 2 FOR SHARE", Err("40001")),
+        (add, "DELETE FROM t WHERE id = 2", Err("40001")),
+        (add, "UPDATE t SET n = 7 WHERE id < 4", Err("40001")),
+        (add, "SELECT id FROM t WHERE n = (SELECT 2)", Err("40001")),
+        ("DELETE FROM t WHERE id = 9", "SELECT count(*) FROM t", Err("40001")),
+    ];
+    simulate(0..2, move |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        for (change, statement, expected) in cases {
+            other.run(&format!("DROP TABLE IF EXISTS t; {TABLE}")).await;
+            client
+                .run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 1 WHERE id = 1")
+                .await;
+            other.run(change).await;
+            let outcome = client.query(statement).await.map(|it| it.join(" "));
+            assert_eq!(outcome.as_deref().map_err(|it| &**it), expected, "{statement}");
+            client.run("COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_repeatable_read_may_pass_a_changed_row_that_it_does_not_want() {
     simulate(0..1, async |world| {
         let (_cluster, mut client, mut other) = pair(&world).await;
         client.run(TABLE).await;

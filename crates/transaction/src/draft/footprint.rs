@@ -1,6 +1,6 @@
 //! What a draft has read, as ranges of keys in bounded memory. It may say more than was read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_tree::TreeId;
 use conclave_types::KeyRange;
@@ -11,6 +11,8 @@ const RANGES_MAX: usize = 1 << 14;
 #[derive(Default)]
 pub(crate) struct Footprint {
     trees: BTreeMap<TreeId, Reads>,
+    /// Those that have gained a range since that was last asked.
+    pub(super) recent: BTreeSet<TreeId>,
     stops_early: bool,
     pub is_stale: bool,
     /// Empty, but for a planted bug.
@@ -32,12 +34,14 @@ impl Footprint {
     /// Returns false if there is no use in going on, as the range `has_changed` since the snapshot.
     pub(super) fn add(&mut self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
         self.trees.entry(tree).or_default().add(range);
+        self.recent.insert(tree);
         self.is_stale |= has_changed && self.stops_early;
         !self.is_stale
     }
 
     pub(super) fn add_whole(&mut self, tree: TreeId) {
         self.trees.entry(tree).or_default().ranges = vec![KeyRange::all()];
+        self.recent.insert(tree);
     }
 
     pub(super) fn rely_on_rows_of(&mut self, tree: TreeId) {

@@ -176,6 +176,12 @@ impl Transaction {
         self.attempt.draft.as_ref().map(|it| it.footprint.lock().trees()).unwrap_or_default()
     }
 
+    /// Those of which it has kept a read since this was last asked.
+    pub fn take_trees_read_lately(&mut self) -> BTreeSet<TreeId> {
+        let lately = |it: &Draft| std::mem::take(&mut it.footprint.lock().recent);
+        self.attempt.draft.as_deref().map(lately).unwrap_or_default()
+    }
+
     /// From now on reads of these trees, and only of these, are not kept: the caller watches them.
     /// It does not apply to the forks that there are. Returns those that were excused until now.
     pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {

@@ -193,7 +193,8 @@ impl Transaction {
         Ok(false)
     }
 
-    async fn open_round(&mut self) -> Result<Round> {
+    /// The time from its snapshot until now.
+    pub async fn open_round(&mut self) -> Result<Round> {
         let from = self.attempt.snapshot.clone().expect("it is on a snapshot");
         let opening = self.database.0.snapshots.open(from.coverage());
         let to = self.database.unless_blocked(opening).await?;

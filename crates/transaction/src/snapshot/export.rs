@@ -121,6 +121,9 @@ impl Snapshot {
             quiet_trees: QuietTrees::default(),
             is_too_old: AtomicBool::new(false),
             blocked_limit: shared.settings.blocked_limit,
+            original: None,
+            inquests: shared.snapshots.inquests.clone(),
+            verdicts: Default::default(),
         };
         match snapshot.ask(id.opener, &Request::Borrow(loan)).await {
             Ok(Reply::Lent { cut, members, lives }) => {

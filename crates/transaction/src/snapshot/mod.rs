@@ -21,13 +21,14 @@
 //! can spill no more of them, or loses patience with the held answers, or sees the membership change
 //! during the three rounds, gives the snapshot up, and says so when next asked. Commits that outrun the
 //! spills wait for them (`keeping::room`). Once open, it outlives
-//! members that join or drain, but not one that dies (`keeping::succession`).
+//! members that join or drain, but not one that dies (`keeping::succession`), unless it reads nothing that this has written (`inquest`).
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
 mod export;
 mod gather;
 mod horizon;
+mod inquest;
 mod keeping;
 mod quiet;
 mod spill;
@@ -52,6 +53,7 @@ use self::export::Loan;
 pub use self::export::{Cut, ExportedSnapshot, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
+use self::inquest::{Inquests, Verdicts};
 pub use self::keeping::Bequest;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
 use self::quiet::QuietTrees;
@@ -198,6 +200,7 @@ type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
 /// This instance's part in snapshots: its own, and those of the others.
 pub(crate) struct Snapshots {
     keeping: Arc<Keeping>,
+    inquests: Inquests,
     waiters: mpsc::Sender<Waiter>,
 }
 
@@ -210,14 +213,16 @@ impl Snapshots {
     ) -> Self {
         let keeping = Keeping::start(runtime, membership, pages, settings);
         let (waiters, waiting) = mpsc::channel(WAITING_READERS_MAX);
+        let inquests = Inquests::new(pages, &keeping);
         let opener = Opener {
+            inquests: inquests.clone(),
             runtime: runtime.clone(),
             membership: membership.clone(),
             settings: settings.clone(),
             opened: 0,
         };
         runtime.spawn(opener.serve(waiting));
-        Self { keeping, waiters }
+        Self { keeping, inquests, waiters }
     }
 
     /// A snapshot of some instant during the call.
@@ -264,6 +269,7 @@ struct Opener {
     runtime: Runtime,
     membership: Membership,
     settings: Settings,
+    inquests: Inquests,
     opened: u64,
 }
 
@@ -303,6 +309,9 @@ impl Opener {
                 quiet_trees: QuietTrees::default(),
                 is_too_old: AtomicBool::new(false),
                 blocked_limit: self.settings.blocked_limit,
+                original: None,
+                inquests: self.inquests.clone(),
+                verdicts: Verdicts::default(),
             };
             if snapshot.establish(patience).await.is_ok() {
                 return Ok(snapshot);
@@ -330,6 +339,10 @@ pub(crate) struct Snapshot {
     quiet_trees: QuietTrees,
     is_too_old: AtomicBool,
     blocked_limit: Duration,
+    /// Present if this is another's [`Self::outlasting_deaths`].
+    original: Option<Arc<Snapshot>>,
+    inquests: Inquests,
+    verdicts: Verdicts,
 }
 
 impl Snapshot {
@@ -441,7 +454,9 @@ impl Snapshot {
         rest: &mut KeyRange,
     ) -> Result<(Vec<KeyBuffer>, Rows)> {
         let question = Question { tree, range: rest, keys: &[], is_paged: true };
-        let (mut earliest, end) = self.earliest_before_images(question).await?;
+        // A commit rests on this.
+        let strict = self.original.as_deref().unwrap_or(self);
+        let (mut earliest, end) = strict.earliest_before_images(question).await?;
         earliest.retain(|key, row| *key < end && row.replaced_at.era() < later.cut);
         rest.low = end;
         let existed =
@@ -478,7 +493,12 @@ impl Snapshot {
                 spoken_for.extend(answer.members);
                 end = end.min(answer.end);
             }
-            if self.members_until(&view).all(|member| spoken_for.contains(&member)) {
+            let silent =
+                Vec::from_iter(self.members_until(&view).filter(|it| !spoken_for.contains(it)));
+            let are_dead = silent.iter().all(|&it| view.has_evicted(it));
+            if silent.is_empty()
+                || (are_dead && Box::pin(self.can_do_without(&silent, question)).await)
+            {
                 return Ok((earliest, end));
             }
         }
@@ -542,6 +562,9 @@ struct Answer {
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
+        if self.original.is_some() {
+            return;
+        }
         let (mesh, view) = (self.membership.mesh().clone(), self.membership.view());
         let message =
             codec::encode(&(self.id, self.loan.map_or(Request::Close, Request::GiveBack)));

@@ -9,9 +9,12 @@ use conclave_tree::{Fetch, TreeId};
 use futures::future::try_join_all;
 
 use crate::fresh::reference_key;
-use crate::retention::{RowAge, decode_horizon, horizon_key};
+use crate::overflow::Header;
+use crate::retention::{RowAge, decode_horizon, horizon_key, if_kept};
 use crate::snapshot::Snapshot;
-use crate::{Direction, Error, KeptSnapshot, KeyRange, Result, Rows, Transaction};
+use crate::{
+    Direction, Error, KeptSnapshot, KeyRange, RESERVED, ReadMark, Result, Rows, Transaction,
+};
 
 /// An anchor that has been given up fails every attempt on it. So many in a row are taken to show that.
 const ATTEMPTS_MAX: u32 = 8;
@@ -86,6 +89,43 @@ impl Transaction {
         if self.has_anchor() && !self.has_written(tree, key) {
             self.attempt.proposal.reads.exempt_last(tree, key);
         }
+    }
+
+    /// Nor need those since the mark, if each row in which they differ `is_moot`, by its key and its values then and now.
+    pub async fn exempt_moot_reads(
+        &mut self,
+        mark: ReadMark,
+        mut is_moot: impl FnMut(&[u8], [Option<&[u8]>; 2]) -> bool,
+    ) -> Result<()> {
+        for (tree, range, now) in self.attempt.proposal.reads.ranges_since(mark) {
+            let anchor = self.snapshot_of_anchor().filter(|_| self.is_anchored(tree));
+            let Some(anchor) = anchor else { return Ok(()) };
+            let then = async {
+                self.require_trees_of_anchor(vec![tree]).await?;
+                anchor.as_of_cut((tree, Direction::Forward), &range, now.clone()).await
+            };
+            let (then, _) = match then.await {
+                Err(Error::Conflict) => return Ok(()),
+                then => then?,
+            };
+            for (key, _) in then.iter().chain(now.iter()) {
+                let stored = [then.find(key), now.find(key)];
+                if stored[0] == stored[1] {
+                    continue;
+                } else if key.first() == Some(&RESERVED)
+                    || stored.into_iter().flatten().any(Header::is_one)
+                {
+                    return Ok(());
+                }
+                let [old, new] =
+                    stored.map(|it| it.map_or(Ok(None), |it| if_kept(it, self.horizons.of(tree))));
+                if !is_moot(key, [old?, new?]) {
+                    return Ok(());
+                }
+            }
+        }
+        self.attempt.proposal.reads.exempt_since(mark);
+        Ok(())
     }
 
     /// Whether what it has read since it last asked was the same at the anchor.

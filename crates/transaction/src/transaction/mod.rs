@@ -22,7 +22,7 @@ use futures::FutureExt;
 use self::anchor::Anchor;
 use self::locking::Locking;
 pub use self::premise::Premise;
-pub use self::snapshot::KeptSnapshot;
+pub use self::snapshot::{Aside, KeptSnapshot};
 use crate::access_set::Landmarks;
 use crate::cold::Entry;
 use crate::commit::Proposal;

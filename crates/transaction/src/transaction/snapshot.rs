@@ -22,6 +22,11 @@ impl PartialEq for KeptSnapshot {
 }
 
 impl KeptSnapshot {
+    /// The same, for a reader that no later one would do for. It is lost only if it asks for what a dead member has written.
+    pub fn outlasting_deaths(&self) -> Self {
+        Self(self.0.outlasting_deaths())
+    }
+
     /// False only if nobody has committed to any of the trees since its cut.
     pub async fn is_any_written(&self, trees: &[TreeId]) -> Result<bool> {
         for &tree in trees {
@@ -113,7 +118,7 @@ impl Transaction {
         self.rely_on_reads();
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
         let opening = self.database.open_snapshot(Coverage::All);
-        self.database.unless_blocked(opening).await.map(KeptSnapshot)
+        self.database.unless_blocked(opening).await.map(|it| KeptSnapshot(it.outlasting_deaths()))
     }
 
     /// Until [`Self::step_back`] it reads this snapshot beneath its own writes, and nothing rests on what it finds.

@@ -1,0 +1,163 @@
+//! A cursor that locks gives the latest values of its rows, but no row that it would not have found when it was opened.
+//!
+//! Those *candidates* are listed by its query on the snapshot of that opening, without the locks, and only as far as is
+//! needed. In `READ COMMITTED` and under `SKIP LOCKED` any other row is passed over, as in PostgreSQL. A serializable transaction has its place
+//! after the commit that has made that row fit, and so gets 40001.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::Table;
+use conclave_plan::memory::Charge;
+use conclave_plan::plan::{Expression, Node, Plan, Query};
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_transaction::{Intent, KeptSnapshot};
+use conclave_types::{HashMap, codec};
+use conclave_value::Value;
+
+use super::cursors::{Opening, query_of};
+use crate::answers::{Hash, Hasher};
+use crate::executor::{Executor, Frame};
+use crate::query::Cursor;
+
+pub(crate) struct Candidates {
+    snapshot: KeptSnapshot,
+    /// Absent if its locks lie deep in its query.
+    list: Option<List>,
+    skips_locked: bool,
+}
+
+struct List {
+    /// Its outputs are the keys of the rows to lock.
+    query: Query,
+    frame: Frame,
+    cursor: Cursor,
+    has_ended: bool,
+    /// How many more rows with these keys the cursor may give.
+    unused: HashMap<Hash, u64>,
+    charge: Charge,
+}
+
+#[derive(PartialEq)]
+enum Finding {
+    Candidate,
+    Later,
+    Unsure,
+}
+
+impl List {
+    fn keys_in(&self, frame: &Frame) -> Hash {
+        let mut hasher = Hasher::default();
+        let slots = self.query.outputs.iter().filter_map(Expression::as_slot);
+        slots.for_each(|slot| hasher.add(&codec::encode(&frame.slots[slot])));
+        hasher.finish()
+    }
+
+    async fn find(&mut self, executor: &mut Executor<'_>, keys: Hash) -> Flow<Finding> {
+        loop {
+            match self.unused.get_mut(&keys) {
+                Some(count @ 1..) => {
+                    *count -= 1;
+                    return Ok(Finding::Candidate);
+                }
+                // A table that it does not lock has gained a partner for them, which may have been given already.
+                Some(_) if self.has_ended => return Ok(Finding::Unsure),
+                None if self.has_ended => return Ok(Finding::Later),
+                _ => {}
+            }
+            self.has_ended = !self.cursor.next(&self.query.node, executor, &mut self.frame).await?;
+            if !self.has_ended {
+                *self.unused.entry(self.keys_in(&self.frame)).or_default() += 1;
+                let bytes = self.unused.capacity() * size_of::<(Hash, u64)>();
+                self.charge.resize(bytes, executor.engine)?;
+            }
+        }
+    }
+}
+
+impl Executor<'_> {
+    pub(super) fn candidates_of(
+        &self,
+        plan: &Plan,
+        frame: &mut Frame,
+        opening: &Opening,
+    ) -> Candidates {
+        let has_indexes =
+            plan.uses.tables.iter().all(|it| self.work.is_stored_as_in(it, &opening.catalog, true));
+        let query = query_of(plan)
+            .keys_to_lock()
+            .filter(|it| has_indexes && self.may_run_twice(plan, &it.node));
+        let list = query.map(|query| {
+            let (cursor, has_ended, unused, charge) = Default::default();
+            List {
+                query,
+                frame: frame.twin(plan.parameters.len()),
+                cursor,
+                has_ended,
+                unused,
+                charge,
+            }
+        });
+        let skips_locked =
+            query_of(plan).node.any(&|it| matches!(it, Node::Scan(scan) if scan.skips_locked));
+        Candidates { snapshot: opening.snapshot.outlasting_deaths(), list, skips_locked }
+    }
+
+    /// For the row in the frame, which its own transaction has left alone. Its `key` is in those slots.
+    pub(super) async fn is_candidate(
+        &mut self,
+        Candidates { snapshot, list, skips_locked }: &mut Candidates,
+        (table, key): (&Arc<Table>, &[Expression]),
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let finding = match list {
+            // The last of its tables answers for them all.
+            Some(list) if list.query.outputs.last() != key.last() => return Ok(true),
+            Some(list) => {
+                let (keys, aside) = (list.keys_in(frame), self.step_aside(snapshot));
+                let finding = list.find(self, keys).await;
+                self.step_back(aside);
+                finding
+            }
+            None => self.look_back(snapshot, (table, key), frame).await,
+        };
+        match finding {
+            Ok(Finding::Candidate) => Ok(true),
+            Ok(Finding::Later) if *skips_locked || self.work.is_read_committed() => Ok(false),
+            // A conflict says that the snapshot has been given up.
+            Ok(_) | Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => {
+                self.work.transaction.confirm_midway().await?;
+                self.engine.runtime().probe("sql: a cursor that locks met a later row");
+                Err(Stop::Retry(Retry::Diverged))
+            }
+            Err(stop) => Err(stop),
+        }
+    }
+
+    /// Without its query, nothing tells whether a row that has changed would have been found before.
+    async fn look_back(
+        &mut self,
+        snapshot: &KeptSnapshot,
+        (table, slots): (&Table, &[Expression]),
+        frame: &mut Frame,
+    ) -> Flow<Finding> {
+        let values = self.values(slots, frame).await?;
+        if values.iter().any(Value::is_null) {
+            return Ok(Finding::Candidate);
+        }
+        let (mut row, mut key) = (vec![Value::Null; table.width()], Vec::new());
+        table.key_positions().zip(values).for_each(|(at, value)| row[at] = value);
+        table.encode_key(&row, &mut key);
+        let (tree, transaction) = (table.tree_for(&key), &mut self.work.transaction);
+        let now =
+            transaction.get_as_of(tree, &key, Intent::Read, frame.as_of).await?.map(Vec::from);
+        let aside = transaction.step_aside(snapshot);
+        let then = transaction.get_as_of(tree, &key, Intent::Read, frame.as_of).await;
+        let finding = then.map(|then| match then {
+            None => Finding::Later,
+            Some(then) if now.is_none_or(|now| now == then) => Finding::Candidate,
+            Some(_) => Finding::Unsure,
+        });
+        transaction.step_back(aside);
+        Ok(finding?)
+    }
+}

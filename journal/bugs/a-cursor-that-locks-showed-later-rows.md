@@ -1,0 +1,17 @@
+# A cursor that locks showed later rows
+
+**Found by** an independent test of this release's fixes.
+
+**How it showed.** A cursor with `FOR UPDATE` gave a row that had been added, or had come to fit its condition, after it was opened.
+
+**Cause.** It must give the latest values, so it had no [twin](../decisions/670-a-cursors-twin.md).
+
+**Fix** (`replay::candidates`). It keeps the snapshot of its opening too. What lies beneath its locks is run there, as far as is needed, for the keys that it may give.
+`READ COMMITTED` and `SKIP LOCKED` pass over any other row. A serializable transaction gets 40001, since it commits after that row came.
+If the locks are in a subquery, each row is looked up in the snapshot, and one that has changed is 40001.
+
+The same work found that a twin read the latest rows of a table that its transaction had locked since, so that any cursor showed later commits after `LOCK`. It no longer reads outside the transaction.
+
+**Cost,** not measured. A snapshot for each such cursor that outlasts its request, and a second reading of its rows.
+
+**Tests.** `cursors::a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit`, and the case with `LOCK` in `no_level_shows_a_cursor_a_row_that_has_come_gone_or_been_written_anew`. Both were seen to fail.
