@@ -326,16 +326,14 @@ fn compared_rows() {
 
 /// One from before `upgrade finalize` fares the same.
 #[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_a_ctid_that_a_subquery_hands_on_is_compared_with_no_place_in_a_file() {
+fn a_ctid_that_a_subquery_hands_on_is_compared_with_no_place_in_a_file() {
     compare(
         "create table t as select 1\nrefused: select from (select ctid c from t) q where c = '(0,1)'",
     );
 }
 
 #[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_unlike_rows_within_rows_are_not_compared() {
+fn unlike_rows_within_rows_are_not_compared() {
     compare("refused: select array[row(row(1))] = array[row(row(1.0))]");
 }
 
@@ -443,24 +441,15 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
 }
 
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_some_select_lists_are_worked_out_once_less_than_in_postgresql() {
-    let mut comparison = Comparison::start();
-    comparison.statement(
-        "CREATE SEQUENCE alone; CREATE SEQUENCE sorted;
-        CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''sorted''); END'",
+fn select_lists_are_worked_out_as_often_as_in_postgresql() {
+    compare(
+        "CREATE SEQUENCE alone; CREATE SEQUENCE sorted
+        CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''sorted''); END'
+        SELECT generate_series(1, 2), nextval('alone'); SELECT currval('alone')
+        SELECT generate_series(1, g), draw() FROM generate_series(1, 2) g ORDER BY g",
     );
-    assert!(comparison.differences.is_empty());
-    let statements = [
-        "SELECT generate_series(1, 2), nextval('alone'); SELECT currval('alone')",
-        "SELECT generate_series(1, g), draw() FROM generate_series(1, 2) g ORDER BY g",
-    ];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
 }
 
-/// That is all that PostgreSQL promises. It also makes some calls for rows that do not come.
 #[test]
 fn each_row_beside_a_set_has_a_volatile_call_of_its_own() {
     compare(

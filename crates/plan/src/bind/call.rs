@@ -102,23 +102,33 @@ impl Binder<'_> {
             {
                 self.row_of_outputs(routine, call)
             }
-            Called::Rows(mut node, mut columns) => {
+            Called::Rows(mut node, columns) => {
                 if let Node::Routine { call, .. } = &mut node {
                     call.is_selected = true;
                 }
                 let scope = self.scope();
                 scope.set_count += 1;
                 scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
-                if columns.len() == 1 {
-                    return Ok(columns.remove(0).1);
-                }
-                let (names, values): (Vec<_>, Vec<_>) =
-                    columns.into_iter().map(|(name, value)| (name.into(), value)).unzip();
-                match system::row_type_of(&call.name, &names, &values) {
-                    Some(base) => self.convert_row(values, base, Coercion::Implicit),
-                    None => Ok(parts::row(values, names)),
-                }
+                let value = self.value_of_set(&call.name, columns)?;
+                self.scope().set_type = Some(value.declared);
+                Ok(value)
             }
+        }
+    }
+
+    fn value_of_set(
+        &mut self,
+        function: &str,
+        mut columns: Vec<(String, Expression)>,
+    ) -> Result<Expression> {
+        if columns.len() == 1 {
+            return Ok(columns.remove(0).1);
+        }
+        let (names, values): (Vec<_>, Vec<_>) =
+            columns.into_iter().map(|(name, value)| (name.into(), value)).unzip();
+        match system::row_type_of(function, &names, &values) {
+            Some(base) => self.convert_row(values, base, Coercion::Implicit),
+            None => Ok(parts::row(values, names)),
         }
     }
 

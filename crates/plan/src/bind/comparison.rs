@@ -1,78 +1,143 @@
 //! Refuses comparisons that the types of their operands allow, but whose values are of different kinds.
 //!
 //! Rows without a declared type all have the type `record`, and a `ctid` is a text.
+//! Every slot that is filled from an expression has that one's [`Shape`] noted. A row whose fields are not
+//! known is not compared, so a slot that is forgotten means a refusal and no wrong answer.
 
-use conclave_value::{Function, Resolved, Result, Type, resolve_function, resolve_operator};
+use std::rc::Rc;
+
+use conclave_value::{Function, Resolved, Result, Type, fuel, resolve_function, resolve_operator};
 
 use super::Binder;
-use crate::plan::{Expression, Operation, Slot};
+use crate::plan::{Expression, Operation, Slot, Task};
 use crate::stop::unsupported;
 
-/// What is known of the fields of a row, or of those in an array.
-#[derive(Clone, PartialEq)]
+/// With the fields of fields. Rows within rows can grow exponentially with their text.
+const FIELDS_MAX: usize = 1 << 14;
+
+/// What is known of a value, or of the elements of an array.
+#[derive(Clone)]
 pub(super) enum Shape {
-    Unknown,
-    /// One type stands for all whose values are alike. A null has none.
-    Fields(Vec<Option<Type>>),
+    /// A null that can stand for anything.
+    Null,
+    /// One type stands for all whose values are alike.
+    Plain(Type),
+    /// A `ctid`.
+    Identity,
+    /// With their number at all depths.
+    Fields(Rc<[Shape]>, usize),
+    /// Rows that may differ in the types or the number of their fields.
     Mixed,
 }
 
 impl Shape {
+    fn of_type(base: Type) -> Self {
+        Self::Plain(kind_of(base))
+    }
+
+    fn of_fields(fields: impl Iterator<Item = Self>) -> Self {
+        let (mut all, mut count) = (Vec::new(), 0);
+        for field in fields {
+            count += if let Self::Fields(_, inner) = field { inner + 1 } else { 1 };
+            if matches!(field, Self::Mixed) || count > FIELDS_MAX || !fuel::note(1) {
+                return Self::Mixed;
+            }
+            all.push(field);
+        }
+        Self::Fields(all.into(), count)
+    }
+
     fn merged(self, other: Self) -> Self {
         match (self, other) {
-            (Self::Unknown, known) | (known, Self::Unknown) => known,
-            (Self::Fields(own), Self::Fields(other)) if own.len() == other.len() => {
-                let merge = |(a, b): (Option<Type>, Option<Type>)| {
-                    a.zip(b).is_none_or(|(a, b)| a == b).then_some(a.or(b))
-                };
-                let fields: Option<_> = own.into_iter().zip(other).map(merge).collect();
-                fields.map_or(Self::Mixed, Self::Fields)
+            (Self::Null, known) | (known, Self::Null) => known,
+            (Self::Identity, Self::Identity | Self::Plain(Type::Text))
+            | (Self::Plain(Type::Text), Self::Identity) => Self::Identity,
+            (Self::Plain(own), Self::Plain(other)) if own == other => Self::Plain(own),
+            (Self::Plain(base), other) | (other, Self::Plain(base))
+                if let Some(fields) = base.fields() =>
+            {
+                let field = |base: Type| Self::of_type(base).as_field(base);
+                Self::of_fields(fields.iter().map(|it| field(it.1.base))).merged(other)
+            }
+            (Self::Fields(own, _), Self::Fields(other, _)) if own.len() == other.len() => {
+                Self::of_fields(own.iter().zip(&*other).map(|(a, b)| a.clone().merged(b.clone())))
             }
             _ => Self::Mixed,
+        }
+    }
+
+    /// Within a row, no type tells an array from one of its elements.
+    fn as_field(&self, base: Type) -> Self {
+        match base.element() {
+            Some(_) => Self::of_fields([Self::Plain(Type::AnyArray), self.clone()].into_iter()),
+            None => self.clone(),
+        }
+    }
+
+    fn has_null(&self) -> bool {
+        match self {
+            Self::Fields(fields, _) => fields.iter().any(Self::has_null),
+            shape => matches!(shape, Self::Null),
         }
     }
 }
 
 fn kind_of(base: Type) -> Type {
-    match base {
-        _ if base.is_integer() => Type::Int8,
-        _ if base.is_row() => Type::Record,
+    match base.element().unwrap_or(base) {
+        base if base.is_integer() => Type::Int8,
         Type::Unknown | Type::Varchar | Type::Name => Type::Text,
-        Type::Array(element) => kind_of(*element).array().unwrap_or(base),
-        _ => base,
+        base => base,
     }
 }
 
-fn is_row_identity(value: &Expression) -> bool {
-    matches!(value.operation, Operation::Function(it) if it.name() == "text of key")
+/// Whether it looks for the elements of one argument among those of another.
+pub(super) fn searches_an_array(resolved: &Resolved<&'static Function>) -> bool {
+    let names = ["@>", "<@", "&&", "array_position", "array_remove", "array_replace"];
+    names.contains(&resolved.function.name()) && resolved.arguments[0].element().is_some()
 }
 
 impl Binder<'_> {
     fn shape_of<'e>(&self, values: impl IntoIterator<Item = &'e Expression>) -> Shape {
-        values.into_iter().fold(Shape::Unknown, |all, it| all.merged(self.own_shape(it)))
+        values.into_iter().fold(Shape::Null, |all, it| all.merged(self.own_shape(it)))
     }
 
     fn own_shape(&self, value: &Expression) -> Shape {
-        let base = value.base().element().unwrap_or(value.base());
-        let kind = |it: &Expression| {
-            let is_null = it.as_constant().is_some_and(|it| it.is_null());
-            (!is_null).then(|| kind_of(it.base()))
-        };
-        let shape = match (&value.operation, base.fields()) {
-            (_, Some(fields)) => {
-                Shape::Fields(fields.iter().map(|it| Some(kind_of(it.1.base))).collect())
-            }
-            _ if base != Type::Record => Shape::Unknown,
-            (Operation::Row(_), _) => Shape::Fields(value.operands.iter().map(kind).collect()),
-            (Operation::Slot(slot), _) => self.shapes.get(slot).cloned().unwrap_or(Shape::Unknown),
-            _ if let Some(subquery) = value.as_subquery() => self.shape_of(&subquery.query.outputs),
-            (Operation::Task(_) | Operation::Field(_), _) => Shape::Unknown,
-            _ => self.shape_of(&value.operands),
-        };
-        if let Shape::Fields(fields) = &shape {
-            conclave_value::fuel::note(fields.len());
+        let is_row = |it: &&Expression| kind_of(it.base()).is_row();
+        match &value.operation {
+            Operation::Constant(it) if it.is_null() && value.base() == Type::Unknown => Shape::Null,
+            _ if self.is_row_identity(value) => Shape::Identity,
+            _ if kind_of(value.base()) != Type::Record => Shape::of_type(value.base()),
+            Operation::Constant(it) if it.items().is_none_or(<[_]>::is_empty) => Shape::Null,
+            Operation::Row(_) => Shape::of_fields(
+                value.operands.iter().map(|it| self.own_shape(it).as_field(it.base())),
+            ),
+            Operation::Slot(slot) => self.shapes.get(slot).cloned().unwrap_or(Shape::Mixed),
+            Operation::Task(task) => match &**task {
+                Task::Subquery(subquery) => self.shape_of(&subquery.query.outputs),
+                Task::Inlined { .. } => self.shape_of(value.operands.last()),
+                _ => Shape::Mixed,
+            },
+            Operation::Fail(_) => Shape::Null,
+            Operation::Field(_) => Shape::Mixed,
+            _ if !value.operands.iter().any(|it| is_row(&it)) => Shape::Mixed,
+            _ => self.shape_of(value.operands.iter().filter(is_row)),
         }
-        shape
+    }
+
+    /// Whether it may be a `ctid`, or an array of them.
+    fn is_row_identity(&self, value: &Expression) -> bool {
+        let any = |values: &[Expression]| values.iter().any(|it| self.is_row_identity(it));
+        match &value.operation {
+            _ if kind_of(value.base()) != Type::Text || !fuel::note(1) => false,
+            Operation::Function(it) if it.name() == "text of key" => true,
+            Operation::Function(it) if it.name() == "[]" || value.base().element().is_some() => {
+                any(&value.operands)
+            }
+            Operation::Slot(slot) => matches!(self.shapes.get(slot), Some(Shape::Identity)),
+            Operation::Case | Operation::Coalesce | Operation::Array => any(&value.operands),
+            Operation::Greatest | Operation::Least => any(&value.operands),
+            _ => value.as_subquery().is_some_and(|it| any(&it.query.outputs)),
+        }
     }
 
     /// The slot will hold such values, their elements, or an array of them.
@@ -82,8 +147,39 @@ impl Binder<'_> {
         values: impl IntoIterator<Item = &'e Expression>,
     ) {
         match self.shape_of(values) {
-            Shape::Unknown => {}
+            Shape::Plain(base) if !base.is_row() => {}
             shape => _ = self.shapes.insert(slot, shape),
+        }
+    }
+
+    /// The slots from `first` on will hold one of these each.
+    pub(super) fn note_shapes<'e>(
+        &mut self,
+        first: Slot,
+        values: impl IntoIterator<Item = &'e Expression>,
+    ) {
+        (first..).zip(values).for_each(|(slot, value)| self.note_shape(slot, [value]));
+    }
+
+    /// Makes `value` read a new slot, and returns what must be put there.
+    pub(super) fn put_in_slot(&mut self, value: &mut Expression) -> (Slot, Expression) {
+        let slot = self.allocate(1).start;
+        self.note_shape(slot, [&*value]);
+        (slot, std::mem::replace(value, value.kept_in(slot)))
+    }
+
+    /// For the slot that a recursive term reads. What is null at first may be anything later.
+    pub(super) fn note_seed(&mut self, slot: Slot, seed: &Expression) {
+        if !self.own_shape(seed).has_null() {
+            self.note_shape(slot, [seed]);
+        }
+    }
+
+    /// The recursive term has been bound on the word of [`Self::note_seed`].
+    pub(super) fn require_like_seed(&self, slot: Slot, terms: [&Expression; 2]) -> Result<()> {
+        match self.shapes.get(&slot) {
+            None | Some(Shape::Mixed) => Ok(()),
+            Some(_) => self.require_comparable(terms),
         }
     }
 
@@ -93,8 +189,9 @@ impl Binder<'_> {
         values: impl IntoIterator<Item = &'e Expression>,
     ) -> Result<()> {
         let is_loading = self.is_in_formula && self.trace.is_none();
-        if !is_loading && self.shape_of(values) == Shape::Mixed {
-            unsupported!("comparing rows whose fields differ in type or number");
+        let rows = values.into_iter().filter(|it| kind_of(it.base()).is_row());
+        if !is_loading && matches!(self.shape_of(rows), Shape::Mixed) {
+            unsupported!("comparing rows whose fields may differ in type or number");
         }
         Ok(())
     }
@@ -122,6 +219,13 @@ impl Binder<'_> {
         Ok(resolved)
     }
 
+    /// Each, for a comparison with the other.
+    pub(super) fn compared(&mut self, [left, right]: [Expression; 2]) -> Result<[Expression; 2]> {
+        let left = self.compared_with(&right, left)?;
+        let right = self.compared_with(&left, right)?;
+        Ok([left, right])
+    }
+
     /// `value`, for a comparison with `other`. A tool that finds rows by their places in PostgreSQL's files
     /// must get an error, rather than no rows.
     pub(super) fn compared_with(
@@ -129,12 +233,16 @@ impl Binder<'_> {
         other: &Expression,
         value: Expression,
     ) -> Result<Expression> {
+        const CHECK: &str = "given text of key";
         let base = match value.base() {
-            _ if !is_row_identity(other) || is_row_identity(&value) => return Ok(value),
+            _ if matches!(value.operation, Operation::Function(it) if it.name() == CHECK) => {
+                return Ok(value);
+            }
+            _ if !self.is_row_identity(other) || self.is_row_identity(&value) => return Ok(value),
             Type::Unknown | Type::Text | Type::Varchar => Type::Text,
             Type::Array(Type::Text | Type::Varchar) => Type::Array(&Type::Text),
             _ => return Ok(value),
         };
-        self.apply(resolve_function("given text of key", &[base])?, vec![value])
+        self.apply(resolve_function(CHECK, &[base])?, vec![value])
     }
 }

@@ -341,7 +341,8 @@ impl Binder<'_> {
                         declared: value.declared,
                         collation: value.collation,
                     };
-                let returned = &self.preludes[position].returning;
+                let returned = &self.preludes[position].clone().returning;
+                self.note_shapes(slots.start, returned);
                 let columns =
                     fields.into_iter().zip(slots.clone()).zip(returned).map(column).collect();
                 (
@@ -423,9 +424,9 @@ impl Binder<'_> {
                 None => b.plain_function(call),
             }
         })?;
-        let single = |slot, name, value: Expression| {
-            let column = (name, value.kept_in(slot));
-            (Node::Once.projected(vec![(slot, value)], false), vec![column])
+        let single = |binder: &mut Self, name, mut value: Expression| {
+            let node = Node::Once.projected(vec![binder.put_in_slot(&mut value)], false);
+            (node, vec![(name, value)])
         };
         // A parameter's name is kept, even if it is the function's.
         let is_named = match &called {
@@ -442,10 +443,8 @@ impl Binder<'_> {
             _ => None,
         };
         let (node, mut columns) = match called {
-            Called::Value(value) => {
-                single(self.allocate(1).start, ast::unqualified(&call.name).to_owned(), value)
-            }
-            Called::Named(name, value) => single(self.allocate(1).start, name, value),
+            Called::Value(value) => single(self, ast::unqualified(&call.name).to_owned(), value),
+            Called::Named(name, value) => single(self, name, value),
             Called::Rows(node, columns) => (node, columns),
         };
         let mut declared = result.and_then(Type::fields);
@@ -593,6 +592,7 @@ impl Binder<'_> {
         let (shared, mut merged) = (merges.len(), Vec::new());
         for (column, merge) in names.columns.iter_mut().zip(merges) {
             column.slot = self.allocate(1).start;
+            self.note_shape(column.slot, [&merge]);
             merged.push((column.slot, merge));
         }
         // Like all columns they belong to a relation, though to one that no query can name.

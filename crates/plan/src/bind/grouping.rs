@@ -56,7 +56,9 @@ impl Binder<'_> {
         }
         limit_list(own.aggregates.len() + 1)?;
         bound.slot = self.allocate(1).start;
-        self.note_shape(bound.slot, &bound.arguments);
+        if matches!(&*call.name, "min" | "max" | "array_agg") {
+            self.note_shape(bound.slot, &bound.arguments);
+        }
         let value = Expression::slot(bound.slot, result).collated(collation);
         self.scope().aggregates.push(bound);
         Ok(value)
@@ -101,6 +103,9 @@ impl Binder<'_> {
             resolved.as_ref().ok().map(|it| &*it.arguments),
         )?;
         let resolved = resolved?;
+        if call.distinct || matches!(&*call.name, "min" | "max") {
+            arguments.iter().try_for_each(|it| self.require_comparable([it]))?;
+        }
         Ok((resolved.function, self.convert_all(arguments, &resolved.arguments)?, resolved.result))
     }
 
@@ -108,6 +113,7 @@ impl Binder<'_> {
         limit_list(items.len())?;
         let key = |item: &ast::OrderItem| {
             let expression = self.expression(&item.expr)?;
+            self.require_comparable([&expression])?;
             let ast::OrderItem { descending, nulls_first, .. } = *item;
             Ok(SortKey { expression: self.settle(expression)?, descending, nulls_first })
         };
@@ -123,7 +129,9 @@ impl Binder<'_> {
         names: &Names,
         after: impl Iterator<Item = &'e mut Expression>,
     ) -> Result<Node> {
-        let keys = self.allocate(keys.len()).zip(keys).collect();
+        let slots = self.allocate(keys.len());
+        self.note_shapes(slots.start, &keys);
+        let keys = slots.zip(keys).collect();
         let mut grouping = Grouping { input, keys, calls, is_streamed: false, carried: Vec::new() };
         for expression in after {
             restate(expression, names, &mut grouping)?;
@@ -144,6 +152,7 @@ impl Binder<'_> {
             let (function, arguments, result) = binder.window_arguments(call)?;
             limit_list(window.partition_by.len())?;
             let partition = binder.expressions(&window.partition_by)?;
+            partition.iter().try_for_each(|it| binder.require_comparable([it]))?;
             let call = WindowCall {
                 slot: binder.allocate(1).start,
                 function,
@@ -158,7 +167,8 @@ impl Binder<'_> {
         self.count_relation()?;
         let collation = Expression::collation_of(&bound.call.arguments);
         let value = Expression::slot(bound.call.slot, result).collated(collation);
-        self.note_shape(bound.call.slot, &bound.call.arguments);
+        // The second is a distance or a separator.
+        self.note_shape(bound.call.slot, bound.call.arguments.iter().step_by(2));
         self.scope().windows.push(bound);
         Ok(value)
     }

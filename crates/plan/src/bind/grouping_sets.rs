@@ -56,6 +56,7 @@ impl Binder<'_> {
         {
             unsupported!("grouping sets over rows that may differ each time that they are read");
         }
+        self.note_shapes(shown, whole.keys.iter().map(|it| &it.1));
         let after = Vec::from_iter(after);
         let repeated = Vec::from_iter(
             whole.keys.iter().map(|it| &it.1).filter(|it| is_repeated_constant(it, &after)),

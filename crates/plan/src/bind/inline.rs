@@ -106,6 +106,7 @@ impl Binder<'_> {
             self.require_full_names(routine)?;
         }
         let (query, slots) = (routine.only_query()?, self.allocate(arguments.len()));
+        self.note_shapes(slots.start, &arguments);
         let names = routine.parameters.iter().map(|it| it.name.clone().unwrap_or_default());
         let name = |((name, slot), value): (_, &Expression)| Name {
             name,
@@ -190,6 +191,7 @@ impl Binder<'_> {
         let AggregateDefinition { step, finish, state, initial } = definition;
         let (element, first) =
             (group.base().element().expect("it is an array"), self.allocate(2).start);
+        self.note_shape(first + 1, [&group]);
         let state = state.instantiated(element);
         let start = initial.as_deref().map_or(Value::Null, Value::text);
         let start =

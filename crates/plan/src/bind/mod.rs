@@ -69,7 +69,7 @@ pub struct Binder<'a> {
     common_tables: Vec<CommonTable>,
     /// The column slots that expressions read, in the order in which they were bound.
     references: Vec<Slot>,
-    /// Of the slots that hold rows.
+    /// Of the slots that hold rows, or a `ctid`.
     shapes: std::collections::BTreeMap<Slot, comparison::Shape>,
     /// How many expressions bound so far are volatile.
     volatile_count: usize,
@@ -435,8 +435,7 @@ impl<'a> Binder<'a> {
         let (row, mut assignments) = (node.slots(), Vec::new());
         for value in values {
             if value.any(&is_correlated) && value.reads_any(&row) && value.is_portable() {
-                let slot = self.allocate(1).start;
-                assignments.push((slot, std::mem::replace(value, value.kept_in(slot))));
+                assignments.push(self.put_in_slot(value));
             }
         }
         node.projected(assignments, false)

@@ -219,10 +219,9 @@ impl Binder<'_> {
             _ => false,
         };
         let compares = resolved.function.comparison().is_some();
-        let array = if !compares || array.base() == Type::Unknown {
-            array
-        } else {
-            self.compared_with(&left, array)?
+        let [left, array] = match compares && array.base() != Type::Unknown {
+            true => self.compared([left, array])?,
+            false => [left, array],
         };
         if let (true, Some(items)) = (is_membership, listed(&array)) {
             let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));

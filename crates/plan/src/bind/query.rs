@@ -25,8 +25,23 @@ pub(super) fn limit_list(length: usize) -> Result<()> {
 
 const LATERAL: JoinShape = JoinShape { is_lateral: true, is_outer: false };
 
-fn calls_volatile_routine(output: &Expression) -> bool {
-    output.any(&|part| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. })))
+/// Whether a later call could tell that it has been worked out once more.
+fn has_effect(output: &Expression) -> bool {
+    output.any(&|part| match &part.operation {
+        Operation::Task(task) => match **task {
+            Task::Builtin(Builtin::Random | Builtin::RandomUuid | Builtin::Clock) => false,
+            _ => !part.is_steady(),
+        },
+        _ => false,
+    })
+}
+
+/// Whether it is a call, under casts or not.
+fn is_call(expr: &ast::Expr) -> bool {
+    match &expr.kind {
+        ExprKind::Cast(inner, _) => is_call(inner),
+        kind => matches!(kind, ExprKind::Function(_)),
+    }
 }
 
 /// A query in the making: its rows, and what is computed from each.
@@ -54,6 +69,13 @@ struct Ordering {
     output: usize,
     descending: bool,
     nulls_first: bool,
+}
+
+impl Ordering {
+    fn key(self, outputs: &[Expression]) -> SortKey {
+        let Self { output, descending, nulls_first } = self;
+        SortKey { expression: outputs[output].clone(), descending, nulls_first }
+    }
 }
 
 impl Binder<'_> {
@@ -151,15 +173,43 @@ impl Binder<'_> {
                     "a set-returning function beside aggregates, window functions or DISTINCT ON"
                 );
             }
-            let is_plain = !scope.has_nested_set && query.order_by.is_empty() && locking.is_none();
-            node = match is_plain && selection.outputs.iter().any(calls_volatile_routine) {
-                true => self.beside_set_and_its_end(node, rows, &mut selection.outputs),
-                false => node.joined(rows, Vec::new(), LATERAL),
+            node = match locking.is_some() || selection.outputs.iter().all(Expression::is_steady) {
+                true => node.joined(rows, Vec::new(), LATERAL),
+                false => self.beside_set(node, rows, &mut selection, scope.has_nested_set)?,
             };
         }
         selection.node = BoundWindow::all_over(scope.windows, node);
         selection.input = scope.names;
         Ok(selection)
+    }
+
+    /// For a select list with volatile calls. PostgreSQL sorts before it makes the sets, unless the order needs
+    /// those, and makes the calls that the order does not need last.
+    fn beside_set(
+        &mut self,
+        mut node: Node,
+        set: Node,
+        Selection { outputs, order, distinct, .. }: &mut Selection,
+        is_nested: bool,
+    ) -> Result<Node> {
+        let (own, mut later) = (set.slots(), Vec::new());
+        if distinct.is_none() && order.iter().any(|key| outputs[key.output].reads_any(&own)) {
+            let is_later = |(at, it): &(usize, &mut Expression)| {
+                it.has_task() && order.iter().all(|key| key.output != *at)
+            };
+            later.extend(
+                outputs.iter_mut().enumerate().filter(is_later).map(|it| (it.0, take(it.1))),
+            );
+        } else if distinct.is_none() {
+            node = self.with_keys(node, outputs, order.iter().map(|key| key.output))?;
+            node = node.sorted(order.iter().map(|it| it.key(outputs)).collect());
+        }
+        node = match !is_nested && outputs.iter().any(has_effect) {
+            true => self.beside_set_and_its_end(node, set, outputs),
+            false => node.joined(set, Vec::new(), LATERAL),
+        };
+        later.into_iter().for_each(|(at, output)| outputs[at] = output);
+        Ok(node)
     }
 
     /// PostgreSQL works out the rest of a select list before it sees that its set has ended, and so calls
@@ -242,11 +292,12 @@ impl Binder<'_> {
                 }
             }
             limit_list(columns.len())?;
-            let is_bare = matches!(item, SelectItem::Expr { expr, .. } if matches!(expr.kind, ExprKind::Function(_)))
+            let scope = self.scope();
+            let is_bare = matches!(item, SelectItem::Expr { expr, .. } if is_call(expr))
                 && columns.last().is_some_and(|(it, _)| {
                     matches!(it.operation, Operation::Slot(_) | Operation::Row(_))
+                        && Some(it.declared) == scope.set_type
                 });
-            let scope = self.scope();
             scope.has_nested_set |= scope.set_count - sets > usize::from(is_bare);
         }
         Ok(columns.into_iter().unzip())
@@ -433,6 +484,30 @@ impl Binder<'_> {
         Ok(selection)
     }
 
+    /// What decides an order is computed before it, and only once.
+    fn with_keys(
+        &mut self,
+        node: Node,
+        outputs: &mut [Expression],
+        keys: impl Iterator<Item = usize>,
+    ) -> Result<Node> {
+        let mut assignments = Vec::new();
+        for output in keys {
+            let mut value = self.settle(take(&mut outputs[output]))?;
+            self.require_comparable([&value])?;
+            // PostgreSQL would reuse the key's value there, or not, as its plan has it.
+            if value.is_volatile() && outputs.iter().any(|other| other.any(&|part| *part == value))
+            {
+                unsupported!("ordering by a volatile expression that is also selected elsewhere");
+            }
+            if value.as_slot().is_none() {
+                assignments.push(self.put_in_slot(&mut value));
+            }
+            outputs[output] = value;
+        }
+        Ok(node.projected(assignments, false))
+    }
+
     /// Applies the order, `DISTINCT` and the limit.
     fn arrange(
         &mut self,
@@ -441,27 +516,9 @@ impl Binder<'_> {
         mark: LockMark,
     ) -> Result<(Query, Vec<String>)> {
         let Selection { node, mut outputs, names, order, distinct, input } = selection;
-        // What decides the order is computed before it, and only once.
-        let mut assignments = Vec::new();
-        for output in order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied()) {
-            let value = self.settle(take(&mut outputs[output]))?;
-            self.require_comparable([&value])?;
-            // PostgreSQL would reuse the key's value there, or not, as its plan has it.
-            if value.is_volatile() && outputs.iter().any(|other| other.any(&|part| *part == value))
-            {
-                unsupported!("ordering by a volatile expression that is also selected elsewhere");
-            }
-            let slot = value.as_slot().unwrap_or_else(|| self.allocate(1).start);
-            outputs[output] = value.kept_in(slot);
-            assignments.extend(value.as_slot().is_none().then_some((slot, value)));
-        }
-        let key = |&Ordering { output, descending, nulls_first }| SortKey {
-            expression: outputs[output].clone(),
-            descending,
-            nulls_first,
-        };
-        let mut node = node.projected(assignments, false);
-        let keys = order.iter().map(key).collect();
+        let deciders = order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied());
+        let mut node = self.with_keys(node, &mut outputs, deciders)?;
+        let keys = order.iter().map(|it| it.key(&outputs)).collect();
         let unique = |input, outputs_at: Vec<usize>| Node::Distinct {
             input: Box::new(input),
             keys: outputs_at.into_iter().map(|output| outputs[output].clone()).collect(),
@@ -497,11 +554,7 @@ impl Binder<'_> {
         outputs: &mut [Expression],
         is_taken: impl Fn(&Expression) -> bool,
     ) -> Vec<(Slot, Expression)> {
-        let take = |output: &mut Expression| {
-            let slot = self.allocate(1).start;
-            (slot, std::mem::replace(output, output.kept_in(slot)))
-        };
-        outputs.iter_mut().filter(|it| is_taken(it)).map(take).collect()
+        outputs.iter_mut().filter(|it| is_taken(it)).map(|it| self.put_in_slot(it)).collect()
     }
 
     pub(super) fn row_count(
@@ -560,8 +613,12 @@ impl Binder<'_> {
         }
         let slots = self.allocate(names.len());
         let mut rows = [left.outputs, right.outputs];
+        let (compares, [lefts, rights]) = (!(all && operator == SetOperator::Union), &mut rows);
+        for (left, right) in lefts.iter_mut().zip(rights).filter(|_| compares) {
+            [*left, *right] = self.compared([take(left), take(right)])?;
+        }
         let columns = self.unify_columns(&mut rows, names, slots.clone(), &construct)?;
-        if !(all && operator == SetOperator::Union) {
+        if compares {
             columns.iter().try_for_each(|it| self.require_comparable([&it.expression()]))?;
         }
         let [left_row, right_row] = rows.map(|row| slots.clone().zip(row).collect());

@@ -1,5 +1,6 @@
 //! Binds expressions, but for calls of functions.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use conclave_syntax::ast;
@@ -10,6 +11,7 @@ use conclave_value::{
 };
 
 use super::Binder;
+use super::comparison::searches_an_array;
 use super::parts::{field, row};
 use crate::catalog::Domain;
 use crate::plan::{
@@ -397,9 +399,8 @@ impl Binder<'_> {
         if resolved.function.comparison().is_none() {
             return self.apply(resolved, vec![left, right]);
         }
-        let left = self.compared_with(&right, left)?;
-        let right = self.compared_with(&left, right)?;
-        self.apply(resolved, vec![left, right])
+        let sides = self.compared([left, right])?;
+        self.apply(resolved, sides.into())
     }
 
     /// In PostgreSQL these calls also fit types that we lack. Stored text has been accepted before.
@@ -419,7 +420,11 @@ impl Binder<'_> {
         arguments: Vec<Expression>,
     ) -> Result<Expression> {
         resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
-        let arguments = self.convert_all(arguments, &resolved.arguments)?;
+        let mut arguments = self.convert_all(arguments, &resolved.arguments)?;
+        if let (true, [left, right, ..]) = (searches_an_array(&resolved), &mut arguments[..]) {
+            self.require_comparable([&*left, right])?;
+            [*left, *right] = self.compared([take(left), take(right)])?;
+        }
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
         self.uses.reads_context |= !resolved.function.is_immutable();
@@ -447,8 +452,8 @@ impl Binder<'_> {
     /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
     fn equality(&mut self, left: Expression, right: Expression) -> Result<Expression> {
         let resolved = self.operator_between("=", [&left, &right], right.base())?;
-        let right = self.compared_with(&left, right)?;
-        let sides = self.convert_all(vec![left, right], &resolved.arguments)?;
+        let sides = self.compared([left, right])?;
+        let sides = self.convert_all(sides.into(), &resolved.arguments)?;
         Ok(Expression::condition(Operation::Function(resolved.function), sides))
     }
 
@@ -508,11 +513,12 @@ impl Binder<'_> {
     /// As in PostgreSQL, items that name no column are given one type if they are several. Any other
     /// is compared as `=` would compare it.
     fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
-        let (sought, mut fixed, mut others) =
+        let (mut sought, mut fixed, mut others) =
             (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
         for item in list {
             let (before, item) = (self.references.len(), self.expression(item)?);
             let item = self.compared_with(&sought, item)?;
+            sought = self.compared_with(&item, sought)?;
             let own = self.scopes.last().map(|scope| &scope.names);
             let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
             if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
@@ -708,7 +714,7 @@ impl Binder<'_> {
             fail!(SYNTAX_ERROR, "subquery has too {amount} columns");
         }
         let (mut tests, mut operands) = (Vec::new(), Vec::new());
-        for (operand, output) in left.into_iter().zip(&mut query.outputs) {
+        for (mut operand, output) in left.into_iter().zip(&mut query.outputs) {
             let resolved = self.operator_between(symbol, [&operand, output], output.base())?;
             if resolved.result != Type::Bool {
                 fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
@@ -717,10 +723,10 @@ impl Binder<'_> {
                 resolved.function.collated(operand.collation.max(output.collation.implied())),
             );
             if resolved.function.comparison().is_some() {
-                *output = self.compared_with(&operand, std::mem::take(output))?;
+                [operand, *output] = self.compared([operand, take(output)])?;
             }
             operands.push(self.widen(operand, resolved.arguments[0])?);
-            *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
+            *output = self.widen(take(output), resolved.arguments[1])?;
         }
         // "Unequal to all" is "not equal to any", which a hash table answers.
         if all && tests[0].comparison() == Some(Comparison::NotEqual) {

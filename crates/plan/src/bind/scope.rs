@@ -67,6 +67,8 @@ pub(super) struct Scope {
     pub set_function: Option<Node>,
     /// How many calls that stands for.
     pub set_count: usize,
+    /// That of the last.
+    pub set_type: Option<DeclaredType>,
     /// One of them is only a part of its column.
     pub has_nested_set: bool,
     /// In `ORDER BY` and `DISTINCT ON`, which mean an output even if it is volatile.

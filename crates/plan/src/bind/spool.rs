@@ -102,6 +102,7 @@ impl Binder<'_> {
     pub(super) fn read_spool(&mut self, source: &Arc<Spooled>) -> Query {
         self.references.extend(source.outer.iter().filter_map(Expression::as_slot));
         let slots = self.allocate(source.rows.query.outputs.len());
+        self.note_shapes(slots.start, &source.rows.query.outputs);
         let outputs = slots.clone().zip(&source.rows.query.outputs);
         let outputs = outputs.map(|(slot, it)| it.kept_in(slot)).collect();
         Query { node: Node::Spooled { source: source.clone(), slots }, outputs }
@@ -127,7 +128,9 @@ impl Binder<'_> {
         let source = self.spool(Query { node, outputs }, start, false)?;
         let (first, node) = (self.slot_count, self.read_spool(&source).node);
         for slot in names.slots_mut() {
+            let shape = self.shapes.get(slot).cloned();
             *slot = first + own.binary_search(slot).expect("it was listed");
+            self.shapes.extend(shape.map(|it| (*slot, it)));
         }
         Ok((node, source.is_current))
     }
@@ -192,6 +195,7 @@ impl Binder<'_> {
             slots.zip(&seeds).map(|(slot, seed)| seed.kept_in(slot)).collect()
         };
         let (outputs, row) = (row_in(slots.clone()), row_in(current.clone()));
+        current.clone().zip(&seeds).for_each(|(slot, seed)| self.note_seed(slot, seed));
 
         self.common_tables[position].source =
             CommonSource::CurrentRow { row, names: names.clone() };
@@ -203,7 +207,7 @@ impl Binder<'_> {
             fail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
         }
         let mut steps = Vec::new();
-        for (seed, value) in seeds.iter().zip(step.outputs) {
+        for (at, (seed, value)) in seeds.iter().zip(step.outputs).enumerate() {
             let loses_modifier =
                 seed.declared.modifier.is_some() && seed.declared != value.declared;
             if common_type(&[seed.base(), value.base()], "UNION")? != seed.base() || loses_modifier
@@ -215,7 +219,10 @@ impl Binder<'_> {
                     value.declared
                 );
             }
-            steps.push(self.widen(value, seed.base())?);
+            let value = self.widen(value, seed.base())?;
+            self.require_like_seed(current.start + at, [seed, &value])?;
+            self.note_shape(slots.start + at, [seed, &value]);
+            steps.push(value);
         }
         let terms = [(seed.node, seeds), (step.node, steps)]
             .map(|(node, row)| node.projected(slots.clone().zip(row).collect(), true));

@@ -43,3 +43,47 @@ refused: create domain amount as numeric check ((value, 1) is distinct from (0, 
 create table kept (a int, n int, check ((a, n) is distinct from (0, 0)))
 refused: alter table kept alter n type numeric
 refused: delete from t where ctid not in (select '(0,1)')
+-- The same holds however the ctid has been handed on.
+create view places as select ctid as place, a from t
+refused: select from (select ctid c from t) q where c = '(0,1)'
+refused: select from places where place in ('(0,1)', '(0,2)')
+refused: with q as materialized (select ctid c from t) select from q where '(0,1)' = c
+refused: with q as (update t set a = a returning ctid c) select from q where c is distinct from '(0,1)'
+refused: select from (select distinct ctid c from t order by 1) q where '(0,1)' is distinct from c
+refused: select from (select ctid c from t group by ctid) q where '(0,1)' in (c, c)
+refused: select from t having min(ctid) > '(0,1)'
+refused: select (select ctid from t) = '(0,1)'
+refused: select '(0,1)' in (select ctid from t)
+refused: select '(0,1)' = any (array(select ctid from t))
+refused: select array_agg(ctid) @> '{"(0,1)"}' from t
+refused: select ctid from t except select '(0,1)'
+refused: select from (select ctid c from t limit 1) q full join (select 1) o on true where c = '(0,1)'
+select t.a from t join places on place = t.ctid where place in (select max(ctid) from t) and coalesce(place::text, '(none)') like '%'
+select count(ctid) = 1, string_agg(ctid::text, ',') = '(' from t
+-- Rows within rows are followed, and a row whose fields are not known is not compared.
+create function any_row(n int) returns record language plpgsql as 'begin if n = 1 then return row(1); end if; return row(1.0); end'
+refused: select array[row(row(1))] = array[row(row(1.0))]
+refused: select row(array[t]) = r from t, (select row(array[u]) r from u) q
+refused: select any_row(1) = any_row(2)
+refused: select distinct any_row(n) from generate_series(1, 2) n
+refused: with q as materialized (select u from u) select t = u from t, q
+refused: with q as (update u set a = a returning u) select t = u from t, q
+refused: select t = u from t, (select u from u order by u) q
+refused: select t = u from t, (select u from u group by u) q
+refused: select count(distinct r) from (values (row(1)), (row(1.0))) v (r)
+refused: select array_agg(n order by r) from (values (1, row(2)), (2, row(1.0))) v (n, r)
+refused: select count(*) over (partition by r) from (values (row(1)), (row(1.0))) v (r)
+refused: select rank() over (order by r) from (values (row(2)), (row(1.0))) v (r)
+refused: select max(array[r]) from (values (row(2)), (row(1.0))) v (r)
+refused: select array_position(array[row(1)], row(1.0))
+refused: select array_remove(array[row(1)], row(1.0))
+refused: with recursive q (r) as (select row(1) union select row(1.0) from q) select count(*) from q
+refused: with recursive q (n, r) as (select 1, row(1) union all select n + 1, row(1.0) from q where r = row(1) and n < 5) select count(*) from q
+select any_row(1)::text, array[row(row(1))] = array[row(row(1))], (select count(distinct (t, (a, b))) from t)
+with q as materialized (select t x from t), c as (update t set a = a returning t y) select x = y, x = z, (x, 1) in (select t, 1 from t group by t order by t) from q, c, (select distinct t z from t offset 0) d
+select x = y from (select t x from t limit 1) p full join (select t y from t group by rollup (t)) q on true order by 1
+select r = row(1, 2) from (select (a, b) r from t) p full join (select (a, b) r from t) q using (r)
+select r = row(1, 2) from (select (select (o.a, t.b) from t o) r from t) q
+create function is_same(x anyelement, y anyelement) returns bool language sql immutable as 'select x = y'; create function first_of(x anyelement, y anyelement) returns anyelement language sql immutable strict as 'select x'
+select is_same(t, t), first_of(t, t) = t from t
+refused: select is_same(row(1), row(1.0))

@@ -21,3 +21,22 @@ select abs(generate_series(1, 2)), count_up()
 select generate_series(1, 2) + count_up()
 select (draws(2)).g, count_up()
 select n, nextval('s') from calls
+
+-- The same goes for any call that has an effect.
+select g, generate_series(1, 2), nextval('s') from generate_series(1, 2) g
+select g, generate_series(1, 2), (select count_up() + g) from generate_series(1, 2) g
+select g, unnest('{1,2}'::int[])::int, count_up() from generate_series(1, 2) g
+select g, unnest('{a,b}'::varchar[])::text, count_up() from generate_series(1, 2) g
+insert into kept select generate_series(1, g), nextval('s') from generate_series(1, 3) g returning *
+
+-- Rows are sorted before their sets are made, unless the order needs those.
+select g, generate_series(1, g), count_up() from generate_series(0, 3) g order by g desc
+select g, generate_series(1, g), count_up() from generate_series(0, 3) g order by -g limit 4
+select g, generate_series(1, g), nextval('s') from generate_series(0, 3) g order by g offset 2
+select generate_series(1, 2), nextval('s') v from generate_series(1, 2) order by v desc
+select abs(generate_series(1, 2)), count_up() v, nextval('s') from generate_series(1, 2) order by v desc
+select count(distinct r) from (select generate_series(1, 9), random() r order by r) q
+select generate_series(1, 3) n, count_up() order by n desc
+select generate_series(1, 2) n, count_up() v, nextval('s') from generate_series(1, 2) order by n desc, v
+select distinct generate_series(1, 2) n, count_up() v from generate_series(1, 2) order by v
+select n, nextval('s') from calls
