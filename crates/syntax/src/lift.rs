@@ -9,6 +9,8 @@
 //! - It is not cast to `regclass` or a relative, which is looked up when it is bound.
 //! - Its type is part of the shape, and is the one that the parser would give it. The two numbers
 //!   whose type changes when a minus sign is folded in are left alone.
+//! - It has one type. A string in shorthand such as `BETWEEN` has one for each comparison. Only the binder
+//!   can tell: it then fails, or says that the plan needs its literals.
 //!
 //! Whatever this scanner does not fully understand (comments, `$`, prefixed or continued strings),
 //! it declines, and the parser gets the text instead.

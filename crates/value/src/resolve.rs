@@ -33,11 +33,14 @@ impl NoChoice {
     }
 }
 
-/// Gives an index into `candidates`.
+/// Gives an index into `candidates`. A polymorphic parameter takes anything, and matches nothing.
 pub fn choose_overload(candidates: &[&[Type]], arguments: &[Type]) -> Result<usize, NoChoice> {
     let accepts = |parameters: &[Type], arguments: &[Type]| {
         parameters.len() == arguments.len()
-            && arguments.iter().zip(parameters).all(|(&from, &to)| is_implicit(from, to))
+            && arguments
+                .iter()
+                .zip(parameters)
+                .all(|(&from, &to)| to.is_polymorphic() || is_implicit(from, to))
     };
     let mut remaining: Vec<usize> =
         (0..candidates.len()).filter(|&index| accepts(candidates[index], arguments)).collect();

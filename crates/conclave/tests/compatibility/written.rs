@@ -324,6 +324,26 @@ fn compared_rows() {
     compare(include_str!("cases/compared_rows.sql"));
 }
 
+#[test]
+fn a_lifted_literal_has_a_type_for_each_use() {
+    let often = "select count(*) from q where id = 1 and '2024-03-28 15:00' between d and t\n";
+    compare(&(include_str!("cases/lifted.sql").to_owned() + &often.repeat(12)));
+}
+
+#[test]
+fn whole_rows() {
+    compare(include_str!("cases/whole_rows.sql"));
+}
+
+#[test]
+fn a_whole_row_has_its_columns_types_in_binary() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE TABLE t AS SELECT 1 AS n, 'a'::varchar AS s, NULL::date AS d");
+    let sql = "SELECT t FROM t";
+    let messages = [parse("", sql, &[]), bind("", "", &[], true), execute("", 0), sync()];
+    comparison.exactly(sql, |peer| peer.exchange(&messages));
+}
+
 /// One from before `upgrade finalize` fares the same.
 #[test]
 fn a_ctid_that_a_subquery_hands_on_is_compared_with_no_place_in_a_file() {
@@ -342,20 +362,11 @@ fn refusals() {
     compare(include_str!("cases/refusals.sql"));
 }
 
-/// What `scripts/regress.py` still counts, and PostgreSQL's manual does promise. The values are the same.
+/// What `scripts/regress.py` still counts, and PostgreSQL's manual does promise. The value is the same.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_some_results_are_described_by_other_types() {
-    let mut comparison = Comparison::start();
-    comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s");
-    let statements = [
-        "SELECT t FROM t",
-        "SELECT is_nullable FROM information_schema.columns WHERE table_name = 't'",
-        "SELECT '1'::xid8 AS id",
-    ];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
+#[should_panic(expected = "some answers differ")]
+fn known_issue_an_xid8_is_described_as_one() {
+    compare("SELECT '1'::xid8 AS id");
 }
 
 /// One of each kind of what `scripts/regress.py` still counts.
@@ -365,9 +376,8 @@ fn known_issue_some_of_postgresqls_regression_sql_differs() {
     let mut comparison = Comparison::start();
     comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
     let statements = [
-        "SELECT t FROM t",
         "SELECT pg_get_viewdef('v')",
-        "CREATE TABLE u (n int) WITH (fillfactor = 2)",
+        "SELECT 1; VACUUM",
         "SELECT '2202020-10-05'::date > localtimestamp",
     ];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));

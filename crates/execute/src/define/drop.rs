@@ -37,8 +37,12 @@ pub(super) fn routines_meant<'r>(
         let types: Vec<_> = names.iter().map(|it| catalog.declared(it)).collect::<Result<_>>()?;
         let identity = |it: DeclaredType| (it.base, it.domain());
         routines.retain(|routine| {
-            let inputs = routine.declared_parameters().filter(|(it, _)| it.is_input);
-            inputs.map(|(_, it)| identity(it)).eq(types.iter().copied().map(identity))
+            let fits = |with_outputs: bool| {
+                let own =
+                    routine.declared_parameters().filter(|(it, _)| it.is_input || with_outputs);
+                own.map(|(_, it)| identity(it)).eq(types.iter().copied().map(identity))
+            };
+            fits(false) || wanted.may_list_outputs && routine.is_procedure && fits(true)
         });
     }
     Ok(routines)

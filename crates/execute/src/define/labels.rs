@@ -150,7 +150,12 @@ impl Definer<'_, '_> {
         to: &str,
         if_exists: bool,
     ) -> Flow<()> {
-        let wanted = ObjectName { name: from.to_owned(), arguments: None, table: None };
+        let wanted = ObjectName {
+            name: from.to_owned(),
+            arguments: None,
+            may_list_outputs: false,
+            table: None,
+        };
         let old = match find_object(self.catalog(), kind, &wanted) {
             Ok(Object::Table(table)) => {
                 let part = table.find_index(unqualified(from)).expect("it was found by that");

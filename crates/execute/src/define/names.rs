@@ -177,7 +177,8 @@ impl Resolver<'_> {
             CreateTrigger(create) => {
                 self.old(&mut create.table);
                 let (name, arguments) = (create.function.clone(), Some(Vec::new()));
-                create.function = self.routine(&ObjectName { name, arguments, table: None })?;
+                let wanted = ObjectName { name, arguments, may_list_outputs: false, table: None };
+                create.function = self.routine(&wanted)?;
                 let trace =
                     |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
                 create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))?;

@@ -168,7 +168,7 @@ impl Binder<'_> {
         arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
         let types = types_of(&arguments);
         let built_in = resolve_function(name, &types);
-        if let Some(candidate) = self.choose_routine(call, &types)?
+        if let Some(candidate) = self.choose_routine_for(call, &arguments)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
             let name = || (candidate.types() != types).then(|| call.name.clone());
@@ -302,7 +302,7 @@ impl Binder<'_> {
             }
             return Ok(true);
         }
-        let chosen = choose_overload(&[&own, &rival], types);
+        let chosen = choose_overload(&[&candidate.declared_types(), &rival], types);
         Ok(chosen.map_err(|why| no_routine("function", &call.name, types, why))? == 0)
     }
 
@@ -472,6 +472,24 @@ impl Binder<'_> {
         Ok(chosen.map(|it| (it.routine.clone(), it.types()[0])))
     }
 
+    /// A whole row counts as of its table's type, but goes to a polymorphic function as it is.
+    pub(super) fn choose_routine_for(
+        &self,
+        call: &FunctionCall,
+        arguments: &[Expression],
+    ) -> Result<Option<Candidate>> {
+        let types =
+            Vec::from_iter(arguments.iter().map(|it| self.named_type(it).unwrap_or(it.base())));
+        let mut chosen = self.choose_routine(call, &types)?;
+        if let Some(Candidate { element, .. }) = &mut chosen
+            && element.is_row()
+            && arguments.iter().all(|it| it.base().user() != element.user())
+        {
+            *element = Type::Record;
+        }
+        Ok(chosen)
+    }
+
     pub(super) fn choose_routine(
         &self,
         call: &FunctionCall,
@@ -490,18 +508,31 @@ impl Binder<'_> {
             candidates.retain(|it| it.has_one_element(types));
         }
         // Of two that take the same types, the one in the earlier schema is meant.
-        let homes = Vec::from_iter(candidates.iter().map(|it| (it.types(), it.routine.clone())));
+        let homes =
+            Vec::from_iter(candidates.iter().map(|it| (it.declared_types(), it.routine.clone())));
         candidates.retain(|it| {
-            let types = it.types();
+            let types = it.declared_types();
             let first = homes.iter().find(|(other, _)| *other == types);
             first.is_some_and(|(_, first)| first.name == it.routine.name)
         });
         // Within one schema, it is the one that needs no expanding.
-        let plain: Vec<_> =
-            candidates.iter().filter(|it| it.spread.is_none()).map(Candidate::types).collect();
-        candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.types()));
-        let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
-        match choose_overload(&signatures.iter().map(Vec::as_slice).collect::<Vec<_>>(), types) {
+        let plain: Vec<_> = candidates
+            .iter()
+            .filter(|it| it.spread.is_none())
+            .map(Candidate::declared_types)
+            .collect();
+        candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.declared_types()));
+        candidates.retain(|it| choose_overload(&[&it.types()], types).is_ok());
+        let choose = |signature: fn(&Candidate) -> Vec<Type>| {
+            let signatures = Vec::from_iter(candidates.iter().map(signature));
+            choose_overload(&Vec::from_iter(signatures.iter().map(Vec::as_slice)), types)
+        };
+        let chosen = match choose(Candidate::declared_types) {
+            // Text has been stored while a polymorphic parameter counted as a match.
+            Err(NoChoice::Ambiguous) if self.is_in_view => choose(Candidate::types),
+            chosen => chosen,
+        };
+        match chosen {
             Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
             Err(NoChoice::NoneFits) => Ok(None),
             Err(why) => Err(no_routine(candidates[0].routine.kind(), &call.name, types, why)),
@@ -699,9 +730,14 @@ impl Candidate {
     }
 
     fn types(&self) -> Vec<Type> {
+        self.declared_types().into_iter().map(|it| it.instantiated(self.element)).collect()
+    }
+
+    /// A choice goes by these, so no argument counts as a match for a polymorphic parameter.
+    fn declared_types(&self) -> Vec<Type> {
         let base = |&position: &usize| match self.routine.parameters[position].base {
             array if self.spread == Some(position) => array.element().unwrap_or(array),
-            base => base.instantiated(self.element),
+            base => base,
         };
         self.positions.iter().map(base).collect()
     }

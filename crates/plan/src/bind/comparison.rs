@@ -9,6 +9,7 @@ use std::rc::Rc;
 use conclave_value::{Function, Resolved, Result, Type, fuel, resolve_function, resolve_operator};
 
 use super::Binder;
+use crate::catalog::Object;
 use crate::plan::{Expression, Operation, Slot, Task};
 use crate::stop::unsupported;
 
@@ -24,8 +25,8 @@ pub(super) enum Shape {
     Plain(Type),
     /// A `ctid`.
     Identity,
-    /// With their number at all depths.
-    Fields(Rc<[Shape]>, usize),
+    /// With their number at all depths, and the table or view whose whole row it is.
+    Fields(Rc<[Shape]>, usize, Option<Object>),
     /// Rows that may differ in the types or the number of their fields.
     Mixed,
 }
@@ -35,16 +36,16 @@ impl Shape {
         Self::Plain(kind_of(base))
     }
 
-    fn of_fields(fields: impl Iterator<Item = Self>) -> Self {
+    fn of_fields(fields: impl Iterator<Item = Self>, origin: Option<Object>) -> Self {
         let (mut all, mut count) = (Vec::new(), 0);
         for field in fields {
-            count += if let Self::Fields(_, inner) = field { inner + 1 } else { 1 };
+            count += if let Self::Fields(_, inner, _) = field { inner + 1 } else { 1 };
             if matches!(field, Self::Mixed) || count > FIELDS_MAX || !fuel::note(1) {
                 return Self::Mixed;
             }
             all.push(field);
         }
-        Self::Fields(all.into(), count)
+        Self::Fields(all.into(), count, origin)
     }
 
     fn merged(self, other: Self) -> Self {
@@ -57,10 +58,16 @@ impl Shape {
                 if let Some(fields) = base.fields() =>
             {
                 let field = |base: Type| Self::of_type(base).as_field(base);
-                Self::of_fields(fields.iter().map(|it| field(it.1.base))).merged(other)
+                Self::of_fields(fields.iter().map(|it| field(it.1.base)), None).merged(other)
             }
-            (Self::Fields(own, _), Self::Fields(other, _)) if own.len() == other.len() => {
-                Self::of_fields(own.iter().zip(&*other).map(|(a, b)| a.clone().merged(b.clone())))
+            (Self::Fields(own, _, origin), Self::Fields(other, _, its))
+                if own.len() == other.len() =>
+            {
+                let fields = own.iter().zip(&*other).map(|(a, b)| a.clone().merged(b.clone()));
+                Self::of_fields(
+                    fields,
+                    origin.filter(|it| its.is_some_and(|its| its.oid() == it.oid())),
+                )
             }
             _ => Self::Mixed,
         }
@@ -69,14 +76,16 @@ impl Shape {
     /// Within a row, no type tells an array from one of its elements.
     fn as_field(&self, base: Type) -> Self {
         match base.element() {
-            Some(_) => Self::of_fields([Self::Plain(Type::AnyArray), self.clone()].into_iter()),
+            Some(_) => {
+                Self::of_fields([Self::Plain(Type::AnyArray), self.clone()].into_iter(), None)
+            }
             None => self.clone(),
         }
     }
 
     fn has_null(&self) -> bool {
         match self {
-            Self::Fields(fields, _) => fields.iter().any(Self::has_null),
+            Self::Fields(fields, ..) => fields.iter().any(Self::has_null),
             shape => matches!(shape, Self::Null),
         }
     }
@@ -102,14 +111,17 @@ impl Binder<'_> {
     }
 
     fn own_shape(&self, value: &Expression) -> Shape {
+        // Formulas have been stored with nulls of other types.
+        let fits_any = value.base() == Type::Unknown || self.is_in_formula;
         let is_row = |it: &&Expression| kind_of(it.base()).is_row();
         match &value.operation {
-            Operation::Constant(it) if it.is_null() && value.base() == Type::Unknown => Shape::Null,
+            Operation::Constant(it) if it.is_null() && fits_any => Shape::Null,
             _ if self.is_row_identity(value) => Shape::Identity,
             _ if kind_of(value.base()) != Type::Record => Shape::of_type(value.base()),
             Operation::Constant(it) if it.items().is_none_or(<[_]>::is_empty) => Shape::Null,
-            Operation::Row(_) => Shape::of_fields(
+            Operation::Row(names) => Shape::of_fields(
                 value.operands.iter().map(|it| self.own_shape(it).as_field(it.base())),
+                self.whole_rows.get(&names.as_ptr().addr()).map(|it| it.1.clone()),
             ),
             Operation::Slot(slot) => self.shapes.get(slot).cloned().unwrap_or(Shape::Mixed),
             Operation::Task(task) => match &**task {
@@ -122,6 +134,14 @@ impl Binder<'_> {
             _ if !value.operands.iter().any(|it| is_row(&it)) => Shape::Mixed,
             _ => self.shape_of(value.operands.iter().filter(is_row)),
         }
+    }
+
+    /// The type that a whole row, or an array of them, has in PostgreSQL.
+    pub(super) fn named_type(&self, value: &Expression) -> Option<Type> {
+        let shape = (kind_of(value.base()) == Type::Record).then(|| self.own_shape(value));
+        let Some(Shape::Fields(_, _, Some(origin))) = shape else { return None };
+        let row = origin.own_type()?;
+        if value.base() == Type::Record { Some(row) } else { row.array() }
     }
 
     /// Whether it may be a `ctid`, or an array of them.

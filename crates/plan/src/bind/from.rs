@@ -266,7 +266,8 @@ impl Binder<'_> {
             }
             Object::View(view) => {
                 self.locks.hand_down(locking);
-                self.view(view)
+                let (node, relation) = self.view(view)?;
+                Ok((node, Relation { object: Some(object.clone()), ..relation }))
             }
             Object::Sequence(sequence) => {
                 self.uses
@@ -504,8 +505,12 @@ impl Binder<'_> {
             }
         };
         if relation.has_ascii_texts() {
-            let outputs = self.settle_all(query.outputs)?.into_iter();
-            query.outputs = outputs.map(|it| it.collated(Collation::Ascii)).collect();
+            let shown = |(value, name): (Expression, &String)| {
+                let declared = relation.type_of(name, value.declared);
+                Expression { declared, ..value }.collated(Collation::Ascii)
+            };
+            query.outputs =
+                self.settle_all(query.outputs)?.into_iter().zip(&names).map(shown).collect();
         }
         let (node, own) =
             self.derived(query, names, relation.name).map(in_schema(relation.schema))?;

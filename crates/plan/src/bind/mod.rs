@@ -20,6 +20,7 @@ mod scope;
 mod spool;
 mod trace;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -63,6 +64,8 @@ pub struct Binder<'a> {
     inlined: Option<Vec<scope::Name>>,
     /// The types of the first slots. Those that are unknown are inferred from their use.
     parameters: Vec<Type>,
+    /// Those that have been.
+    inferred: HashSet<Slot>,
     slot_count: usize,
     /// From the outermost query inwards.
     scopes: Vec<Scope>,
@@ -70,7 +73,9 @@ pub struct Binder<'a> {
     /// The column slots that expressions read, in the order in which they were bound.
     references: Vec<Slot>,
     /// Of the slots that hold rows, or a `ctid`.
-    shapes: std::collections::BTreeMap<Slot, comparison::Shape>,
+    shapes: BTreeMap<Slot, comparison::Shape>,
+    /// The tables and views of whole rows. The copies of such a row share its list of names, whose address is the key.
+    whole_rows: BTreeMap<usize, (Arc<[conclave_value::Text]>, Object)>,
     /// How many expressions bound so far are volatile.
     volatile_count: usize,
     preludes: Vec<Arc<Modify>>,
@@ -225,10 +230,12 @@ impl<'a> Binder<'a> {
             inlined: None,
             slot_count: parameters.len(),
             parameters,
+            inferred: HashSet::default(),
             scopes: Vec::new(),
             common_tables: Vec::new(),
             references: Vec::new(),
-            shapes: Default::default(),
+            shapes: BTreeMap::new(),
+            whole_rows: BTreeMap::new(),
             volatile_count: 0,
             preludes: Vec::new(),
             uses: Uses::default(),
@@ -321,7 +328,7 @@ impl<'a> Binder<'a> {
 
     fn of_row_as(catalog: &'a Catalog, table: &Table, alias: &str) -> Self {
         let mut binder = Self::new(catalog, Vec::new());
-        let names = Names::of_table(table, alias, binder.allocate(table.width()).start);
+        let names = Names::of_columns(table, alias, binder.allocate(table.width()).start);
         binder.scopes.push(Scope::new(names));
         binder
     }
@@ -355,10 +362,12 @@ impl<'a> Binder<'a> {
         Ok(match statement {
             Statement::Query(query) => {
                 let (query, fields) = self.result(query)?;
+                let fields = self.described(fields, &query.outputs);
                 (Body::Query(query), Some(fields))
             }
             Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => {
                 let (modify, fields) = self.modification(statement)?;
+                let fields = self.described(fields, &modify.returning);
                 (Body::Modify(Box::new(modify)), Some(fields).filter(|fields| !fields.is_empty()))
             }
             Statement::Call(call) => {
@@ -384,6 +393,7 @@ impl<'a> Binder<'a> {
                 }
                 CopyDirection::Out(query) => {
                     let (query, fields) = self.result(query)?;
+                    let fields = self.described(fields, &query.outputs);
                     (Body::CopyOut(query, copy.options.clone()), Some(fields))
                 }
             },
@@ -407,6 +417,14 @@ impl<'a> Binder<'a> {
                 (Body::Define(Box::new(definition.clone()), None), None)
             }
         })
+    }
+
+    /// A client is told the types of whole rows.
+    fn described(&self, mut fields: Vec<Field>, outputs: &[Expression]) -> Vec<Field> {
+        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| self.variables.is_none()) {
+            field.declared = self.named_type(output).map_or(field.declared, Into::into);
+        }
+        fields
     }
 
     /// Binds a query whose rows leave the statement.

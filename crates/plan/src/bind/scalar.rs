@@ -150,6 +150,7 @@ impl Binder<'_> {
         let Some(slot) = slot.filter(|_| !self.is_in_view) else {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
         };
+        self.uses.needs_literals |= self.inferred.contains(&slot);
         Ok(Expression::slot(slot, self.parameters[slot]).collated(collation))
     }
 
@@ -194,9 +195,13 @@ impl Binder<'_> {
         if value.base() == Type::Unknown
             && let Some(parameter) = value.as_slot().and_then(|slot| self.parameters.get_mut(slot))
         {
+            // Only the catalog can read the name of an object.
+            let wanted = if target.base.is_reference() { Type::Text } else { target.base };
             if *parameter == Type::Unknown {
-                // Only the catalog can read the name of an object.
-                *parameter = if target.base.is_reference() { Type::Text } else { target.base };
+                *parameter = wanted;
+                self.inferred.extend(value.as_slot());
+            } else if !are_read_alike([*parameter, wanted]) {
+                fail!(AMBIGUOUS_PARAMETER, "a parameter is used as {parameter} and as {wanted}");
             }
             let collation = value.collation;
             value = Expression { declared: (*parameter).into(), ..value }.collated(collation);
@@ -254,6 +259,13 @@ impl Binder<'_> {
     ) -> Result<Option<Expression>> {
         if value.declared == target {
             return Ok(Some(value));
+        }
+        let is_to_row = target.base.element().unwrap_or(target.base).fields().is_some();
+        if is_to_row
+            && coercion != Coercion::Procedural
+            && self.named_type(&value).is_some_and(|own| own != target.base)
+        {
+            return Ok(None);
         }
         self.trace(|trace| trace.note_conversion(&value, target.base));
         if target.base.is_reference() {
@@ -738,6 +750,13 @@ impl Binder<'_> {
         let kind = SubqueryKind::Quantified { tests, all };
         Ok(subquery_task(kind, bound, operands, outside, Type::Bool.into()))
     }
+}
+
+/// Whether a text that both types accept is the same value in both.
+fn are_read_alike(types: [Type; 2]) -> bool {
+    types[0] == types[1]
+        || types.iter().all(|it| it.is_integer())
+        || types.iter().all(|it| matches!(it, Type::Text | Type::Varchar))
 }
 
 /// A cast that pads to more is left to the evaluation, which can be cancelled and is charged for.

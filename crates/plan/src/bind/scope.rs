@@ -8,8 +8,8 @@ use conclave_value::{Collation, DeclaredType, Result, SqlError};
 
 use super::spool::Sharing;
 use super::{Binder, Use};
-use crate::catalog::{Column, Table, schema_name};
-use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, Spooled, WindowCall};
+use crate::catalog::{Column, Object, Table, schema_name};
+use crate::plan::{AggregateCall, Expression, Node, Operation, Slot, SortKey, Spooled, WindowCall};
 use crate::protocol::Field;
 use crate::stop::{error, fail, unsupported};
 
@@ -37,6 +37,8 @@ pub(super) struct Relation {
     pub witness: Option<Slot>,
     /// The names of a table's or a view's own columns, which its whole row keeps under any aliases.
     pub fields: Vec<String>,
+    /// That table or view.
+    pub object: Option<Object>,
     /// It is on that side of an outer join.
     pub is_optional: bool,
     /// It is of the catalog, and has fewer columns than PostgreSQL's.
@@ -148,7 +150,14 @@ impl Names {
         Self { columns: relation.columns.clone(), relations: vec![relation] }
     }
 
-    pub(crate) fn of_table(table: &Table, alias: &str, base: Slot) -> Self {
+    pub(crate) fn of_table(table: &Arc<Table>, alias: &str, base: Slot) -> Self {
+        let mut names = Self::of_columns(table, alias, base);
+        names.relations[0].object = Some(Object::Table(table.clone()));
+        names
+    }
+
+    /// For a table that need not be in the catalog.
+    pub(crate) fn of_columns(table: &Table, alias: &str, base: Slot) -> Self {
         let columns = table.live_columns().map(|(position, column)| Name {
             name: column.name.clone(),
             slot: base + position,
@@ -166,6 +175,7 @@ impl Names {
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
             fields: Vec::new(),
+            object: None,
             is_optional: false,
             is_abridged: false,
         })
@@ -423,6 +433,9 @@ impl Binder<'_> {
         let (values, names) = columns.enumerate().map(field).unzip();
         self.trace = trace;
         let row = super::parts::row(values, names);
+        if let (Operation::Row(names), Some(object)) = (&row.operation, &relation.object) {
+            self.whole_rows.insert(names.as_ptr().addr(), (names.clone(), object.clone()));
+        }
         match relation.witness {
             _ if !relation.is_optional => Ok(row),
             None => unsupported!("this whole row in an outer join"),

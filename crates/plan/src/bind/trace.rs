@@ -288,7 +288,7 @@ pub fn trace_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<T
         let mut names = Names::default();
         for alias in ["new", "old"] {
             let slots = binder.allocate(table.width() + 1);
-            let mut own = Names::of_table(table, alias, slots.start);
+            let mut own = Names::of_columns(table, alias, slots.start);
             own.columns.retain(|it| it.name != "new" && it.name != "old");
             own.columns.push(Name {
                 name: alias.to_owned(),

@@ -111,6 +111,7 @@ pub struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     /// An index might serve it only if it spells out the same constants, which parameters do not.
+    /// Or it uses a parameter of no type twice, where a literal would get a type for each use.
     pub needs_literals: bool,
     pub has_subqueries: bool,
     /// One of those is written as a query, and is not the binder's way of searching an array.

@@ -96,13 +96,17 @@ static FUNCTIONS: &[SystemFunction] = {
         "col_description"(Oid, Int4) -> Text => |it, given| lookup(it).comment(oid(given), oid(&given[1..]) as usize);
         "acldefault"(Letter, Oid) -> Array(&Text) => |it, given|
             lookup(it).role_name(oid(&given[1..])).map(|owner| default_access(text(given), owner));
-        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Oid, Text) -> Bool =>
+        "has_table_privilege" | "has_function_privilege"(Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
-        "has_table_privilege" | "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_sequence_privilege"(Oid, Text) -> Bool => |it, given| is_allowed_on_sequence(it, given)?;
+        "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed_on_sequence(it, given)?;
+        "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed_on_sequence(it, given)?;
+        "has_sequence_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed_on_sequence(it, given)?;
         "has_schema_privilege"(Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
         "has_schema_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
-        "has_table_privilege" | "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
-        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
+        "has_table_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
         "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
         "has_column_privilege"(Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
@@ -213,7 +217,7 @@ fn refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<V
 /// Null if there is no such object.
 fn try_to_refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Value> {
     refer(session, kind, arguments).or_else(|error| match error.state {
-        SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        SqlState::FEATURE_NOT_SUPPORTED | SqlState::INVALID_NAME => Err(error),
         _ => Ok(Value::Null),
     })
 }
@@ -277,6 +281,14 @@ fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Res
     let mut wanted =
         ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
     Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
+}
+
+fn is_allowed_on_sequence(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<bool>> {
+    let oid = identify(session, Type::RegClass, &arguments[arguments.len() - 2..])?;
+    match lookup(session).object(oid) {
+        Some(Object::Sequence(_)) | None => is_allowed(session, Type::RegClass, arguments),
+        Some(other) => fail!(WRONG_OBJECT_TYPE, "{} is not a sequence", other.title()),
+    }
 }
 
 /// Nothing is granted on a column alone.

@@ -120,6 +120,9 @@ impl<'a> Lookup<'a> {
         }
         Ok(match kind {
             Type::RegType => catalog.declared(&conclave_syntax::parse_type(text)?)?.oid(),
+            Type::RegRole | Type::RegNamespace if schema_of(name).is_some() => {
+                fail!(INVALID_NAME, "invalid name syntax")
+            }
             Type::RegRole if name == self.administrator => ADMINISTRATOR_OID,
             Type::RegRole => {
                 (catalog.object(&ObjectKey::Role(name.to_owned())).map(Object::oid))

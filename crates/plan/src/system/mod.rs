@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::{LazyLock, Mutex};
 
 use conclave_syntax::ast;
-use conclave_value::{Context, Type, Value};
+use conclave_value::{Context, DeclaredType, Modifier, Type, Value};
 
 pub use self::conclave::view;
 pub use self::deparse::{default as default_text, formula as formula_text};
@@ -78,6 +78,18 @@ impl SystemRelation {
         const NAMES: &str = "domains routines schemata sequences table_constraints triggers views \
             pg_stat_all_tables pg_stat_user_tables pg_statio_all_tables pg_statio_user_tables";
         NAMES.split(' ').any(|name| name == self.name)
+    }
+
+    /// The standard's views have `varchar` where their definitions give a text.
+    pub(crate) fn type_of(&self, column: &str, given: DeclaredType) -> DeclaredType {
+        const FLAGS: [&str; 4] =
+            ["cycle_option", "enforced", "identity_cycle", "initially_deferred"];
+        if self.schema != "information_schema" || given.base != Type::Text {
+            return given;
+        }
+        let is_flag =
+            column.starts_with("is_") && column != "is_generated" || FLAGS.contains(&column);
+        DeclaredType { base: Type::Varchar, modifier: is_flag.then_some(Modifier::Length(3)) }
     }
 
     /// In PostgreSQL the texts of the catalog's tables, whose oids are low, and those of the standard's

@@ -344,6 +344,8 @@ pub struct ObjectName {
     pub name: String,
     /// A routine's input types, if they were given.
     pub arguments: Option<Vec<TypeName>>,
+    /// They may also be all the parameters of a procedure, since none says that it is an input or an output.
+    pub may_list_outputs: bool,
     /// That which a column, a constraint or a trigger belongs to.
     pub table: Option<String>,
 }

@@ -147,7 +147,7 @@ impl Parser<'_> {
     /// These tune PostgreSQL's storage, and change no answer.
     fn storage_parameters(&mut self) -> Result<()> {
         let given = self.after("with", Self::option_list)?.unwrap_or_default();
-        given.iter().try_for_each(|(name, _)| self.require_tuning(name))
+        given.iter().try_for_each(|(name, value)| self.require_tuning_to(name, value.as_deref()))
     }
 
     fn table_parameters(&mut self) -> Result<RetentionOptions> {
@@ -164,7 +164,7 @@ impl Parser<'_> {
                     continue;
                 }
                 _ => {
-                    self.require_tuning(&name)?;
+                    self.require_tuning_to(&name, value.as_deref())?;
                     continue;
                 }
             };
@@ -180,8 +180,9 @@ impl Parser<'_> {
         let given = self.option_list()?;
         let ends_retention = given.iter().any(|(name, _)| name == "retention_column");
         let mut action = AlterAction::Tune(None);
-        for (name, _) in &given {
+        for (name, value) in &given {
             match name.as_str() {
+                _ if value.is_some() => return Err(self.invalid("RESET takes no values")),
                 "retire_silently" => {
                     let options = RetentionOptions { is_silent: Some(false), ..Default::default() };
                     action = AlterAction::SetRetention(options);
@@ -197,6 +198,15 @@ impl Parser<'_> {
             }
         }
         Ok(if ends_retention { AlterAction::ResetRetention } else { action })
+    }
+
+    fn require_tuning_to(&self, name: &str, value: Option<&str>) -> Result<()> {
+        let number = value.and_then(|it| it.trim().parse().ok()).map(f64::round_ties_even);
+        if name == "fillfactor" && !number.is_some_and(|it| (10.0..=100.0).contains(&it)) {
+            let message = "fillfactor must be from 10 to 100";
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        self.require_tuning(name)
     }
 
     fn require_tuning(&self, name: &str) -> Result<()> {

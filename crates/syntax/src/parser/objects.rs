@@ -42,12 +42,18 @@ impl Parser<'_> {
             _ => (None, self.object_name()?),
         };
         let has_arguments = matches!(kind, Function | Procedure | Routine) && self.at("(");
-        let parameters = has_arguments.then(|| self.optional_items(Self::routine_parameter));
+        let mut may_list_outputs = kind != Function;
+        let parameter = |parser: &mut Self| {
+            let is_mode = |at| matches!(parser.symbol_at(at), "in" | "out" | "inout" | "variadic");
+            may_list_outputs &= !is_mode(0) && !is_mode(1);
+            parser.routine_parameter()
+        };
+        let parameters = has_arguments.then(|| self.optional_items(parameter));
         let arguments = parameters.transpose()?.map(|parameters| {
             let inputs = parameters.into_iter().filter(|it| it.mode != ParameterMode::Out);
             inputs.map(|parameter| parameter.declared).collect()
         });
-        Ok(ObjectName { name, arguments, table })
+        Ok(ObjectName { name, arguments, may_list_outputs, table })
     }
 
     /// `table.column` or `schema.table.column`.

@@ -134,8 +134,11 @@ impl Parser<'_> {
     }
 
     fn reindex(&mut self) -> Result<Statement> {
-        if self.at("(") {
-            self.option_list()?;
+        let moves = |(name, value): &(String, Option<String>)| {
+            name == "tablespace" && value.as_deref() != Some("pg_default")
+        };
+        if self.at("(") && self.option_list()?.iter().any(moves) {
+            return Err(self.unsupported("a tablespace"));
         }
         let is_one = self.expect_one_of(&[
             ("index", true),

@@ -36,3 +36,20 @@ begin; declare k cursor for select 1 / (2 - g) from generate_series(1, 3) g; sav
 rollback to a; fetch k
 rollback to a; declare k cursor for select 1
 rollback to a; commit; fetch k
+-- Unless it says which are inputs, a list of types may have a procedure's outputs too.
+create procedure twin(out a int, b int) language sql as 'select 1'; create procedure twin(a int, b int) language sql as 'select 1'
+drop procedure twin(int, int)
+drop procedure if exists twin(int, int)
+drop procedure twin(in int, int)
+drop routine twin(a int, b int)
+drop procedure twin(int)
+create table filled (n int) with (fillfactor = 2)
+create table filled (n int) with (fillfactor = '70'); create index on filled (n) with (fillfactor = 100)
+create index on filled (n) with (fillfactor = 101)
+alter table filled set (fillfactor)
+alter table filled reset (fillfactor = 12)
+refused: reindex (tablespace nowhere) table filled
+select has_sequence_privilege('filled', 'select')
+select to_regrole('a.b')
+select 'a.b'::regnamespace
+create role lister; set role lister; select sequence_name from information_schema.sequences; reset role
