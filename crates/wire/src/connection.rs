@@ -42,6 +42,7 @@ pub(crate) async fn serve(
             session.set_client_address(&peer);
             if let Some((_, throttle)) = &registration.role {
                 socket.large_messages = throttle.large_messages.clone();
+                socket.throttle = Some(throttle.clone());
             }
             let (engine, welcome, batch) = Default::default();
             let mut connection =

@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::server::Shared;
+use crate::throttle::Throttle;
 use crate::tls::Link;
 use crate::turns::Turns;
 use crate::{decode, encode};
@@ -85,6 +86,8 @@ pub(crate) struct Socket {
     budget: Option<OwnedSemaphorePermit>,
     /// What that is taken from. Each role has its own, since it can keep it for as long as it likes.
     pub large_messages: Arc<Semaphore>,
+    /// A role's.
+    pub throttle: Option<Arc<Throttle>>,
     /// Pays for the tree of a role's large statement, until that has been charged for.
     parsing: Option<(OwnedSemaphorePermit, OwnedSemaphorePermit)>,
     /// The administrator's large statements are taken to be loads, and cost only their length.
@@ -123,6 +126,7 @@ impl Socket {
         Self {
             runtime,
             large_messages: shared.large_messages.clone(),
+            throttle: None,
             parsing: None,
             shared,
             stream,
@@ -505,6 +509,9 @@ impl Client for Socket {
                 return;
             }
             self.shared.count_error(error);
+            if error.state == SqlState::QUERY_CANCELED {
+                self.throttle.iter().for_each(|throttle| throttle.note_loss());
+            }
             self.is_in_doubt |= error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
             if error.state == SqlState::INSUFFICIENT_PRIVILEGE
                 && let Some((user, pid)) = &self.user

@@ -4,6 +4,9 @@
 //! have thousands. So the time of its long requests, and of receiving its large ones, is added up.
 //! While they want more than their share, all that role's work passes through a gate, and what is
 //! long runs beside the worker threads. Nothing is refused, so no answer depends on the clock.
+//!
+//! A crowd that shares the gate evenly may all run out of time together. Once that begins, a few newcomers at a time are
+//! *favoured*: they get every other turn of their role, and so end in time. The rest still get theirs.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -15,7 +18,7 @@ use std::time::Duration;
 use conclave_runtime::{Instant, Runtime};
 use conclave_session::Pace;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Settings;
 
@@ -23,6 +26,9 @@ use crate::Settings;
 const DEBT_MAX: Duration = Duration::from_millis(50);
 /// How long the gate stays after the last excess.
 const PROBATION: Duration = Duration::from_secs(2);
+/// A request loses its favour once it has computed for so long, or has waited for so long at a stretch.
+const FAVOURED_TIME: Duration = Duration::from_secs(2);
+const FAVOURED_WAIT: Duration = Duration::from_millis(50);
 
 /// What those who are held back pass through: half of the threads. The roles share one, and logins have another.
 #[derive(Clone)]
@@ -36,6 +42,11 @@ pub(crate) struct Throttle {
     gate: Gate,
     /// Keeps one role's crowd from standing in front of another's at the gate.
     approach: Semaphore,
+    /// Those without one of the `favours` wait here before that.
+    crowd: Semaphore,
+    favours: Semaphore,
+    /// A request has been given up since the role was last not held back.
+    is_losing: AtomicBool,
     /// How much time a request may take before it counts.
     grace: Duration,
     is_held_back: AtomicBool,
@@ -75,6 +86,9 @@ impl Throttle {
             runtime: runtime.clone(),
             gate: gate.clone(),
             approach: Semaphore::new(gate.width),
+            crowd: Semaphore::new(gate.width),
+            favours: Semaphore::new(gate.width),
+            is_losing: AtomicBool::new(false),
             grace,
             is_held_back: AtomicBool::new(false),
             long_calls: Arc::default(),
@@ -95,6 +109,8 @@ impl Throttle {
         pace: Option<&Pace>,
         mut request: Pin<&mut (dyn Future<Output = T> + Send + '_)>,
     ) -> T {
+        let is_losing = self.is_losing.load(Ordering::Relaxed);
+        let mut favour = is_losing.then(|| self.favours.try_acquire().ok()).flatten();
         let mut spent = Duration::ZERO;
         loop {
             let slice = poll_fn(|context| {
@@ -104,15 +120,24 @@ impl Throttle {
             let is_held_back = self.is_held_back.load(Ordering::Relaxed)
                 || self.long_calls.load(Ordering::Relaxed) > 0;
             let (outcome, time) = match is_held_back {
-                true => Box::pin(self.through_gate(pace, slice, spent >= self.grace)).await,
+                true => {
+                    Box::pin(self.through_gate((pace, favour.as_ref()), slice, spent >= self.grace))
+                        .await
+                }
                 false => slice.await,
             };
             spent += time;
             if spent > self.grace || is_held_back {
                 self.charge(if spent > self.grace { time } else { Duration::ZERO });
             }
+            favour.take_if(|_| spent > FAVOURED_TIME);
             match outcome {
                 Poll::Ready(output) => return output,
+                Poll::Pending if favour.is_some() => {
+                    let end = self.runtime.now() + FAVOURED_WAIT;
+                    _ = Box::pin(self.runtime.timeout_at(end, until_woken())).await;
+                    favour.take_if(|_| self.runtime.now() >= end);
+                }
                 Poll::Pending => until_woken().await,
             }
         }
@@ -133,11 +158,14 @@ impl Throttle {
     /// Stepping aside lets one more thread run, which a crowd of short requests has no need of.
     async fn through_gate<F: Future>(
         &self,
-        pace: Option<&Pace>,
+        (pace, favour): (Option<&Pace>, Option<&SemaphorePermit<'_>>),
         slice: F,
         is_long: bool,
     ) -> F::Output {
-        let places = async { (self.approach.acquire().await, self.gate.places.acquire().await) };
+        let places = async {
+            let in_crowd = if favour.is_none() { Some(self.crowd.acquire().await) } else { None };
+            (in_crowd, self.approach.acquire().await, self.gate.places.acquire().await)
+        };
         let _places = match pace {
             Some(pace) => pace.hold_back(&self.runtime, places).await,
             None => places.await,
@@ -145,6 +173,11 @@ impl Throttle {
         // So a crowd queues here even on one processor, and not among the others' tasks.
         self.runtime.yield_now().await;
         if is_long { self.runtime.aside(slice).await } else { slice.await }
+    }
+
+    /// For a request that has timed out, or has been cancelled.
+    pub fn note_loss(&self) {
+        self.is_losing.store(self.is_held_back.load(Ordering::Relaxed), Ordering::Relaxed);
     }
 
     pub fn charge(&self, time: Duration) {
@@ -159,7 +192,9 @@ impl Throttle {
             account.debt = DEBT_MAX;
             account.held_back_until = now + PROBATION.max(2 * time);
         }
-        self.is_held_back.store(now < account.held_back_until, Ordering::Relaxed);
+        let is_held_back = now < account.held_back_until;
+        self.is_held_back.store(is_held_back, Ordering::Relaxed);
+        self.is_losing.fetch_and(is_held_back, Ordering::Relaxed);
     }
 }
 
@@ -176,6 +211,7 @@ async fn until_woken() {
 mod tests {
     use conclave_simulator::simulate;
     use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
 
@@ -190,6 +226,46 @@ mod tests {
             let mut crowd = Vec::from_iter((0..200).map(request));
             let served = crowd.iter_mut().filter_map(FutureExt::now_or_never).count();
             assert!(served <= gate.width, "{served}");
+        });
+    }
+
+    /// Time is counted in slices. A call needs 20, and has 1,000. One that waits for ever comes first.
+    #[test]
+    fn a_crowd_whose_calls_time_out_still_gets_some_done() {
+        const SLICES: usize = 20_000;
+        simulate(0..2, async |world| {
+            let (runtime, clock) = (&world.runtime(), AtomicUsize::new(0));
+            let gate = Gate::new(runtime);
+            let throttle = Throttle::new(runtime, &gate, Duration::ZERO, &Settings::default());
+            throttle.charge(Duration::from_secs(1000));
+            throttle.note_loss();
+            let now = || clock.load(Ordering::Relaxed);
+            let call = async |deadline: usize| {
+                for _ in 0..20 {
+                    if clock.fetch_add(1, Ordering::Relaxed) > deadline {
+                        return 0;
+                    }
+                    runtime.yield_now().await;
+                }
+                1
+            };
+            let client = async |_| {
+                world.sleep(2 * FAVOURED_WAIT).await;
+                let mut done = 0;
+                while now() < SLICES {
+                    let began = now();
+                    done += throttle.run(None, pin!(call(began + 1000))).await;
+                    assert!(now() < began + 2000, "it heard of its timeout late");
+                }
+                done
+            };
+            let wait = async |_| throttle.run(None, pin!(std::future::pending::<()>())).await;
+            let done: usize = tokio::select! {
+                biased;
+                _ = join_all((0..gate.width).map(wait)) => unreachable!("they never end"),
+                done = join_all((0..200).map(client)) => done.iter().sum(),
+            };
+            assert!(done > SLICES / 20 / 4, "only {done} calls ended in time");
         });
     }
 }
