@@ -52,6 +52,10 @@ pub struct InstanceArguments {
     /// the value. Whatever was committed there is lost, perhaps only in part, so prefer a backup.
     #[arg(long, value_name = "LOG:BLOCK", value_delimiter = ',')]
     give_up_damaged_log_ends: Vec<LogEnd>,
+    /// If no instance can start for lack of marks: believe what is left of them, and exit. Stop the others first.
+    /// A write is then lost unnoticed if a disk has also dropped it, so prefer a backup.
+    #[arg(long)]
+    trust_damaged_marks: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -188,6 +192,22 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         }
         settings.cluster.given_up_disks.clone_from(&arguments.give_up_missing_disks);
         settings.cluster.given_up_log_ends.clone_from(&arguments.give_up_damaged_log_ends);
+        if arguments.trust_damaged_marks {
+            let trust =
+                conclave_instance::trust_damaged_marks(&runtime, &deployment, own.id, settings);
+            let pages = tokio::select! {
+                biased;
+                _ = interrupt.recv() => None,
+                _ = terminate.recv() => None,
+                pages = trust => Some(pages?),
+            };
+            let interrupted =
+                || conclave_instance::admin::Error::Unknown("interrupted; run this again".into());
+            return crate::print(format_args!(
+                "Trusted the damaged marks of {} pages. Start the instances.\n",
+                pages.ok_or_else(interrupted)?
+            ));
+        }
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         let mut run = std::pin::pin!(instance.run());

@@ -79,6 +79,13 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
 
     let check_pages = async || stack.pages.check(repair).await.map_err(unfinished("pages", repair));
     let mut pages = check_pages().await?;
+    if let sheets @ 1.. = pages.bad_sheets {
+        report.note(
+            "pages",
+            format!("{sheets} blocks of marks have a damaged or old copy"),
+            repair,
+        );
+    }
     done("pages");
     let mut forest = stack.forest.check_all().await;
     if repair && !(pages.is_sound() && forest.as_ref().is_ok_and(|it| it.problems.is_empty())) {

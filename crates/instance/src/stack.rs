@@ -60,8 +60,13 @@ impl Stack {
         let pages = Pages::open_with(&runtime, &membership, &group, cache, settings.pages, apply)
             .await
             .context("cannot open the database's pages")?;
-        let forest =
-            Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
+        let forest = Forest::open(pages.clone(), settings.tree).await;
+        let forest = match forest.context("cannot open the trees") {
+            Err(error) if pages.has_marks_in_doubt().await == Ok(true) => {
+                return Err(error.context(crate::marks::ADVICE));
+            }
+            forest => forest?,
+        };
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let batch_bytes = settings.stream.batch_bytes;
         let stream = Stream::start(&database, settings.stream);

@@ -66,6 +66,8 @@ pub struct Heard {
     pub lone_groups: Vec<u16>,
     /// Whether the copies differ, or are damaged.
     pub is_flawed: bool,
+    /// The oldest copy of each part, if they differ and none is damaged. A writer that has died leaves that too.
+    pub oldest: Option<Edition>,
     pub has_copy_away: bool,
 }
 
@@ -195,8 +197,21 @@ impl<'a> Register<'a> {
             part_versions,
             lone_groups,
             is_flawed,
+            oldest: is_flawed.then(|| self.oldest(number, (0..count).map(block))).flatten(),
             has_copy_away,
         }
+    }
+
+    fn oldest<'b>(
+        &self,
+        number: u64,
+        copies: impl Iterator<Item = &'b [u8]> + Clone,
+    ) -> Option<Edition> {
+        let mut oldest = Edition::default();
+        for (index, part) in oldest.parts.iter_mut().enumerate() {
+            *part = *copies.clone().map(|copy| self.part_of((number, index), copy)).min()??.1;
+        }
+        Some(oldest)
     }
 
     /// Judges all that were read, from block `first` on. Doubt is an error while a failing disk may yet settle it.

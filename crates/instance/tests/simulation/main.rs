@@ -45,6 +45,7 @@ mod lanes;
 mod lasting;
 mod ledger;
 mod levels;
+mod marks;
 mod mending;
 mod migrations;
 mod minorities;

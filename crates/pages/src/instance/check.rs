@@ -1,5 +1,6 @@
 //! Verifying the copies of every page, while they stay in use.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use conclave_redo::Flaws as RingFlaws;
 use conclave_storage::Priority;
 use conclave_types::NodeId;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -16,7 +17,7 @@ use crate::error::Error;
 use crate::instance::Pages;
 use crate::page::{Block, Body, Mode, PageId, Version};
 use crate::stored::StoredPage;
-use crate::witness::{Mark, Marks};
+use crate::witness::{Mark, Marks, SHEET_PAGES};
 
 const READ_PAGES: u64 = 256;
 const READS_IN_FLIGHT: usize = 16;
@@ -36,6 +37,8 @@ pub struct CheckReport {
     pub repaired_count: u64,
     /// The first of them.
     pub problems: Vec<Problem>,
+    /// Blocks of marks that a vote disk has damaged or out of date. They make no page unsound, and a repair mends them.
+    pub bad_sheets: u64,
 }
 
 impl CheckReport {
@@ -122,6 +125,7 @@ struct Survey {
     suspects: Vec<Suspect>,
     /// Those of which no copy shows a change.
     blank: Vec<PageId>,
+    bad_sheets: BTreeSet<u64>,
 }
 
 /// The first page and the length of each read.
@@ -194,8 +198,9 @@ impl Pages {
         let mut report = CheckReport { pages_checked: count, ..CheckReport::default() };
         for start in (0..count).step_by(SECTION_PAGES as usize) {
             let end = count.min(start + SECTION_PAGES);
-            let suspects = self.suspects_in(runs_of(start..end).collect(), repair).await?;
-            for Suspect { page, flaw, .. } in self.confirm_flaws(suspects).await? {
+            let survey = self.survey_all(runs_of(start..end).collect(), repair).await?;
+            report.bad_sheets += survey.bad_sheets.len() as u64;
+            for Suspect { page, flaw, .. } in self.confirm_flaws(survey.suspects).await? {
                 let is_repaired = repair && self.repair(page).await?;
                 report.note(Problem { page, flaw, is_repaired });
             }
@@ -204,6 +209,16 @@ impl Pages {
             self.tidy_stranded_redo().await?;
         }
         Ok(report)
+    }
+
+    pub async fn has_marks_in_doubt(&self) -> Result<bool, Error> {
+        for (PageId(first), count) in runs_of(0..self.0.file.page_count().await?) {
+            let marks = self.0.file.witness().read(first..first + count, Priority::Read).await?;
+            if (first..first + count).any(|page| marks.mark(PageId(page)).is_in_doubt()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For an operator who accepts that their pages may be out of date: believes what is left of the marks that
@@ -260,11 +275,7 @@ impl Pages {
     }
 
     /// Reads runs of pages, each given by its first and their number.
-    async fn suspects_in(
-        &self,
-        runs: Vec<(PageId, u64)>,
-        mend: bool,
-    ) -> Result<Vec<Suspect>, Error> {
+    async fn survey_all(&self, runs: Vec<(PageId, u64)>, mend: bool) -> Result<Survey, Error> {
         let start = |(first, count)| {
             let pages = self.clone();
             self.0
@@ -272,8 +283,14 @@ impl Pages {
                 .runtime
                 .spawn_owned(async move { pages.survey(first, count, mend).await })
         };
-        let surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
-        surveys.map(|survey| Ok(survey.map_err(|_| Error::Evicted)??.suspects)).try_concat().await
+        let mut surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
+        let mut all = Survey::default();
+        while let Some(survey) = surveys.next().await {
+            let survey = survey.map_err(|_| Error::Evicted)??;
+            all.suspects.extend(survey.suspects);
+            all.bad_sheets.extend(survey.bad_sheets);
+        }
+        Ok(all)
     }
 
     /// With `mend` it also mends the witness, which is safe even beside a write: marks only rise.
@@ -290,7 +307,19 @@ impl Pages {
                 marks.push((page, Mark::default()));
             }
         }
-        if mend && !marks.is_empty() {
+        if marks.is_empty() {
+            return Ok(survey);
+        }
+        // A page is written only once every vote disk has its mark, so a write under way does not count here.
+        let later =
+            self.0.file.witness().read(first.0..first.0 + count, Priority::Background).await?;
+        for &(page, _) in marks.iter().filter(|(page, _)| !later.mark(*page).is_in_doubt()) {
+            let version = all.page(page).best().map_or(Version(0), |(version, _)| version);
+            survey
+                .bad_sheets
+                .extend(later.has_bad_copy(page, version).then_some(page.0 / SHEET_PAGES));
+        }
+        if mend {
             self.0.context.runtime.probe("pages: the witness was mended");
             self.0.file.witness().record(&marks).await?;
         }
@@ -309,7 +338,7 @@ impl Pages {
 
     async fn unchanged(&self, before: Vec<Suspect>) -> Result<Vec<Suspect>, Error> {
         let mut now =
-            self.suspects_in(before.iter().map(|it| (it.page, 1)).collect(), false).await?;
+            self.survey_all(before.iter().map(|it| (it.page, 1)).collect(), false).await?.suspects;
         now.retain(|suspect| {
             let found = before.binary_search_by_key(&suspect.page, |it| it.page);
             found.is_ok_and(|index| before[index] == *suspect)

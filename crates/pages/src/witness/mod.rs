@@ -28,7 +28,7 @@ use self::sheet::Sheet;
 pub use self::sheet::{OPTIONS as WITNESS_OPTIONS, SHEET_PAGES, sheet_of_marks};
 use crate::context::Context;
 use crate::error::Error;
-use crate::page::{PageId, label_of};
+use crate::page::{PageId, Version, label_of};
 use crate::queue::Queue;
 
 /// The file of the disk group that holds the marks.
@@ -70,6 +70,10 @@ impl Testimony {
     /// Whether the copies of the sheet with this page's mark differ, or are damaged.
     pub fn is_flawed(&self, page: PageId) -> bool {
         self.sheet_of(page).is_flawed
+    }
+
+    pub fn has_bad_copy(&self, page: PageId, version: Version) -> bool {
+        self.sheet_of(page).has_bad_copy(page, version)
     }
 
     /// Whether that sheet is in doubt, and a disk that is away may settle it.

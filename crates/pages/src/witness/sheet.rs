@@ -37,6 +37,12 @@ impl Mark {
         Self { version, checksum: u32::MAX }
     }
 
+    fn within(edition: &Edition, page: PageId) -> Self {
+        let (part, bytes) = place_of(page);
+        let mut mark = &edition.parts[part][bytes];
+        Self { version: Version(mark.get_u64_le()), checksum: mark.get_u32_le() }
+    }
+
     pub fn names_a_write(self) -> bool {
         self.version > Version(0) && self != Self::at_least(self.version)
     }
@@ -82,6 +88,7 @@ pub(super) struct Sheet {
     pub is_awaited: bool,
     /// Whether the copies that it was read from differ, or are damaged.
     pub is_flawed: bool,
+    oldest: Option<Edition>,
     pub edition: Edition,
 }
 
@@ -109,8 +116,13 @@ pub fn sheet_of_marks(marks: &[[u8; MARK_BYTES]]) -> Edition {
 impl Sheet {
     pub fn new(number: u64, heard: Heard) -> Self {
         let is_awaited = !heard.is_certain && heard.has_copy_away;
-        let mut sheet =
-            Self { number, is_awaited, is_flawed: heard.is_flawed, edition: heard.newest };
+        let mut sheet = Self {
+            number,
+            is_awaited,
+            is_flawed: heard.is_flawed,
+            oldest: heard.oldest,
+            edition: heard.newest,
+        };
         let in_doubt = (0..PARTS).filter(|part| !heard.is_part_certain[*part]);
         for index in in_doubt.flat_map(|part| part * PART_PAGES..(part + 1) * PART_PAGES) {
             let page = PageId(index as u64);
@@ -120,9 +132,16 @@ impl Sheet {
     }
 
     pub fn mark(&self, page: PageId) -> Mark {
-        let (part, bytes) = place_of(page);
-        let mut mark = &self.edition.parts[part][bytes];
-        Mark { version: Version(mark.get_u64_le()), checksum: mark.get_u32_le() }
+        Mark::within(&self.edition, page)
+    }
+
+    /// Whether a copy is damaged, or lacks the mark of a `version` of `page` that was on disk before this was read.
+    pub fn has_bad_copy(&self, page: PageId, version: Version) -> bool {
+        let lacks_it = |oldest| {
+            let old = Mark::within(oldest, page);
+            old.version < version && old != self.mark(page)
+        };
+        self.is_flawed && self.oldest.as_ref().is_none_or(lacks_it)
     }
 
     fn set(&mut self, page: PageId, Mark { version, checksum }: Mark) {
@@ -147,7 +166,7 @@ mod tests {
         marks[42] = [2, 1, 0, 0, 0, 0, 0, 0, 6, 5, 4, 3];
         let edition = sheet_of_marks(&marks);
         assert_eq!(edition.parts[1][12..24], marks[42]);
-        let sheet = Sheet { number: 1, is_awaited: false, is_flawed: false, edition };
+        let sheet = Sheet { number: 1, is_awaited: false, is_flawed: false, oldest: None, edition };
         assert_eq!(
             sheet.mark(PageId(370)),
             Mark { version: Version(0x102), checksum: 0x0304_0506 }
