@@ -10,8 +10,8 @@
 
 **Cost.** Such a routine does its work once more for each set, as it does there.
 
-**Still open.** With `ORDER BY`, PostgreSQL's count rests on whether its plan expands the set before or after the sort; ours always does it before. Following that was not tried, nor was `FOR UPDATE`.
-A list with `nextval` and no routine was left alone, since large loads have that form, and only the gaps differ.
+**The second fix.** The first left out `nextval`, subqueries, casts that do nothing, and `ORDER BY`, on the guess that PostgreSQL's count there rests on its plan. It has a rule: it sorts first, unless a key needs the set.
+That changes more than gaps. `SELECT generate_series(1, 9), random() r ORDER BY r` has one value of `r` there, and had nine here. `beside_set` now follows the rule.
+A load of 300,000 rows with `nextval` beside a set took 3.3 s in a debug build, and one with the set in `FROM` 2.1 s.
 
-**Review.** An independent review compared about 90 more statements with PostgreSQL. None ran a routine more often here. It still runs once less in a correlated subquery of the list,
-or if the set is under a cast or a function that PostgreSQL's planner removes, as in `unnest(numbers)::int`. Following those was not tried.
+**Not followed.** A set under a function in SQL that PostgreSQL's planner removes. It promises nothing about that, and it refuses `FOR UPDATE` beside a set.

@@ -10,7 +10,10 @@ of whole rows went by that. PostgreSQL gives 42804. `ctid IN ('(0,1)')` and `cti
 **Fix.** The binder follows the types of a row's fields through subqueries, arrays and aggregates (`bind/comparison.rs`). Every comparison asks there, and gets 0A000 if they are of different kinds.
 Integers of any width are one kind, and so are texts. Rows that are written out on both sides are compared field by field, now also by `IS DISTINCT FROM`, except in a check or an index.
 
-**Not seen.** The fields of a routine's result that is just a `record`, and of a row within a row. A `ctid` that a subquery or a view hands on is any text. Checks that are stored already are not refused, since they could then not be loaded. `conclave check` names those of tables.
+**The second fix.** The first let pass whatever it did not know: rows within rows, a routine's `record`, and rows or a `ctid` that had gone through `WITH`, an order or a group. Aggregates, windows, recursion and
+searches of arrays did not ask at all. Shapes are now nested and noted for every slot, and a row of unknown fields is refused. So results of a routine that returns just `record` cannot be compared or ordered.
+
+**Not seen.** A `ctid` in a routine's variable or result is any text, until it is compared with a table's. Checks that are stored already are not refused, since they could then not be loaded. `conclave check` names those of tables.
 
 **Cost.** A comparison that PostgreSQL decides by an earlier field is refused too.
 

@@ -607,6 +607,29 @@ fn a_query_locks_the_rows_that_postgresql_locks() {
 }
 
 #[test]
+fn a_query_waits_for_no_row_that_it_does_not_give() {
+    let mut both = Comparison::start();
+    both.statement(
+        "create table t (k int primary key, s text unique, v int); create table u (k int);
+        insert into t values (1, 'z', 5), (2, 'a', 0); create view w as select k, v - 1 as rest from t",
+    );
+    let mut others = [Peer::log_in(&both.cluster, 2), both._oracle.connect()];
+    for other in &mut others {
+        assert!(!other.query("begin; select from t where k = 2 for update").is_error());
+    }
+    for sql in [
+        "select * from t where k = 2 or s = 'z' order by k limit 1 for update",
+        "select * from w where k = 2 and rest > 0 for update",
+        "select * from t where k = 2 and exists (select from u where u.k = t.v) for update",
+        "update t set v = 1 where k = 2 and v in (select k from u)",
+    ] {
+        both.statement("begin; set local lock_timeout = '2s'");
+        both.statement(sql);
+        both.statement("rollback");
+    }
+}
+
+#[test]
 fn a_repeated_query_keeps_the_index_that_its_literals_match() {
     let mut both = Comparison::start();
     both.statement(

@@ -120,12 +120,20 @@ impl Binder<'_> {
         self.assigned(value, column)
     }
 
-    fn value_for(&mut self, expr: &ast::Expr, column: &Column) -> Result<Expression> {
-        if expr.kind == ExprKind::Default {
-            return self.default_of(column);
-        }
-        let value = self.expression(expr)?;
-        self.assigned(value, column).map_err(|error| error.at(expr.position))
+    /// Nothing, for `DEFAULT`. All the values of a row are bound before any is converted, so that a parameter
+    /// does not get the type of one column and then go to another as that.
+    fn given(&mut self, expr: &ast::Expr) -> Result<Option<(Expression, u32)>> {
+        let is_given = expr.kind != ExprKind::Default;
+        is_given.then(|| Ok((self.expression(expr)?, expr.position))).transpose()
+    }
+
+    fn value_for(
+        &mut self,
+        given: Option<(Expression, u32)>,
+        column: &Column,
+    ) -> Result<Expression> {
+        let Some((value, position)) = given else { return self.default_of(column) };
+        self.assigned(value, column).map_err(|error| error.at(position))
     }
 
     fn insert(&mut self, insert: &ast::Insert) -> Result<(Modify, Vec<Field>)> {
@@ -227,7 +235,12 @@ impl Binder<'_> {
         };
         let bind_row = |binder: &mut Self, row: &[ast::Expr]| -> Result<Vec<_>> {
             check(&row.iter().map(|expr| expr.kind != ExprKind::Default).collect::<Vec<_>>())?;
-            row.iter().zip(targets()).map(|(expr, column)| binder.value_for(expr, column)).collect()
+            let given: Vec<_> = row.iter().map(|it| binder.given(it)).collect::<Result<_>>()?;
+            given
+                .into_iter()
+                .zip(targets())
+                .map(|(it, column)| binder.value_for(it, column))
+                .collect()
         };
         let bind = |binder: &mut Self| rows.iter().map(|row| bind_row(binder, row)).collect();
         let mut rows: Vec<Vec<Expression>> = self.within(Scope::default(), "VALUES", bind)?;
@@ -313,8 +326,10 @@ impl Binder<'_> {
         old: Slot,
     ) -> Result<Vec<(usize, Expression)>> {
         let mut bound: Vec<(usize, Expression)> = Vec::new();
-        for (at, ast::Assignment { column: name, field, value }) in list.iter().enumerate() {
-            let position = table.column(name)?;
+        let mut given: Vec<_> =
+            list.iter().map(|it| self.given(&it.value)).collect::<Result<_>>()?;
+        for (at, ast::Assignment { column: name, field, .. }) in list.iter().enumerate() {
+            let (position, value) = (table.column(name)?, given[at].take());
             if let Some(field) = field
                 && list[..at]
                     .iter()
@@ -324,13 +339,14 @@ impl Binder<'_> {
                 let earlier = bound.extract_if(.., |it| it.0 == position).next().map(|it| it.1);
                 let row = earlier
                     .unwrap_or(Expression::slot(old + position, table.columns[position].declared));
+                let Some((value, _)) = value else { unsupported!("setting a field to DEFAULT") };
                 bound.push((position, self.with_field(row, field, value)?));
                 continue;
             }
             if bound.iter().any(|(other, _)| *other == position) {
                 fail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
             }
-            if value.kind != ExprKind::Default {
+            if value.is_some() {
                 refuse_generated(&table.columns[position])?;
             }
             bound.push((position, self.value_for(value, &table.columns[position])?));
@@ -348,7 +364,7 @@ impl Binder<'_> {
     }
 
     /// `row` with another value in one field.
-    fn with_field(&mut self, row: Expression, name: &str, value: &ast::Expr) -> Result<Expression> {
+    fn with_field(&mut self, row: Expression, name: &str, value: Expression) -> Result<Expression> {
         let (declared, mut fields) = (row.declared, super::fields(&row).unwrap_or_default());
         let own = super::field(Expression::null(declared), name)?.declared;
         if declared.domain().is_some() {
@@ -357,8 +373,7 @@ impl Binder<'_> {
         if let Operation::Row(_) = row.operation {
             fields.iter_mut().zip(row.operands).for_each(|(field, value)| field.1 = value);
         }
-        let value =
-            self.expression(value).and_then(|it| self.convert(it, own, Coercion::Assignment))?;
+        let value = self.convert(value, own, Coercion::Assignment)?;
         let values =
             fields.into_iter().map(|(own, old)| if own == name { value.clone() } else { old });
         self.convert_row(values.collect(), declared.base, Coercion::Assignment)

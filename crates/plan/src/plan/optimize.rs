@@ -104,7 +104,9 @@ impl Planner<'_> {
     pub fn whole(self, mut node: Node) -> Node {
         Planner { joins_left: Some(&Cell::new(DECORRELATED_MAX)), ..self }.decorrelate(&mut node);
         self.sizes.filter(|_| self.is_steady).inspect(|sizes| node.fold(sizes));
-        self.plain(node, Vec::new())
+        let mut node = self.plain(node, Vec::new());
+        node.limit_early_locks(true);
+        node
     }
 
     pub fn plain(self, node: Node, conditions: Vec<Expression>) -> Node {

@@ -6,7 +6,7 @@ use conclave_syntax::ast::{LockStrength, LockWait, Locking};
 use conclave_transaction::LockMode;
 use serde::{Serialize, Serializer};
 
-use super::{Expression, Node, Operation, Query, Task};
+use super::{Expression, JoinKind, Node, Operation, Query, Task};
 use crate::catalog::Table;
 
 /// The lock on each row that a query gives of one table.
@@ -74,6 +74,20 @@ impl Query {
 }
 
 impl Node {
+    /// A scan may lock a row as it finds it only if nothing between it and the true lock can drop that row,
+    /// or put another first. `is_sure` says so of the way from this node.
+    pub(super) fn limit_early_locks(&mut self, mut is_sure: bool) {
+        let is_lock = |(_, it): &(_, Expression)| matches!(&it.operation, Operation::Task(task) if matches!(**task, Task::LockRow(_) | Task::IsUnchanged(_)));
+        match self {
+            Self::Scan(scan) => scan.early_lock = scan.early_lock.filter(|_| is_sure),
+            Self::Project { assignments, .. } => is_sure |= assignments.iter().any(is_lock),
+            Self::Join(join) => is_sure &= matches!(join.kind, JoinKind::Apply(_) | JoinKind::Left),
+            Self::Filter { .. } | Self::Sort(_) => is_sure = false,
+            _ => {}
+        }
+        self.inputs_mut().into_iter().for_each(|it| it.limit_early_locks(is_sure));
+    }
+
     fn forgo_locks(&mut self) {
         match self {
             Self::Scan(scan) if scan.is_locked => {

@@ -12,3 +12,7 @@ update q set n = 0 where id = 1 and '2024-03-28 15:00' between d and t
 -- A parameter does have one type.
 prepare one as select $1 between d and t from q; execute one('2024-03-28 15:00')
 prepare two as select $1 in (d, t) from q
+prepare two as insert into q (id, d, t) values (2, $1, $1)
+prepare three as insert into q (id, d, t) values (2, $1, $1::timestamp)
+prepare four as update q set r = $1, n = $1
+prepare five as update q set t = $1, d = $1::timestamp where id = $2 returning d, t; execute five('2024-03-28 12:00', 1)
