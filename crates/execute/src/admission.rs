@@ -20,6 +20,23 @@ pub struct Admission {
     pub is_apart: bool,
     /// Those that administrators have stored.
     pub defaults: Vec<(String, String)>,
+    pub may_read_feed: bool,
+}
+
+/// The name of the connection on which Debezium copies tables.
+const DEBEZIUM: &str = "Debezium General";
+
+impl Admission {
+    /// Those of a client with these startup parameters. A later one overrides an earlier.
+    ///
+    /// Debezium reads a chunk of a table and writes its signal in one transaction. It counts on PostgreSQL's default level
+    /// for that, and after a 40001 it skips the rest of the table.
+    pub fn defaults_for(&self, options: &[(String, String)]) -> Vec<(String, String)> {
+        let is_debezium = self.may_read_feed
+            && options.iter().any(|(name, value)| name == "application_name" && value == DEBEZIUM);
+        let level = || ("default_transaction_isolation".into(), "read committed".into());
+        is_debezium.then(level).into_iter().chain(self.defaults.iter().cloned()).collect()
+    }
 }
 
 impl Engine {
@@ -35,7 +52,14 @@ impl Engine {
         let is_for_maintenance = database != name;
         let is_apart =
             is_for_maintenance && self.database().membership().view().level >= Level::V0_5;
-        Ok(Admission { database: database.into(), is_for_maintenance, is_apart, defaults })
+        let may_read_feed = crate::feed::may_read_feed(&catalog, role);
+        Ok(Admission {
+            database: database.into(),
+            is_for_maintenance,
+            is_apart,
+            defaults,
+            may_read_feed,
+        })
     }
 
     /// For a session of the maintenance database that is not apart. Later ones will be, and would not heed its locks.

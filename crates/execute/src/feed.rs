@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use conclave_plan::catalog::{Object, Rights, require_feed_at};
+use conclave_plan::catalog::{Catalog, Object, Rights, require_feed_at};
 use conclave_plan::plan::Plan;
 use conclave_plan::replication::{FeedFunction, Slots, require_plugin};
 use conclave_plan::stop::{Flow, Retry, Stop, error, fail, not_serving};
@@ -58,9 +58,13 @@ impl Engine {
     /// Fails unless this handle's role may read the feed at some instant during the call.
     pub async fn admit_to_feed(&self) -> Result<()> {
         let catalog = self.serving(self.current_catalog()).await?;
-        let may = |oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate);
-        self.role().is_none_or(may).then_some(()).ok_or_else(lacks_right)
+        may_read_feed(&catalog, self.role()).then_some(()).ok_or_else(lacks_right)
     }
+}
+
+/// The administrator has no `role`.
+pub(crate) fn may_read_feed(catalog: &Catalog, role: Option<u32>) -> bool {
+    role.is_none_or(|oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate))
 }
 
 pub(crate) async fn call(

@@ -285,6 +285,42 @@ fn debezium_ends_with_the_ledger() {
     assert_eq!(seen, BTreeMap::new());
 }
 
+#[test]
+fn debeziums_incremental_snapshot_has_every_row_of_a_busy_table() {
+    let cluster = &start_ledger();
+    ask(
+        cluster,
+        "CREATE TABLE signals (id text PRIMARY KEY, type text, data text);
+        CREATE PUBLICATION dbz_publication FOR TABLE accounts, signals;
+        CREATE USER reader REPLICATION PASSWORD 'secret';
+        GRANT SELECT ON accounts TO reader; GRANT ALL ON signals TO reader",
+    );
+    ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
+    let mut java = cluster.client("java", 1);
+    java.envs([("PGUSER", "reader"), ("PGPASSWORD", "secret")]).args(["-cp", DEBEZIUM, DRIVER]);
+    java.arg(cluster.scratch_path("offsets")).args(["snapshot.mode", "no_data"]);
+    java.args(["signal.data.collection", "public.signals"]);
+    java.args(["notification.enabled.channels", "sink", "notification.sink.topic.name", "notes"]);
+    let mut running = Running::start(&mut java);
+    let mut lines = running.1.by_ref().lines().map(Result::unwrap);
+    ask(cluster, "UPDATE accounts SET holder = 'the start' WHERE id = 1");
+    assert!(lines.any(|it| it.contains("the start")));
+    let signal = r#"INSERT INTO signals VALUES ('all', 'execute-snapshot', '{"data-collections": ["public.accounts"]}')"#;
+    let seen: std::collections::BTreeSet<i64> = pay(cluster, || {
+        assert!(lines.any(|it| it.contains(r#""op":"u""#)));
+        ask(cluster, signal);
+        // It says so before it has given its last chunk.
+        let ends = |it: &str| ["COMPLETED", "ABORTED"].iter().any(|word| it.contains(word));
+        let mark = || ask(cluster, "UPDATE accounts SET holder = 'the end' WHERE id = 1");
+        let events = lines.inspect(|it| drop(ends(it).then(mark)));
+        let id = |line: String| {
+            serde_json::from_str::<serde_json::Value>(&line).ok()?["after"]["id"].as_i64()
+        };
+        events.take_while(|it| !it.contains("the end")).filter_map(id).collect()
+    });
+    assert_eq!(seen.len().to_string(), ask(cluster, "SELECT count(*) FROM accounts"));
+}
+
 /// The changes of the next transaction, without positions, times and oids of tables.
 fn next_transaction(peer: &mut Peer) -> Vec<String> {
     let mut lines = Vec::new();

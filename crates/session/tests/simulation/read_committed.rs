@@ -18,10 +18,16 @@ const ADD: &str = "UPDATE t SET n = n + 1 WHERE id < 2";
 
 /// With the defaults that are stored by now.
 pub async fn log_in(cluster: &Cluster<Engine>, node: u16) -> Connection {
+    log_in_as(cluster, node, "").await
+}
+
+pub async fn log_in_as(cluster: &Cluster<Engine>, node: u16, application: &str) -> Connection {
     let mut client = connect(cluster, node).await;
     let admission = cluster.next_life(node).await.layers.admit("conclave", None).await.unwrap();
     let user = User { name: "conclave".into(), is_administrator: true };
-    client.session = Session::admitted(user, &admission, &[]).unwrap();
+    client.session =
+        Session::admitted(user, &admission, &[("application_name".into(), application.into())])
+            .unwrap();
     client
 }
 

@@ -128,26 +128,31 @@ fn known_issue_large_work_with_triggers_is_refused_as_soon_as_it_is_too_large() 
 }
 
 /// As Debezium's incremental snapshot does. It skips the rest of its table after an error.
-fn read_a_chunk_and_then_signal(grant: &'static str) {
+fn read_a_chunk_and_then_signal(
+    grant: &'static str,
+    application: &'static str,
+    error: Option<&'static str>,
+) {
     simulate(0..1, move |world| async move {
         let (cluster, _, mut other) = pair(&world).await;
         other.run(&format!("{TABLE}; CREATE TABLE signals (id int PRIMARY KEY); {grant}")).await;
-        let mut reader = crate::read_committed::log_in(&cluster, 1).await;
+        let mut reader = crate::read_committed::log_in_as(&cluster, 1, application).await;
         reader.run("BEGIN; SELECT * FROM t ORDER BY id LIMIT 10").await;
         other.run("UPDATE t SET n = 1 WHERE id = 1").await;
-        reader.run("INSERT INTO signals VALUES (1)").await;
-        reader.run("COMMIT").await;
+        let signal = reader.query("INSERT INTO signals VALUES (1)").await;
+        assert_eq!(signal.and(reader.query("COMMIT").await).err().as_deref(), error);
     });
 }
 
 #[test]
 fn a_reader_with_read_committed_may_signal_after_its_chunk_has_changed() {
-    read_a_chunk_and_then_signal(crate::read_committed::GRANT);
+    read_a_chunk_and_then_signal(crate::read_committed::GRANT, "", None);
 }
 
-/// A transaction that writes takes its place at its commit, and nothing tells this one from a payment.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_any_reader_may_signal_after_its_chunk_has_changed() {
-    read_a_chunk_and_then_signal("");
+fn only_debezium_may_signal_after_its_chunk_has_changed() {
+    read_a_chunk_and_then_signal("", "Debezium General", None);
+    read_a_chunk_and_then_signal("", "payments", Some("40001"));
+    let stored = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'";
+    read_a_chunk_and_then_signal(stored, "Debezium General", Some("40001"));
 }

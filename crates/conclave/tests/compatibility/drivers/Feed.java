@@ -2,7 +2,7 @@ import io.debezium.engine.DebeziumEngine;
 import io.debezium.engine.format.Json;
 import java.util.Properties;
 
-/** Prints each event that Debezium reads from the server of the PG* variables. args[0] is its file of offsets. */
+/** Prints each event that Debezium reads from the server of the PG* variables. args[0] is its file of offsets, and any others are properties. */
 public class Feed {
     public static void main(String[] args) {
         var properties = new Properties();
@@ -19,6 +19,9 @@ public class Feed {
         properties.put("database.user", System.getenv("PGUSER"));
         properties.put("database.password", System.getenv("PGPASSWORD"));
         properties.put("database.dbname", System.getenv("PGDATABASE"));
+        for (int next = 1; next < args.length; next += 2) {
+            properties.put(args[next], args[next + 1]);
+        }
         DebeziumEngine.create(Json.class)
             .using(properties)
             .using((succeeded, message, error) -> {

@@ -1,0 +1,13 @@
+# Debezium skipped the rest of a table
+
+**Found by** an independent test of the feed.
+
+**How it showed.** An incremental snapshot of a busy table ended early, with only a warning in Debezium's log.
+
+**Cause.** It reads a chunk and writes its signal in one transaction, and names no level. Here that was serializable, and got 40001 if the chunk had changed.
+
+**Fix.** The connection that it names `Debezium General` has `READ COMMITTED`, as on PostgreSQL, if its role may read the feed. That role's other connections stay serializable, and a stored default comes first. Recognising the signal would not do: the chunk's own query can get 40001 for the query before it.
+
+**Test.** `debeziums_incremental_snapshot_has_every_row_of_a_busy_table`, `only_debezium_may_signal_after_its_chunk_has_changed`.
+
+**Cost.** A role with `REPLICATION` can get that level by taking Debezium's name.
