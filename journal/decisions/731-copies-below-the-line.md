@@ -1,0 +1,16 @@
+# Copies below the line
+
+**The problem.** A copy's [identifiers](650-numbers-of-two-histories.md) must lie above its original's whatever the clocks say, and below those of a later restore that has never heard of it.
+The first took a margin of 2⁴⁸, which is three days of the line by which the second is kept. So with right clocks, two restores in a row put a third below them.
+
+| option | against |
+|---|---|
+| A steeper line, a smaller margin | Three days become 25 minutes, and only if the drift that outlasts disks being put back is cut to 1,000 identifiers a second. |
+| No margin once the line has passed the original | A young copy whose clock leaps by years would be above the line. |
+| Note each restore beside the backup | The store may be read-only, and a promotion has none. |
+| **Chosen: the second, and no clock moves a copy further than its age allows** | The age is counted by monotonic clocks and stored. It allows half of what the line rises, which is 4,000 times the drift of a right clock. |
+
+A clock that is behind what the copy has inherited is plainly wrong, and takes the margin as before.
+
+**What no design can do.** A restore whose clock shows ten seconds after its original began is either right, or a year behind an original that has counted on for a year. Its rows and its clock are the same.
+In the first case it must stay below a restore that follows ten seconds later, and 63 bits have no year's worth of room in every ten seconds. It now takes its clock to be right there.
