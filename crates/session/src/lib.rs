@@ -147,7 +147,8 @@ impl Session {
         admission: &Admission,
         options: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let Admission { database, is_for_maintenance, is_apart, defaults } = admission;
+        let Admission { database, is_for_maintenance, is_apart, .. } = admission;
+        let defaults = &admission.defaults_for(options);
         let mut configuration = Configuration::at_startup(&user, defaults, options)?;
         configuration.is_for_maintenance = *is_for_maintenance;
         let configuration = Arc::new(configuration);
@@ -535,6 +536,10 @@ impl Session {
         closes: bool,
         client: &mut dyn Client,
     ) -> Result<Progress, Disconnected> {
+        let day = engine.database().clock().day();
+        if matches!(self.state, State::Idle) && day.is_in_doubt() {
+            Box::pin(day.compare()).await;
+        }
         let mut script = match replace(&mut self.state, State::Idle) {
             State::Open(_, script) => script,
             _ => self.new_script(engine),

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `cursors`, `discards` | how far each node's logs have been followed |
 //! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
+//! | `timekeeper` | the time of day by which all members go |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
 //! | `spool`, `register`, `register_file` | the segments and the readers, on the disks |
 //! | `positions` | where the feed's positions begin, and when they leap |
@@ -28,10 +29,11 @@
 //!    segment or an attached run that is gone is *broken*, and is told why. (`segment`, `collector`)
 //! 5. **The database never waits for the stream.** No redo is kept for it: what has been cut can be read until
 //!    its ring wraps. Segments and attached runs are kept for the readers only while there is room. (`collector`)
-//! 6. **Without a reader nothing is done,** but that the control node is asked before a run is deleted.
+//! 6. **Without a reader nothing is done,** but that the control node is asked before a run is deleted, and clocks are compared.
 //! 7. **Applying commits again does no harm,** if all later ones follow. Rows are written blindly. (`apply`)
 //! 8. **Nothing is given up while a disk that is away may have it.** The vote disks say how far the spool has been shown.
 //!    A collector goes on only from there, or once every copy has been heard. (`collector::takeover`, `register_file`)
+//! 9. **SQL, backups and the stream go by the same clocks.** (`timekeeper`)
 
 mod apply;
 mod attachment;
@@ -49,6 +51,7 @@ mod segment;
 mod service;
 mod spool;
 mod tick;
+mod timekeeper;
 
 use std::time::Duration;
 

@@ -21,7 +21,7 @@ use conclave_types::{Level, Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::dating::{Clocks, SKEW_MAX};
+use crate::dating::Clocks;
 use crate::service::Call;
 use crate::{Result, Rings, Time, for_now, rings_of};
 
@@ -31,6 +31,8 @@ pub(crate) struct Tick {
     pub boundary: CommitHeader,
     pub rings: Rings,
     pub clocks: Clocks,
+    /// Whether it may promise that the database has no other commits up to its start.
+    pub closes_time: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -62,6 +64,9 @@ pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
         Round::Raise(boundary) => clock.observe(boundary),
         Round::OutwaitWriters => pages.outwait_writers().await,
         Round::End => pages.durable(pages.log_end()).await.map_err(for_now)?,
+    }
+    if clock.day().is_in_doubt() {
+        clock.day().compare().await;
     }
     let reading = clock.fresh_reading();
     let now = Time(reading.steady_time().saturating_sub_signed(clock.lead()));
@@ -104,7 +109,8 @@ impl Tick {
         crate::discards::look_up(pages, &mut rings).await?;
         let position = Position { generation, timestamp, index: u32::MAX };
         let boundary = CommitHeader { position, unix_micros, ..CommitHeader::default() };
-        Ok(Self { view, boundary, rings, clocks: Clocks { began, ended, leads } })
+        let closes_time = view.demotion.is_none();
+        Ok(Self { view, boundary, rings, clocks: Clocks { began, ended, leads }, closes_time })
     }
 }
 
@@ -116,24 +122,15 @@ pub(crate) async fn next_time(pages: &Pages, floor: Time) -> Result<Time> {
     ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
 }
 
-/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good and disagree, it takes the
-/// one by which the stream was last `closed`, or else the earlier: clients send again only what came after it.
-pub(crate) async fn time_of_day_at(
-    pages: &Pages,
-    instant: Instant,
-    closed: impl Future<Output = Result<Option<Time>>>,
-) -> Result<Time> {
+/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good it takes the
+/// earlier: clients send again only what came after it.
+pub(crate) async fn time_of_day_at(pages: &Pages, instant: Instant) -> Result<Time> {
     let (runtime, asked) = (pages.runtime(), pages.runtime().now());
     let answers = ask_all(pages, &pages.membership().view(), Round::Tell).await?;
     let mut times = Vec::from_iter(answers.iter().map(|answer| answer.now));
-    let (answered, own) = (runtime.now(), Time::from(runtime.wall_clock()));
+    let (answered, own) = (runtime.now(), Time::from(pages.clock().day().now()));
     times.sort_unstable();
-    let [earlier, mut median] = [times.len() - 1, times.len()].map(|count| times[count / 2]);
-    if median.since(earlier) >= SKEW_MAX
-        && closed.await?.is_none_or(|it| it.0 < earlier.0.midpoint(median.0))
-    {
-        median = earlier;
-    }
+    let median = times[(times.len() - 1) / 2];
     let back = |time: Time, at: Instant| time.0.saturating_sub((at - instant).as_micros() as u64);
     Ok(Time(back(own, answered).clamp(back(median, answered), back(median, asked))))
 }

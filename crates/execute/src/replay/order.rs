@@ -39,6 +39,10 @@ impl Order {
 impl Drawing<'_, '_> {
     pub(crate) async fn read_clock(&mut self) -> Flow<i64> {
         self.executor.locking().before_draw().await?;
+        let day = self.executor.engine.database().clock().day();
+        if day.is_in_doubt() {
+            Box::pin(day.compare()).await;
+        }
         self.executor.work.attempt.effects.order.has_drawn = true;
         self.executor.work.tape.naps.note_clock();
         self.executor.work.note_clock_in_draft();

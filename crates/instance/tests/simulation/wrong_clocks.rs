@@ -175,9 +175,14 @@ fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
 
 const CLOCK: &str = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
 
-async fn stamp_in_turn(world: World, skew: i64) {
+async fn stamp_in_turn(world: World, skew: i64, restarts: usize) {
     let cluster = &start(&world, 2, |it| it.routing.forwarding = world.seed() % 2 == 1).await;
     cluster.node(2).jump_wall_clock(skew);
+    if restarts > 0 {
+        cluster.nodes().iter().rev().take(restarts).for_each(|node| drop(node.restart()));
+        world.sleep(3 * SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+    }
     let (mut times, row) = (Vec::new(), increment(1));
     for lock in [&row, "SELECT FROM counts WHERE id = 1 FOR UPDATE", "LOCK counts"] {
         for instance in [1, 2, 2, 1, 1, 2] {
@@ -197,14 +202,23 @@ async fn stamp_in_turn(world: World, skew: i64) {
 fn the_clock_rises_under_a_lock_although_the_machines_differ() {
     simulate(0..8, async |world: World| {
         let skew = [-1, 1][world.seed() as usize / 2 % 2];
-        stamp_in_turn(world, skew).await
+        stamp_in_turn(world, skew, 0).await
     });
 }
 
 #[test]
+fn the_clock_rises_under_a_lock_whatever_the_machines_say() {
+    simulate(0..8, async |world: World| {
+        let case = world.seed() as usize / 2;
+        stamp_in_turn(world, [-60, 60][case % 2], case / 2 % 2).await
+    });
+}
+
+/// They look the same if it is the other's clock that is a minute ahead.
+#[test]
 #[should_panic(expected = "the clock has run back")]
-fn known_issue_the_clock_rises_under_a_lock_whatever_the_machines_say() {
-    simulate(0..1, |world| stamp_in_turn(world, -60));
+fn known_issue_the_clock_rises_under_a_lock_although_two_machines_have_never_agreed() {
+    simulate(0..1, |world| stamp_in_turn(world, -60, 2));
 }
 
 #[test]
@@ -279,6 +293,36 @@ fn a_slow_link_hides_no_lead_of_the_primarys_clocks() {
     });
 }
 
+#[test]
+fn a_standby_follows_over_a_round_trip_of_seconds_and_claims_only_what_it_has() {
+    simulate(0..4, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start(&world).await;
+        let (relay, delay) =
+            (world.process("relay"), SECOND / 2 * (2 + world.seed() as u32 / 2 % 2));
+        first.nodes().iter().for_each(|node| node.jump_wall_clock(1));
+        for node in [first, second][world.seed() as usize % 2].nodes() {
+            let delay = delay..delay + MILLISECOND;
+            let quality = conclave_simulator::LinkQuality { delay, loss: 0.0 };
+            world.set_link_quality(&relay, &node, quality.clone());
+            world.set_link_quality(&node, &relay, quality);
+        }
+        let pair = crate::standbys::pair_of(&relay.boot(), first, second);
+        relay.runtime().spawn(async move {
+            let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
+            drop(conclave_standby::follow(pair, &state).await);
+        });
+        let mut record = Record::default();
+        for _ in 0..60 {
+            record.extend(first).await;
+        }
+        relay.kill();
+        world.sleep(5 * SECOND).await;
+        let through = (1..=3).find_map(|id| second.stack(id)?.standby.progress()).unwrap().through;
+        let claimed = record.0.partition_point(|&time| time <= through) as i64;
+        assert!((600..=query(second, 1, SUM).await[0]).contains(&claimed), "it claims {claimed}");
+    });
+}
+
 /// What it reads of the stream takes a second to arrive.
 struct Far(std::sync::Arc<dyn Peer>, conclave_runtime::Runtime);
 
@@ -308,8 +352,7 @@ impl Peer for Far {
 }
 
 #[test]
-#[should_panic(expected = "it is dated by the slow clock")]
-fn known_issue_a_backup_without_an_archive_is_dated_by_the_right_one_of_two_clocks() {
+fn a_backup_without_an_archive_is_dated_by_the_right_one_of_two_clocks() {
     simulate(0..1, async |world: World| {
         let cluster = &start(&world, 2, |_| {}).await;
         cluster.node(2).jump_wall_clock(-3600);
@@ -321,8 +364,7 @@ fn known_issue_a_backup_without_an_archive_is_dated_by_the_right_one_of_two_cloc
 }
 
 #[test]
-#[should_panic(expected = "it shows the fast clock's time")]
-fn known_issue_a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
+fn a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
     simulate(0..1, async |world: World| {
         let cluster = &start(&world, 3, |it| it.routing.forwarding = false).await;
         let stamp = format!("{} RETURNING {CLOCK}", increment(1));

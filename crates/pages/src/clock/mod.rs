@@ -12,12 +12,13 @@
 //! time, and members that exchange readings agree to within a message's journey, however wrong their machines' clocks
 //! are. It only orders. The time of day differs from it by a lead, which the change stream measures.
 //!
-//! What SQL is shown must be a date, and must not run back under a lock either. So a reading also has the latest *stamp*
+//! SQL is shown the [time of day](Day) of most members. That is measured with an error, and must not run back under a lock. So a reading also has the latest *stamp*
 //! that any member has shown. A member whose clock is behind goes on from there at half speed, until that has caught up.
 //!
 //! The change stream needs a little more. A record is in its log before any page that it had latched can leave,
 //! and the reading that goes with that page is taken later still. So it covers all earlier records of that log too.
 
+mod day;
 mod reading;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -26,6 +27,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use conclave_runtime::Runtime;
 use conclave_types::{Epoch, Level};
 
+pub use self::day::Day;
 pub use self::reading::Reading;
 
 /// A stamp that is more microseconds ahead is ignored, or one wrong clock would put its date into every member's rows.
@@ -45,6 +47,7 @@ pub struct Clock {
     ignores_time_of_day: AtomicBool,
     /// Below level 5 nothing takes a lead off. So the time stands still until the time of day has caught up.
     waits_for_time_of_day: AtomicBool,
+    day: Day,
     runtime: Runtime,
 }
 
@@ -72,8 +75,14 @@ impl Clock {
             stamp_origin: AtomicU64::default(),
             ignores_time_of_day,
             waits_for_time_of_day,
+            day: Day::new(&runtime),
             runtime,
         }
+    }
+
+    #[inline]
+    pub fn day(&self) -> &Day {
+        &self.day
     }
 
     pub fn now(&self) -> u64 {
@@ -119,12 +128,12 @@ impl Clock {
         self.unix_micros.fetch_add(1, Ordering::SeqCst) + 1
     }
 
-    /// By how many microseconds the steady time is ahead of this machine's time of day.
+    /// By how many microseconds the steady time is ahead of the time of day.
     pub fn lead(&self) -> i64 {
         if self.waits_for_time_of_day.load(Ordering::SeqCst) {
             return self.unix_micros().wrapping_sub(time_of_day(&self.runtime)).cast_signed();
         }
-        self.origin.load(Ordering::SeqCst).wrapping_sub(origin_of_day(&self.runtime)).cast_signed()
+        self.origin.load(Ordering::SeqCst).wrapping_sub(self.day.origin()).cast_signed()
     }
 
     /// From level 5 on. Until this is called, the steady time also leaps forward with the machine's time of day.
@@ -135,6 +144,12 @@ impl Clock {
         }
         self.steady_time();
         self.ignores_time_of_day.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a suspend may have stopped the steady time, while the change stream goes by it. See [`Day::compare`].
+    #[inline]
+    pub fn may_be_behind(&self) -> bool {
+        self.ignores_time_of_day.load(Ordering::Relaxed) && self.day.is_in_doubt()
     }
 
     fn leap_to(&self, time: u64) {
@@ -166,17 +181,17 @@ impl Clock {
 
     /// The time of day for SQL. It is no earlier than the stamps that this member has heard of.
     pub fn shown_time(&self) -> SystemTime {
-        let (own, origin) = (self.runtime.wall_clock(), self.stamp_origin.load(Ordering::SeqCst));
+        let (own, origin) = (self.day.now(), self.stamp_origin.load(Ordering::SeqCst));
         if origin == 0 {
             return own;
         }
         let led = UNIX_EPOCH + Duration::from_micros(origin + uptime(&self.runtime) / 2);
         if led <= own {
             own
-        } else if micros_of(led) <= time_of_day(&self.runtime) + STAMP_LEAD_MAX {
+        } else if micros_of(led) <= micros_of(self.day.now()) + STAMP_LEAD_MAX {
             led
         } else {
-            // This machine's clock has been put back.
+            // The time of day has been put back.
             self.stamp_origin.store(0, Ordering::SeqCst);
             self.stamp.store(0, Ordering::SeqCst);
             own
@@ -208,7 +223,7 @@ impl Clock {
         self.advance(reading.timestamp);
         self.leap_to(reading.unix_micros);
         if reading.stamp > self.stamp.load(Ordering::SeqCst)
-            && reading.stamp <= time_of_day(&self.runtime) + STAMP_LEAD_MAX
+            && reading.stamp <= micros_of(self.day.now()) + STAMP_LEAD_MAX
         {
             self.note_stamp(reading.stamp);
         }

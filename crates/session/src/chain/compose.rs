@@ -175,7 +175,9 @@ impl Session {
     ) -> Option<Chain> {
         assert!(self.is_idle(), "a call is a whole transaction");
         let mut part = parts.next().filter(|_| {
-            self.configuration.can_be_borrowed() && self.configuration.channels.is_empty()
+            self.configuration.can_be_borrowed()
+                && self.configuration.channels.is_empty()
+                && !engine.database().clock().day().is_in_doubt()
         })?;
         let text = if let CallForm::Query(text) = part.form { Some(text) } else { None };
         let (mut around, mut buffers) =

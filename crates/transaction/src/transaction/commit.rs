@@ -117,6 +117,10 @@ impl Transaction {
             let _waiting = self.stopwatch.wait(Wait::Space);
             Box::pin(self.database.committer().await_flushes()).await;
         }
+        if self.database.clock().may_be_behind() {
+            self.let_go();
+            Box::pin(self.database.clock().day().compare()).await;
+        }
         self.attempt.proposal.request.note = SmallVec::from_slice(note);
         let admission = if self.is_slow_to_copy() {
             Some(Box::pin(self.await_admission()).await)

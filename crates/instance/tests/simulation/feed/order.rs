@@ -230,8 +230,7 @@ fn a_newcomer_is_in_step_before_its_first_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has swapped commits")]
-fn known_issue_unrelated_commits_keep_their_order_just_after_a_suspend() {
+fn unrelated_commits_keep_their_order_just_after_a_suspend() {
     simulate(0..4, async |world: World| {
         let (cluster, mut follower) = start_apart(&world, 60 * SECOND).await;
         let mut series = Series::default();

@@ -1,0 +1,102 @@
+//! The time of day by which a member goes: that of most members' clocks, which need not be its own.
+//!
+//! The change stream's timekeeper compares the clocks, and says where the monotonic clock's zero lies in that time. So a
+//! step of this machine's time of day changes nothing by itself. But a suspend looks just the same, and after one the
+//! monotonic clock is behind. Whoever needs the time therefore waits for the next comparison.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use conclave_runtime::{Runtime, Watched};
+
+use super::{micros_of, origin_of_day, time_of_day, uptime};
+
+/// Fewer microseconds are the error of reading two clocks.
+const STEP_MIN: u64 = 1000;
+
+/// An *origin* is the time of day, in microseconds, at which the monotonic clock showed zero.
+#[repr(align(64))] // Seldom written, unlike the rest of the clock.
+pub struct Day {
+    /// Zero while this member goes by its machine's clock, whatever that does.
+    agreed_origin: AtomicU64,
+    /// The machine's at the last comparison. Zero if nobody compares.
+    compared_origin: AtomicU64,
+    comparisons: Watched<Comparisons>,
+    runtime: Runtime,
+}
+
+/// Each is the number of one.
+#[derive(Default)]
+struct Comparisons {
+    wanted: u64,
+    begun: u64,
+    ended: u64,
+}
+
+impl Day {
+    pub(super) fn new(runtime: &Runtime) -> Self {
+        let (agreed_origin, compared_origin, comparisons) = Default::default();
+        Self { agreed_origin, compared_origin, comparisons, runtime: runtime.clone() }
+    }
+
+    pub fn now(&self) -> SystemTime {
+        let (own, origin) = (self.runtime.wall_clock(), self.agreed_origin.load(Ordering::SeqCst));
+        if origin == 0 {
+            return own;
+        }
+        let agreed = origin + uptime(&self.runtime);
+        match agreed.abs_diff(micros_of(own)) < STEP_MIN {
+            true => own,
+            false => UNIX_EPOCH + Duration::from_micros(agreed),
+        }
+    }
+
+    /// That of [`Self::now`].
+    pub(super) fn origin(&self) -> u64 {
+        let (own, agreed) = (self.own_origin(), self.agreed_origin.load(Ordering::SeqCst));
+        if agreed == 0 || agreed.abs_diff(own) < STEP_MIN { own } else { agreed }
+    }
+
+    /// That of this machine's clock.
+    pub fn own_origin(&self) -> u64 {
+        origin_of_day(&self.runtime)
+    }
+
+    /// Whether the machine's two clocks have moved against each other since the last comparison.
+    #[inline]
+    pub fn is_in_doubt(&self) -> bool {
+        let (runtime, compared) = (&self.runtime, self.compared_origin.load(Ordering::SeqCst));
+        let differs = |origin: u64| origin.abs_diff(compared) >= STEP_MIN;
+        compared != 0
+            && differs(time_of_day(runtime).saturating_sub(uptime(runtime)))
+            && differs(self.own_origin())
+    }
+
+    /// Asks for a comparison that begins after the call. The future ends with that, and need not be awaited.
+    pub fn compare(&self) -> impl Future<Output = ()> {
+        let number = self.comparisons.update(|it| {
+            it.wanted = it.begun + 1;
+            it.wanted
+        });
+        self.comparisons
+            .wait_for(move |it| (it.ended >= number || !self.is_in_doubt()).then_some(()))
+    }
+
+    /// For the timekeeper, which must go on comparing from here on. Until it has, the time is in doubt.
+    pub fn expect_comparisons(&self) {
+        self.compared_origin.store(u64::MAX, Ordering::SeqCst);
+    }
+
+    pub async fn comparison_is_wanted(&self) {
+        self.comparisons.wait_for(|it| (it.wanted > it.begun).then_some(())).await;
+    }
+
+    /// Goes by the origin that `comparison` finds, or else by the machine's clock. It is given the origin of that.
+    pub async fn follow<F: Future<Output = Option<u64>>>(&self, comparison: impl FnOnce(u64) -> F) {
+        self.comparisons.update(|it| it.begun += 1);
+        let own = self.own_origin();
+        self.agreed_origin.store(comparison(own).await.unwrap_or(0), Ordering::SeqCst);
+        self.compared_origin.store(own.max(1), Ordering::SeqCst);
+        self.comparisons.update(|it| it.ended = it.begun);
+    }
+}

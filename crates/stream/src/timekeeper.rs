@@ -1,0 +1,174 @@
+//! Having every member go by one time of day, from level 5 on (invariant 9).
+//!
+//! Each member compares all clocks now and then, and at once when its own has stepped or the members have changed. If
+//! most agree, it goes by the middle one. Otherwise it goes by one that has run on as most did when they last agreed.
+//! If there is none, nothing tells which is right, and each keeps to its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_cluster::View;
+use conclave_mesh::Channel;
+use conclave_pages::{Day, Pages, Reading};
+use conclave_runtime::Watched;
+use conclave_types::{Level, Member, codec};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::dating::SKEW_MAX;
+use crate::service::Call;
+
+const PERIOD: Duration = Duration::from_secs(2);
+
+/// Work may be waiting, so a silent member is left out after this long.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// A member keeps to its own clock if that is off by fewer microseconds.
+const ERROR_MIN: u64 = 2000;
+
+pub(crate) struct Timekeeper {
+    pages: Pages,
+    last: Watched<Option<Choice>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Choice {
+    /// See [`Day`].
+    origin: u64,
+    /// Whether it goes back to a time on which several clocks, and most, agreed.
+    is_proven: bool,
+}
+
+/// What a member tells of its clock.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Account {
+    reading: Reading,
+    /// By its machine.
+    now: u64,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Standing {
+    /// How far the clock is from the time that its member goes by. It is the greatest for a newcomer.
+    error: u64,
+    is_proven: bool,
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}
+
+impl Timekeeper {
+    pub fn start(pages: &Pages) -> Arc<Self> {
+        let keeper = Arc::new(Self { pages: pages.clone(), last: Watched::default() });
+        if pages.membership().view().level >= Level::V0_5 {
+            keeper.day().expect_comparisons();
+        }
+        let running = keeper.clone();
+        pages.runtime().spawn(async move { _ = running.run().await });
+        keeper
+    }
+
+    fn day(&self) -> &Day {
+        self.pages.clock().day()
+    }
+
+    fn uptime(&self) -> u64 {
+        self.pages.runtime().now().as_nanos() / 1000
+    }
+
+    async fn run(&self) -> Option<()> {
+        let (membership, day) = (self.pages.membership(), self.day());
+        let mut view = membership.view();
+        while view.level < Level::V0_5 {
+            view = membership.view_after(view.epoch).await.ok()?;
+        }
+        loop {
+            let view = membership.view();
+            day.follow(|own| self.compare(&view, own)).await;
+            tokio::select! {
+                biased;
+                () = day.comparison_is_wanted() => {}
+                Ok(_) = membership.view_after(view.epoch) => {}
+                () = self.pages.runtime().sleep(PERIOD) => {}
+            }
+        }
+    }
+
+    fn standing(&self, own: u64) -> Standing {
+        let last = self.last.get();
+        let error = last.map_or(u64::MAX, |it| it.origin.abs_diff(own));
+        let is_proven = last.is_some_and(|it| it.is_proven) && error < micros(SKEW_MAX);
+        Standing { error: error - error % ERROR_MIN, is_proven }
+    }
+
+    /// For a member whose clock perhaps `has_stepped`, and so may have changed which are the most.
+    pub fn answer(&self, has_stepped: bool) -> Account {
+        if has_stepped {
+            drop(self.day().compare());
+        }
+        let (own, reading) = (self.day().own_origin(), self.pages.clock().fresh_reading());
+        Account { reading, now: own + self.uptime(), standing: self.standing(own) }
+    }
+
+    async fn compare(&self, view: &View, own: u64) -> Option<u64> {
+        let (last, me) = (self.last.get(), self.pages.membership().me());
+        let call = codec::encode(&Call::TellTime { has_stepped: self.day().is_in_doubt() });
+        let others = view.members.iter().filter(|&&member| member != me);
+        let asking = Vec::from_iter(others.map(|&member| self.ask(member, &call, own)));
+        let mut clocks = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+        clocks.push((own, self.standing(own)));
+        // The silent may be the ones that it has gone by.
+        let kept = last.filter(|_| clocks.len() < view.members.len());
+        let mut choice = (choose(&mut clocks, view.members.len(), own).or(kept))
+            .unwrap_or(Choice { origin: own, is_proven: false });
+        let error = Duration::from_micros(choice.origin.abs_diff(own));
+        if micros(error) < ERROR_MIN {
+            choice.origin = own;
+        } else if error >= SKEW_MAX && self.day().is_in_doubt() {
+            tracing::warn!(?error, "this machine's clock is off; the instance goes by the others'");
+        }
+        self.last.set(Some(choice));
+        (view.members.len() > 1).then_some(choice.origin)
+    }
+
+    /// The origin of that member's clock, as this one's monotonic clock has it. After a suspend, this also brings the steady time into step.
+    async fn ask(&self, member: Member, call: &[u8], own: u64) -> Option<(u64, Standing)> {
+        let (pages, asked) = (&self.pages, self.uptime());
+        let calling = pages.membership().mesh().call(member, Channel::Stream, call);
+        let reply = pages.runtime().timeout(PATIENCE, calling).await.ok()?.ok()?;
+        let Account { reading, now, standing } =
+            codec::decode(&reply).expect("members speak one protocol");
+        if pages.clock().may_be_behind() {
+            pages.clock().observe(reading);
+        }
+        // It was read at some instant of the round trip, and only what that rules out is changed.
+        let [least, most] = [self.uptime(), asked].map(|it| now.saturating_sub(it));
+        let last = self.last.get().map(|it| it.origin).filter(|it| (least..=most).contains(it));
+        Some((last.unwrap_or(own.clamp(least, most)), standing))
+    }
+}
+
+/// `clocks` are of those who have answered, of so many `members`.
+fn choose(clocks: &mut [(u64, Standing)], members: usize, own: u64) -> Option<Choice> {
+    clocks.sort_unstable_by_key(|it| it.0);
+    let agreeing =
+        |origin| clocks.iter().filter(move |it| it.0.abs_diff(origin) < micros(SKEW_MAX));
+    let middle = [clocks.len() - 1, clocks.len()].map(|count| clocks[count / 2]);
+    let agreed = middle.iter().filter(|it| members > 1 && 2 * agreeing(it.0).count() > members);
+    let proven = clocks.iter().filter(|it| it.1.is_proven);
+    let &(origin, _) = (agreed.min_by_key(|it| it.1.error))
+        .or(proven.min_by_key(|it| (it.1.error, it.0.abs_diff(own))))?;
+    Some(Choice { origin, is_proven: true })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_accounts() {
+        conclave_simulator::fuzz_codec!(Account);
+    }
+}
