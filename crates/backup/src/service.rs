@@ -321,6 +321,11 @@ impl Service {
             self.pages.runtime().probe("backup: the members changed during an instant");
             return Err(Refusal::ForNow("its members keep changing".into()));
         }
+        if self.pages.membership().view().demotion.is_some() {
+            return Err(Refusal::ForGood(
+                "it has given its place to its standby; back that up".into(),
+            ));
+        }
         let dating = self.stream.time_of_day_at(instant);
         let time = self.pages.runtime().timeout(PEER_PATIENCE, dating).await;
         let time =

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use conclave_instance::Directory;
-use conclave_instance::admin::Session;
+use conclave_instance::standby::finalize_after_standbys;
 use conclave_runtime::Runtime;
 
 use crate::print;
@@ -15,7 +15,6 @@ pub enum Step {
 }
 
 pub async fn run(runtime: &Runtime, directory: &Directory) -> Result<()> {
-    let deployment = directory.load()?;
-    let level = Session::attach(runtime, &deployment, None).await?.finalize(&deployment).await?;
+    let level = finalize_after_standbys(runtime, &directory.load()?).await?;
     print(format_args!("The cluster is at level {level}, and refuses releases that lack it.\n"))
 }

@@ -19,6 +19,9 @@ use crate::{Deployment, Settings};
 
 const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 
+/// Attaching takes up to five round trips, and the other cluster may be seconds away.
+const FAR_PATIENCE: Duration = Duration::from_secs(15);
+
 /// What a restore leaves free, for the copies of the first pages and small files that an instance adds.
 const SPARE_EXTENTS: u64 = 4;
 
@@ -27,6 +30,8 @@ pub struct Cluster {
     pub(crate) runtime: Runtime,
     pub(crate) deployment: Deployment,
     instance: Option<NodeId>,
+    /// How long the last session took to attach.
+    attach_time: Mutex<Duration>,
     idle: Mutex<Vec<Session>>,
     pub(crate) idle_at_control: Mutex<Vec<Session>>,
 }
@@ -39,6 +44,7 @@ impl Cluster {
             runtime,
             deployment,
             instance: None,
+            attach_time: Mutex::default(),
             idle: Mutex::default(),
             idle_at_control: Mutex::default(),
         }
@@ -50,7 +56,7 @@ impl Cluster {
         deployment: &Deployment,
         instance: Option<NodeId>,
     ) -> Result<Self> {
-        Session::attach(runtime, deployment, instance).await?;
+        Session::attach_within(runtime, deployment, instance, FAR_PATIENCE).await?;
         Ok(Self { instance, ..Self::new(runtime, deployment) })
     }
 
@@ -72,13 +78,20 @@ impl Cluster {
     /// A command may outlive all the instances that it knew at its start.
     pub(crate) async fn attach(&self, id: Option<NodeId>) -> Result<Session, crate::admin::Error> {
         let Self { runtime, deployment, .. } = self;
-        let error = match Session::attach(runtime, deployment, id).await {
+        // A single instance may be dead, and is waited for only as long as the link needs.
+        let patience = id.map_or(FAR_PATIENCE, |_| FAR_PATIENCE.min(2 * *self.attach_time.lock()));
+        let attach = async |deployment: &Deployment| {
+            let began = runtime.now();
+            let session = Session::attach_within(runtime, deployment, id, patience).await;
+            session.inspect(|_| *self.attach_time.lock() = runtime.now() - began)
+        };
+        let error = match attach(deployment).await {
             Ok(session) => return Ok(session),
             Err(error) => error,
         };
         let whole = deployment.with_newcomers(runtime).await;
         match whole.config.instances.len() > deployment.config.instances.len() {
-            true => Session::attach(runtime, &whole, id).await,
+            true => attach(&whole).await,
             false => Err(error),
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use conclave_backup::{Manifest, Progress, Store};
 use conclave_cluster::Refusal;
 use conclave_runtime::{Runtime, Watched};
-use conclave_standby::{Error, Order, Peer, Reply, take_base};
+use conclave_standby::{Error, Order, Peer, Reply, require_level_of_standbys, take_base};
 use conclave_types::Level;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -49,6 +49,24 @@ impl Peer for Cluster {
         };
         give.map(move |answer| answer.unwrap_or_else(for_now)).boxed()
     }
+}
+
+/// Ends the rolling upgrade of a cluster, unless one of its standbys would be left behind.
+pub async fn finalize_after_standbys(
+    runtime: &Runtime,
+    deployment: &Deployment,
+) -> anyhow::Result<Level> {
+    let mut session = admin::Session::attach(runtime, deployment, None).await?;
+    let (level, config) =
+        (deployment.credentials.newest_level(), deployment.cluster_config(&Default::default()));
+    let seen = conclave_cluster::observe(runtime, &config).await?;
+    // A member of an earlier release knows no such question, and the cluster's own refusal names it.
+    let is_mixed = seen.nodes.values().any(|node| node.newest_level.is_some_and(|it| it < level));
+    if !is_mixed && seen.view.is_none_or(|view| (Level::V0_4..level).contains(&view.level)) {
+        let cluster = Cluster::new(runtime, deployment);
+        require_level_of_standbys(runtime, &cluster, level, &Default::default()).await?;
+    }
+    Ok(session.finalize(deployment).await?)
 }
 
 /// Makes running, blank disks into a standby of `primary`, by way of a backup in `store`, which it returns. Run

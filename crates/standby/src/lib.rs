@@ -45,7 +45,7 @@ pub use base::take_base;
 pub use compare::{Comparison, Difference};
 pub use conclave_stream::{Error, Result};
 pub use follower::{Bookmark, Progress, check_stream_file};
-pub use pair::{Pair, Peer, follow, forget, look};
+pub use pair::{Pair, Peer, follow, forget, look, require_level_of_standbys};
 pub use service::{Order, Reply, Service, Standing, TreeNames};
 pub use switchover::promote;
 

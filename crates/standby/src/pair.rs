@@ -18,6 +18,8 @@ use crate::{Error, Order, Progress, Result, Settings, Standing, decode, for_now,
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+const LEVEL_PERIOD: Duration = Duration::from_secs(1);
+
 /// A refusal may come of what another command has just done. It is believed once it has come so often in a row.
 const REFUSALS_MAX: usize = 5;
 
@@ -76,6 +78,25 @@ pub async fn forget(primary: &dyn Peer, name: &str, settings: &Settings) -> Resu
     ask_stream(primary, Request::Order(order), settings.request_patience).await
 }
 
+/// Must precede the raising of `primary` to this `level`. A standby that stayed below could not follow, and if it were
+/// promoted, its transactions' identifiers would be below those that have been given.
+pub async fn require_level_of_standbys(
+    runtime: &Runtime,
+    primary: &dyn Peer,
+    level: Level,
+    settings: &Settings,
+) -> Result<()> {
+    let find = || {
+        ask::<Option<String>>(primary, Command::FindStandbyBelow(level), settings.request_patience)
+    };
+    insist(runtime, settings, find).await?.map_or(Ok(()), |name| {
+        Err(refused(format_args!(
+            "standby {name} is not known to be finalized; run `conclave upgrade finalize` there first, while \
+             `conclave standby follow` of this release runs. If it is gone, run `conclave standby forget {name}`"
+        )))
+    })
+}
+
 /// Repeats `attempt` while it fails for a reason that may pass, but not for ever.
 pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(
     runtime: &Runtime,
@@ -109,7 +130,8 @@ pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> 
                 state.set(Ok((pair.standby.name(), progress.clone())));
                 false
             };
-            pair.relay_until(pair.followed().await?, note).await
+            let followed = pair.followed().await?;
+            tokio::try_join!(biased; pair.relay_until(followed, note), pair.keep_telling_level())
         };
         let (began, error) = (pair.runtime.now(), attempt.await.expect_err("it has no end"));
         let is_prompt = pair.runtime.now() < began + pair.settings.request_patience;
@@ -140,9 +162,25 @@ impl Pair {
         tokio::try_join!(biased; look(&**primary, settings), look(&**standby, settings))
     }
 
+    async fn level_of(&self, peer: &dyn Peer) -> Result<Level> {
+        ask(peer, Command::Level, self.settings.request_patience).await
+    }
+
+    /// See [`require_level_of_standbys`]. It never fails.
+    async fn keep_telling_level(&self) -> Result<()> {
+        while self.level_of(&*self.primary).await != Ok(Level::CURRENT) {
+            if let Ok(level) = self.level_of(&*self.standby).await {
+                let note = Command::NoteLevel(self.standby.name(), level);
+                drop(ask::<()>(&*self.primary, note, self.settings.request_patience).await);
+            }
+            self.runtime.sleep(LEVEL_PERIOD).await;
+        }
+        Ok(())
+    }
+
     /// A standby that stored the rows of a later level could not go back to its earlier release.
     pub(crate) async fn require_level(&self, refusal: fn(String) -> Error) -> Result<Level> {
-        let level_of = |peer| ask::<Level>(peer, Command::Level, self.settings.request_patience);
+        let level_of = |peer| self.level_of(peer);
         let answer = level_of(&*self.standby).await.ok();
         let own = answer.unwrap_or(Level::V0_4);
         if own < Level::CURRENT && level_of(&*self.primary).await.is_ok_and(|theirs| theirs > own) {

@@ -34,6 +34,9 @@ const READERS_PATIENCE: Duration = Duration::from_secs(4);
 const HOLD_PATIENCE: Duration = Duration::from_secs(1);
 const HOLD_LEASE: Duration = Duration::from_secs(3);
 
+/// How long the relays get to tell of their standbys' levels.
+const LEVELS_PATIENCE: Duration = Duration::from_secs(4);
+
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Names the tables, indexes and sequences by their trees.
@@ -64,6 +67,10 @@ pub(crate) enum Command {
     HoldLargeCommits,
     /// Answered with the cluster's level. An earlier release hangs up.
     Level,
+    /// The standby of this name has this level. Likewise.
+    NoteLevel(String, Level),
+    /// Answered with the name of a standby that is not known to have this level, if there is one. Likewise.
+    FindStandbyBelow(Level),
 }
 
 /// Each is answered with the [`Progress`], unless it says otherwise.
@@ -82,6 +89,8 @@ pub(crate) enum Errand {
     Watch(TreeId, KeyRange),
     /// Ends a watch. Answered with those of the keys that were not written during it, unless it has been lost.
     Unwritten(u64, Vec<Vec<u8>>),
+    /// Refused unless it could begin a stream of its own. An earlier release hangs up.
+    TryRoom,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +134,8 @@ struct Shared {
     batch_bytes: usize,
     follower: Mutex<Option<Follower>>,
     progress: Watched<Option<Progress>>,
+    /// Those of this cluster's standbys, as far as their relays have told.
+    levels: Watched<BTreeMap<String, Level>>,
     gate: Arc<RwLock<()>>,
     pauses: parking_lot::Mutex<BTreeMap<u64, OwnedRwLockReadGuard<()>>>,
 }
@@ -137,10 +148,19 @@ impl Service {
         names: TreeNames,
         batch_bytes: usize,
     ) -> Self {
-        let (follower, progress, gate, pauses) = Default::default();
+        let (follower, progress, levels, gate, pauses) = Default::default();
         let (own, stream) = (database.clone(), stream.clone());
-        let shared =
-            Shared { database: own, stream, names, batch_bytes, follower, progress, gate, pauses };
+        let shared = Shared {
+            database: own,
+            stream,
+            names,
+            batch_bytes,
+            follower,
+            progress,
+            levels,
+            gate,
+            pauses,
+        };
         let (service, membership) = (Self(shared.into()), database.membership().clone());
         let (served, runtime) = (service.clone(), database.runtime().clone());
         membership.mesh().serve_calls(Channel::Standby, move |_, call| {
@@ -199,7 +219,7 @@ impl Service {
                 self.runtime().probe("switchover: step demoted");
                 call_all(self.membership(), Call::Seal(epoch)).await?;
                 self.runtime().probe("switchover: step sealed");
-                codec::encode(&self.order::<Option<Link>>(conclave_stream::Order::Mark).await?)
+                codec::encode(&self.0.stream.mark_demotion().await?)
             }
             Command::Handover => {
                 let bookmark = Bookmark::read(database).await?;
@@ -213,9 +233,35 @@ impl Service {
                 codec::encode(&call_all(self.membership(), Call::HoldLargeCommits).await?)
             }
             Command::Level => codec::encode(&view.level),
+            Command::NoteLevel(name, level) => {
+                let standbys = self.standbys()?;
+                self.0.levels.update(|levels| {
+                    levels.insert(name, level);
+                    levels.retain(|name, _| standbys.contains(name));
+                });
+                Vec::new()
+            }
+            Command::FindStandbyBelow(level) => codec::encode(&self.standby_below(level).await?),
             Command::Trees => codec::encode(&digest::trees(database, &self.0.names).await?),
             Command::Digest(question) => codec::encode(&digest::answer(database, question).await?),
         })
+    }
+
+    /// The names of those that can still follow this cluster.
+    fn standbys(&self) -> Result<Vec<String>> {
+        let status = self.0.stream.status().ok_or_else(|| for_now("its control node is new"))?;
+        let sound = status.of_kind(Kind::Standby).filter(|(_, reader)| !reader.is_broken);
+        Ok(sound.map(|(name, _)| name.to_owned()).collect())
+    }
+
+    async fn standby_below(&self, level: Level) -> Result<Option<String>> {
+        let (standbys, levels) = (self.standbys()?, &self.0.levels);
+        let find = |levels: &BTreeMap<_, _>| {
+            standbys.iter().find(|&name| levels.get(name) < Some(&level)).cloned()
+        };
+        let told = levels.wait_for(|levels| find(levels).is_none().then_some(()));
+        _ = self.runtime().timeout(LEVELS_PATIENCE, told).await;
+        Ok(levels.read(find))
     }
 
     async fn propose(&self, change: RoleChange) -> Result<Epoch> {
@@ -277,6 +323,7 @@ impl Service {
         let mut answer = None;
         match errand {
             Errand::Look => {}
+            Errand::TryRoom => follower.try_room_for_spool().await?,
             Errand::Segments { after, segments, closed } => {
                 Box::pin(follower.take_segments(after, segments, closed)).await?;
             }
@@ -374,8 +421,7 @@ impl Service {
         let view = self.membership().view();
         if view.role() == Role::Demoted && view.demotion.is_some_and(|it| it.successor == successor)
         {
-            let now = self.0.stream.time_of_day_at(runtime.now()).await?;
-            self.end_own_stream(reader, now).await?;
+            self.end_own_stream(reader).await?;
             runtime.probe("switchover: step ended the stream");
             Bookmark::after(successor, start, through)
                 .commit(&self.0.database, &Default::default())
@@ -387,12 +433,14 @@ impl Service {
     }
 
     /// What a standby writes is in no order that a reader of its stream could use.
-    async fn end_own_stream(&self, successor: String, now: Time) -> Result<()> {
+    async fn end_own_stream(&self, successor: String) -> Result<()> {
         self.order::<bool>(conclave_stream::Order::Unsubscribe(successor)).await?;
         let (runtime, deadline) = (self.runtime(), self.runtime().now() + READERS_PATIENCE);
         let is_awaited = |status: conclave_stream::Status| {
             let mut readers = status.of_kind(Kind::Archive).chain(status.of_kind(Kind::Slot));
-            readers.any(|(_, it)| !it.is_broken && it.through < now)
+            readers.any(|(_, it)| {
+                !it.is_broken && self.0.stream.closed().is_none_or(|end| it.through < end)
+            })
         };
         while self.0.stream.status().is_some_and(is_awaited) && runtime.now() < deadline {
             runtime.sleep(RETRY_PAUSE).await;

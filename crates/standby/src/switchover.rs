@@ -7,6 +7,7 @@ use std::time::Duration;
 use conclave_cluster::Role;
 use conclave_runtime::{Bug, Runtime};
 use conclave_stream::{Kind, Link, Time};
+use conclave_types::Level;
 
 use crate::pair::{ask, insist};
 use crate::service::{BUSY, Command, Errand};
@@ -40,7 +41,10 @@ impl Pair {
         let stopped = match (old.role, new.role) {
             (Role::Primary, Role::Standby) if is_heir => {
                 let reversed = self.reversed();
-                self.insist(|| reversed.require_level(Error::Refused)).await?;
+                if self.insist(|| reversed.require_level(Error::Refused)).await? >= Level::V0_5 {
+                    self.insist(|| self.errand::<Progress>(old.timeline.id, Errand::TryRoom))
+                        .await?;
+                }
                 self.close_in(old.timeline.id).await?;
                 self.hand_over(old, new).await?
             }

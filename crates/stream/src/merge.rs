@@ -169,7 +169,9 @@ impl<'a> Merge<'a> {
                 self.read_on(index).await?;
             }
             let Some(index) = self.next_source() else {
-                self.progress.dating.end_tick();
+                if self.tick.closes_time {
+                    self.progress.dating.end_tick();
+                }
                 return Ok(false);
             };
             self.take_record(index, segment);

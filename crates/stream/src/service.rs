@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::collector::{Collector, Location};
 use crate::register_file::RegisterFile;
 use crate::tick::{self, Round};
+use crate::timekeeper::Timekeeper;
 use crate::{Break, Error, Link, Order, Place, Result, Settings, Status, Time};
 use crate::{attachment, discards, for_now, spool};
 
@@ -54,6 +55,10 @@ pub struct Delivery {
 pub(crate) enum Call {
     Tick(Round),
     Order(Order),
+    /// Only from [`Level::V0_5`] on.
+    TellTime {
+        has_stepped: bool,
+    },
 }
 
 /// One incarnation's handle on the change stream. Cheap to clone.
@@ -70,12 +75,15 @@ impl Stream {
         let (pages, membership) = (database.forest().pages(), database.membership().clone());
         let slice_bytes = settings.segment_bytes;
         let collector = Collector::start(database, settings);
-        let served = (pages.clone(), collector.clone());
+        let served = (pages.clone(), collector.clone(), Timekeeper::start(pages));
         membership.mesh().serve_calls(Channel::Stream, move |asker, call| {
-            let ((pages, collector), call) = (served.clone(), codec::decode(&call));
+            let ((pages, collector, timekeeper), call) = (served.clone(), codec::decode(&call));
             async move {
                 match call.expect("members speak one protocol") {
                     Call::Tick(round) => codec::encode(&tick::answer(&pages, round).await),
+                    Call::TellTime { has_stepped } => {
+                        codec::encode(&timekeeper.answer(has_stepped))
+                    }
                     Call::Order(order) => codec::encode(&collector.obey(asker, order).await),
                 }
             }
@@ -133,14 +141,17 @@ impl Stream {
 
     /// The time of day at an earlier `instant`, by the clocks of most members.
     pub async fn time_of_day_at(&self, instant: conclave_runtime::Instant) -> Result<Time> {
-        let membership = self.database.membership();
-        let closed = async {
-            match membership.view().level >= Level::V0_5 {
-                true => ask(membership, Order::Closed).await,
-                false => Ok(None),
-            }
-        };
-        tick::time_of_day_at(self.database.forest().pages(), instant, closed).await
+        tick::time_of_day_at(self.database.forest().pages(), instant).await
+    }
+
+    /// As [`Order::Mark`], for the control node of a cluster that has made its last commit.
+    pub async fn mark_demotion(&self) -> Result<Option<Link>> {
+        self.collector.mark_demotion().await
+    }
+
+    /// The time up to which the stream is closed. Absent unless there is one, and this member is the control node.
+    pub fn closed(&self) -> Option<Time> {
+        self.collector.closed()
     }
 
     /// Gives an order to the collector, even if the cluster is not the primary.
@@ -166,9 +177,21 @@ impl Stream {
     }
 
     /// Must precede the discarding of the ring of `node`, which breaks the stream unless that has all its logs.
-    pub async fn release_ring(&self, node: conclave_types::NodeId) -> Result<()> {
-        self.catch_up().await;
-        discards::note(self.database.forest().pages(), node).await
+    /// Returns false if the node is a member, and so may log more.
+    pub async fn release_ring(&self, node: conclave_types::NodeId) -> Result<bool> {
+        let membership = self.database.membership();
+        loop {
+            let view = membership.view();
+            if view.member_on(node).is_some() {
+                return Ok(false);
+            }
+            match pass_on(membership, Order::Mark).await {
+                Ok(_) => break,
+                Err(_) if membership.view().control != view.control => {}
+                Err(error) => return Err(error),
+            }
+        }
+        discards::note(self.database.forest().pages(), node).await.map(|()| true)
     }
 
     /// Lets the collector take what has been logged so far, if it can in a few seconds.

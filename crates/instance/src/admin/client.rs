@@ -93,10 +93,20 @@ impl Session {
         deployment: &Deployment,
         instance: Option<NodeId>,
     ) -> Result<Self, Error> {
+        Self::attach_within(runtime, deployment, instance, Duration::ZERO).await
+    }
+
+    /// The same, with at least so much `patience`.
+    pub(crate) async fn attach_within(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        instance: Option<NodeId>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
         let is_outdated = AtomicBool::new(false);
         let attach = async |instance: &InstanceConfig| {
             let opening = open(runtime, deployment, instance, Opening::Attach);
-            let why = match runtime.timeout(ATTACH_PATIENCE, opening).await {
+            let why = match runtime.timeout(patience.max(ATTACH_PATIENCE), opening).await {
                 Ok(Ok((connection, true))) => {
                     return Ok(Self { runtime: runtime.clone(), connection });
                 }

@@ -216,8 +216,8 @@ impl Attachment {
             }
             Request::DiscardRing(node) => {
                 let released = self.stack.stream.release_ring(node).await;
-                released.map_err(|error| Error::Failed(error.to_string()))?;
-                done(self.stack.pages.discard_ring(node).await?)
+                let is_released = released.map_err(|error| Error::Failed(error.to_string()))?;
+                done(is_released && self.stack.pages.discard_ring(node).await?)
             }
             Request::Backup(request) => done(self.stack.backups.answer(request).await),
             Request::Standby(order) => done(self.stack.standby.obey(order).await),

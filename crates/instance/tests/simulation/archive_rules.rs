@@ -447,3 +447,51 @@ fn a_sound_spool_leaves_a_dead_disk() {
         reader.read_on().await;
     });
 }
+
+#[test]
+fn a_reader_that_is_away_outlasts_a_hundred_cold_starts() {
+    simulate(0..1, async |world: World| {
+        let cluster = &start(&world, 1, |it| it.stream.spool_bytes = 128 << 20).await;
+        Reader::subscribe(cluster).await;
+        for count in 0..100 {
+            restart(cluster, 1).await;
+            run(cluster, 1, &drains::increment(1)).await;
+            world.sleep(SECOND).await;
+            let reader = cluster.stack(1).unwrap().stream.status().unwrap().readers["r"];
+            assert_eq!(reader.last_break, None, "after {count} starts");
+        }
+    });
+}
+
+#[test]
+fn no_ring_is_discarded_before_the_stream_has_its_logs() {
+    simulate(0..8, async |world: World| {
+        let cluster = &start(&world, 3, |it| it.stream.tick_period = 60 * SECOND).await;
+        Reader::subscribe(cluster).await;
+        let control = cluster.stack(1).unwrap().membership.view().control.node;
+        let (runtime, leaver) = (world.runtime(), conclave_types::NodeId(control.0 % 3 + 1));
+        let session =
+            conclave_instance::admin::Session::attach(&runtime, &cluster.deployment, Some(control));
+        let mut session = session.await.unwrap();
+        run(cluster, leaver.0, &drains::increment(1)).await;
+        let node = cluster.node(leaver.0);
+        world.observe(move |_, conclave_simulator::Probe(name)| {
+            if *name == "stream: a segment is about to be written" {
+                node.kill();
+            }
+        });
+        for disk in 1..=4 {
+            let latency = MILLISECOND..MILLISECOND * (2 + 5 * (world.seed() as u32 % 8));
+            cluster
+                .drive(disk)
+                .set_speed(conclave_simulator::DeviceSpeed { latency, ..Default::default() });
+        }
+        while !session.discard_ring(leaver).await.unwrap() {
+            cluster.node(leaver.0).kill();
+            world.sleep(SECOND).await;
+        }
+        world.sleep(90 * SECOND).await;
+        let status = cluster.stack(control.0).unwrap().stream.status().unwrap();
+        assert_eq!(status.readers["r"].last_break, None);
+    });
+}

@@ -156,7 +156,9 @@ impl Archive {
             let (mut restored, mut trees) = (trees_of(&run.cluster).await, trees);
             // The restored cluster has begun a band of identifiers of its own.
             for all in [&mut restored, &mut trees] {
-                all.get_mut(&TreeId::ROOT).unwrap().remove(&b"\x0d\0n"[..]);
+                all.get_mut(&TreeId::ROOT)
+                    .unwrap()
+                    .retain(|key, _| !matches!(key[..], [13, 0, b'n' | b'a']));
             }
             assert!(restored.keys().eq(trees.keys()), "the archive gives other trees");
             let masterships =

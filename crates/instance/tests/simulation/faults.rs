@@ -609,8 +609,11 @@ impl Faults {
             let node = self.run.cluster.node(id);
             node.kill();
             if self.world.chance(0.4) && !self.run.expects(Trouble::FullGroup) {
-                let discard =
-                    |Stack { pages, .. }| async move { pages.discard_ring(NodeId(id)).await };
+                let discard = |Stack { pages, stream, .. }| async move {
+                    if stream.release_ring(NodeId(id)).await == Ok(true) {
+                        drop(pages.discard_ring(NodeId(id)).await);
+                    }
+                };
                 let discard = async { inside(self.run.any_stack().await, discard).await };
                 let _ = self.run.runtime.timeout(self.length(), discard).await;
             }

@@ -419,7 +419,7 @@ fn the_trees_of_the_primary_and_those_of_the_standby_keep_out_of_each_other_s_wa
 
 #[test]
 fn large_work_schema_changes_roles_and_horizons_carry_over_through_kills() {
-    simulate(0..6, async |world: World| {
+    simulate(0..8, async |world: World| {
         let with_runs = |it: &mut Settings| it.compaction = conclave_compaction::Settings::small();
         let sites @ Sites { first, second, .. } = &Sites::start_with(&world, with_runs).await;
         world.force_buggify("bulk load: small runs", 1.0);
@@ -434,8 +434,8 @@ fn large_work_schema_changes_roles_and_horizons_carry_over_through_kills() {
         ] {
             run(first, 1 + world.random_in(0..2) as u16, sql).await;
         }
-        let moments = ["standby: a slice was staged", "standby: rows were written", "standby: a batch had several steps"];
-        sites.until(moments[world.seed() as usize / 2 % 3], sites.relay()).await.restart();
+        let moments = ["standby: a slice was staged", "standby: rows were written", "standby: a batch had several steps", "standby: a batch was begun"];
+        sites.until(moments[world.seed() as usize / 2 % 4], sites.relay()).await.restart();
         demand_equality(first, second).await;
         world.within(PATIENCE, second.whole()).await;
         let look = "SELECT last_value FROM tickets; SET ROLE clerk; SELECT count(*), sum(length(filler)) FROM days WHERE day < 12";
@@ -475,8 +475,8 @@ fn a_comparison_under_load_finds_a_changed_a_missing_and_an_added_row() {
     });
 }
 
-/// Leaves out the first of several segments, or else damages it.
-struct Tampering(Arc<dyn Peer>, bool);
+/// Changes each delivery of several segments. It is given the first of them, and the rest.
+struct Tampering(Arc<dyn Peer>, fn(Vec<u8>, Bytes) -> Bytes);
 
 impl Source for Tampering {
     fn ask(
@@ -493,9 +493,8 @@ impl Source for Tampering {
             let mut delivery: Delivery = codec::decode(&answer).unwrap();
             let mut rest = delivery.segments.clone();
             if Segment::take(&mut rest).is_ok() && !rest.is_empty() {
-                let mut damaged = delivery.segments.to_vec();
-                damaged[20] ^= 1;
-                delivery.segments = if self.1 { rest } else { damaged.into() };
+                let first = &delivery.segments[..delivery.segments.len() - rest.len()];
+                delivery.segments = self.1(first.to_vec(), rest);
             }
             Ok(codec::encode(&delivery).into())
         })
@@ -516,8 +515,12 @@ async fn tamper_with_segments(world: World) {
     let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
     let (clients, leaves_out) = (Clients::start(sites), world.seed().is_multiple_of(2));
     world.sleep(2 * SECOND).await;
-    let pair =
-        Pair { primary: Arc::new(Tampering(sites.pair().primary, leaves_out)), ..sites.pair() };
+    let damage = |mut first: Vec<u8>, rest: Bytes| {
+        first[20] ^= 1;
+        [first, rest.into()].concat().into()
+    };
+    let change = if leaves_out { |_, rest| rest } else { damage };
+    let pair = Pair { primary: Arc::new(Tampering(sites.pair().primary, change)), ..sites.pair() };
     let error = pair.switch_over().await.expect_err("a gap has passed").to_string();
     assert!(
         error.contains(if leaves_out { "does not follow segment" } else { "fails its checksum" }),
@@ -531,6 +534,42 @@ async fn tamper_with_segments(world: World) {
 fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
     simulate(0..2, tamper_with_segments);
     catch_bug_by(Bug::StandbyIgnoresLinks, &["a gap has passed"], 0..1, tamper_with_segments);
+}
+
+/// The second try has only the first segment, as when the disks have become too full for more.
+#[test]
+fn a_batch_that_was_given_up_beside_the_readers_binds_no_shorter_one() {
+    simulate(0..4, async |world: World| {
+        let small = |it: &mut Settings| it.stream.batch_bytes = 64 << 10;
+        let sites @ Sites { first, second, .. } = &Sites::start_with(&world, small).await;
+        let (create, is_old) =
+            ("CREATE TABLE big (n int PRIMARY KEY, pad text);", world.seed() % 2 == 1);
+        run(first, 1, if is_old { create } else { READ }).await;
+        demand_equality(first, second).await;
+        run(first, 1, &format!("{} {WRITE}", if is_old { "" } else { create })).await;
+        let load = "INSERT INTO big SELECT n, repeat('x', 300) FROM generate_series(1, 3000) n";
+        for sql in [if is_old { READ } else { "INSERT INTO big VALUES (0)" }, load] {
+            world.sleep(3 * SECOND).await;
+            run(first, 1, sql).await;
+        }
+        world.sleep(3 * SECOND).await;
+        sites.until("standby: rows were written", sites.relay()).await.restart();
+        world.sleep(3 * SECOND).await;
+        world.within(PATIENCE, second.whole()).await;
+        let short = Arc::new(Tampering(sites.pair().primary, |first, _| first.into()));
+        let (state, pair) = (
+            Watched::new(Err(Error::ForNow(String::new()))),
+            Pair { primary: short, ..sites.pair() },
+        );
+        while query(second, 1, "SELECT n FROM totals").await == [0] {
+            let relaying = conclave_standby::follow(pair.clone(), &state);
+            sites.until("standby: a batch was applied", relaying).await.resume();
+        }
+        sites.promote(&*sites.pair().standby).await;
+        let found = query(second, 1, "SELECT count(*) FROM big WHERE n > 0").await;
+        assert!(found == [0] || found == [3000], "it has a part of a load: {found:?}");
+    })
+    .assert_reached(&["standby: new trees were filled beside the readers"]);
 }
 
 #[test]

@@ -207,27 +207,55 @@ fn a_comparison_sees_a_patch_that_another_instance_has_just_listed() {
 }
 
 #[test]
+fn a_demoted_clusters_stream_has_all_its_commits_and_claims_none_of_its_successors_time() {
+    simulate(0..4, async |world: World| {
+        let sites @ Sites { first, .. } = &Sites::start(&world).await;
+        let pair = sites.pair();
+        run(first, 1, "INSERT INTO notes VALUES (1)").await;
+        let last = Time::from(world.runtime().wall_clock());
+        sites.until("switchover: step promoted", pair.switch_over()).await.resume();
+        let promoted = Time::from(world.runtime().wall_clock());
+        first.nodes().iter().take(world.seed() as usize % 3).for_each(|it| drop(it.restart()));
+        world.sleep(10 * SECOND).await;
+        let ask = async |it: conclave_instance::Stack| {
+            it.stream.order(conclave_stream::Order::Closed).await
+        };
+        let answer = crate::files::inside(first.stack(1).unwrap(), ask).await.unwrap().unwrap();
+        let closed: Option<Time> = conclave_types::codec::decode(&answer).unwrap();
+        assert!((last..promoted).contains(&closed.unwrap()));
+        assert!(
+            crate::backups::take_into(first, &Default::default(), &Watched::default())
+                .await
+                .is_err()
+        );
+    });
+}
+
+/// A primary, and a standby with so much `room`.
+async fn start_tight(world: &World, room: u64, change: fn(&mut Settings)) -> [SimulatedCluster; 2] {
+    let first =
+        &crate::archive_rules::start(world, 1, |it| *it = Settings::varied(world, 4096)).await;
+    run(first, 1, "CREATE TABLE old (turn int, filler bytea)").await;
+    let mut settings = Settings::varied(world, 1024);
+    (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
+    change(&mut settings);
+    let layout =
+        Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+    let second = &SimulatedCluster::second(world, layout, settings.clone());
+    create(first, second, settings).await;
+    demand_equality(first, second).await;
+    let fill = move |it: conclave_instance::Stack| async move {
+        let size = it.group.status().await?.free_bytes() / 2 - room;
+        it.group.create("db/stream/ballast", size, it.group.options_for_records()?).await.map(drop)
+    };
+    crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
+    [first, second].map(Clone::clone)
+}
+
+#[test]
 fn ordinary_commits_that_fill_a_standby_leave_it_readable_and_fit_for_promotion() {
     simulate(0..3, async |world: World| {
-        let first =
-            &crate::archive_rules::start(&world, 1, |it| *it = Settings::varied(&world, 4096))
-                .await;
-        run(first, 1, "CREATE TABLE old (turn int, filler bytea)").await;
-        let mut settings = Settings::varied(&world, 1024);
-        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (64 << 10, 1 << 20);
-        let layout =
-            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
-        let second = &SimulatedCluster::second(&world, layout, settings.clone());
-        create(first, second, settings).await;
-        demand_equality(first, second).await;
-        let fill = |it: conclave_instance::Stack| async move {
-            let size = it.group.status().await?.free_bytes() / 2 - (2 << 20);
-            it.group
-                .create("db/stream/ballast", size, it.group.options_for_records()?)
-                .await
-                .map(drop)
-        };
-        crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
+        let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
         let _relay = keep_relaying(first, second, false);
         for turn in 1..=300 {
             let sql = format!(
@@ -246,6 +274,71 @@ fn ordinary_commits_that_fill_a_standby_leave_it_readable_and_fit_for_promotion(
             .within(20 * SECOND, promote(&pair.runtime, &*pair.standby, &pair.settings))
             .await
             .unwrap();
+    });
+}
+
+#[test]
+fn new_tables_that_do_not_fit_leave_a_standby_readable_and_fit_for_promotion() {
+    simulate(0..2, async |world: World| {
+        let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
+        let _relay = keep_relaying(first, second, false);
+        let table =
+            |n| format!("CREATE TABLE t{n} (a serial PRIMARY KEY, b int UNIQUE, c int UNIQUE);");
+        run(first, 1, &String::from_iter((0..200).map(table))).await;
+        world.sleep(30 * SECOND).await;
+        first.node(1).kill();
+        assert_eq!(query(second, 1, "SELECT count(*) FROM old").await, [0]);
+        let pair = pair_of(&world.runtime(), first, second);
+        let promoting = promote(&pair.runtime, &*pair.standby, &pair.settings);
+        world.within(20 * SECOND, promoting).await.unwrap();
+    });
+}
+
+/// One delivery has a delete, which needs no room, some inserts, and a load. It is tried with ever more room.
+#[test]
+fn no_later_try_at_a_load_that_does_not_fit_keeps_readers_out() {
+    simulate(0..4, async |world: World| {
+        let [first, second] =
+            &start_tight(&world, 4 << 20, |it| it.stream.batch_bytes = 64 << 10).await;
+        let rows =
+            |count| format!("SELECT i, sha512(i::text::bytea) FROM generate_series(1, {count}) i");
+        run(first, 1, "CREATE TABLE new (i int PRIMARY KEY, filler bytea)").await;
+        demand_equality(first, second).await;
+        for sql in [
+            "DELETE FROM counts WHERE id = 1",
+            &format!("INSERT INTO old {}", rows(100)),
+            &format!("INSERT INTO new {}", rows(10_000 + 5000 * (world.seed() % 4))),
+        ] {
+            run(first, 1, sql).await;
+            world.sleep(3 * SECOND).await;
+        }
+        let _relay = keep_relaying(first, second, false);
+        for _ in 0..12 {
+            world.sleep(3 * SECOND).await;
+            query(second, 1, "SELECT count(*) FROM old").await;
+            let free = async |it: conclave_instance::Stack| {
+                let size = it.group.open_file("db/stream/ballast").await?.size();
+                it.group.truncate("db/stream/ballast", size - (256 << 10)).await.map(drop)
+            };
+            crate::files::inside(second.stack(1).unwrap(), free).await.unwrap().unwrap();
+        }
+    })
+    .assert_reached(&["standby: new trees were filled beside the readers"]);
+}
+
+#[test]
+fn a_switchover_to_a_standby_without_room_for_its_stream_changes_nothing() {
+    simulate(0..2, async |world: World| {
+        let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
+        let pair = pair_of(&world.runtime(), first, second);
+        let error = world.within(20 * SECOND, pair.switch_over()).await.unwrap_err();
+        assert!(error.to_string().contains("nothing was changed"), "{error}");
+        run(first, 1, "INSERT INTO old VALUES (1)").await;
+        let free = async |it: conclave_instance::Stack| it.group.delete("db/stream/ballast").await;
+        crate::files::inside(second.stack(1).unwrap(), free).await.unwrap().unwrap();
+        world.sleep(10 * SECOND).await;
+        switch_over(first, second).await;
+        demand_equality(second, first).await;
     });
 }
 

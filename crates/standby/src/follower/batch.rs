@@ -3,12 +3,12 @@
 //! The rows of the root tree are kept back, and committed with the bookmark at the end of a *step*. A batch is one step,
 //! unless those rows are many, or the batch goes on to destroy a tree that they drop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_runs::RunId;
 use conclave_runtime::Runtime;
 use conclave_stream::{Batch, Commit, Flaw, Link, Segment, Slice};
-use conclave_transaction::{Attachment, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY};
+use conclave_transaction::{Attachment, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, tree_kept_by};
 use conclave_tree::{Operation, Row};
 use conclave_types::codec;
 use futures::{StreamExt, stream};
@@ -170,19 +170,20 @@ impl Application<'_> {
     }
 
     /// A load may take hours to apply. While nothing keeps its trees, readers need not wait for it.
+    ///
+    /// Only rows from before the commit that keeps their tree are written so. Any later batch that has that commit
+    /// has them too, however short it is, and so this one need never be finished.
     async fn make_room(&mut self) -> Result<()> {
         if self.gate.is_none() {
             let mut unseen = Vec::new();
-            for tree in self.rows.trees() {
+            let kept_here = BTreeSet::from_iter(self.root.keys().filter_map(|it| tree_kept_by(it)));
+            for tree in self.rows.trees().into_iter().filter(|it| !kept_here.contains(it)) {
                 let is_kept = self.follower.database.is_kept(tree).await.map_err(for_now)?;
                 unseen.extend((!is_kept).then_some(tree));
             }
             let rows = self.rows.split_off(&unseen);
             if rows.bytes() > 0 {
                 self.runtime.probe("standby: new trees were filled beside the readers");
-                if self.follower.bookmark.begun < self.last {
-                    self.begin(RootChanges::new()).await?;
-                }
                 self.write(rows).await?;
             }
         }
@@ -193,12 +194,12 @@ impl Application<'_> {
         }
     }
 
-    async fn begin(&mut self, changes: RootChanges) -> Result<()> {
+    async fn begin(&mut self) -> Result<()> {
         let Follower { bookmark, database, .. } = &mut *self.follower;
         if bookmark.begun <= self.last {
             (bookmark.begun, bookmark.batch) = (self.last, self.place.to_keep());
         }
-        bookmark.commit(database, &changes).await
+        bookmark.commit(database, &[(UNFINISHED_KEY.to_vec(), Some(Vec::new()))].into()).await
     }
 
     /// Rows that readers can see cannot be taken back, so no load is begun that the disks are unlikely to hold.
@@ -220,7 +221,7 @@ impl Application<'_> {
         if self.gate.is_none() {
             self.require_room().await?;
             self.gate = Some(self.follower.gate.clone().write_owned().await);
-            self.begin([(UNFINISHED_KEY.to_vec(), Some(Vec::new()))].into()).await?;
+            self.begin().await?;
             self.runtime.probe("standby: a batch was begun");
         }
         let rows = std::mem::take(&mut self.rows);

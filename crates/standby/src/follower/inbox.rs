@@ -9,7 +9,7 @@
 //! where its batch is. Below level 5 there is one file, and each batch overwrites the last.
 
 use bytes::{Buf, Bytes};
-use conclave_storage::{DiskGroup, Error, File, Flaws, Records, Verdict, room_for_record};
+use conclave_storage::{DiskGroup, Error, File, Flaws, Purpose, Records, Verdict, room_for_record};
 use conclave_types::{BLOCK_SIZE, Level};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -176,6 +176,19 @@ impl Inbox {
             file => {
                 Ok(Reading { records: file.map_err(for_now)?.records(offset, length_of), name })
             }
+        }
+    }
+
+    /// Fails unless the disks would give a cluster that is short of room the first files of a spool.
+    pub async fn try_room_for_spool(&self) -> Result<()> {
+        let (group, name) = (self.group.for_purpose(Purpose::Tidying), format!("{PREFIX}-trial"));
+        let options = group.options_for_records().map_err(for_now)?;
+        match group.create(&name, 2 * group.extent_size(), options).await {
+            Ok(_) => group.delete(&name).await.map_err(for_now),
+            Err(error @ Error::NoSpace { .. }) => Err(refused(format_args!(
+                "the standby has no room to keep its commits for the other cluster ({error}), so nothing was changed; add a disk"
+            ))),
+            Err(error) => Err(for_now(error)),
         }
     }
 

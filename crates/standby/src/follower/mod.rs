@@ -148,6 +148,11 @@ impl Follower {
         Ok(read_root_row(&self.database, UNFINISHED_KEY).await?.is_some())
     }
 
+    /// Before a switchover.
+    pub async fn try_room_for_spool(&self) -> Result<()> {
+        self.inbox.try_room_for_spool().await
+    }
+
     /// After a promotion.
     pub async fn empty_inbox(&mut self) -> Result<()> {
         self.inbox.clear(None).await

@@ -28,42 +28,60 @@ fn pages_for(rows: u64, bytes: u64) -> u64 {
     rows.min(SPLITS_MAX) + (bytes + rows * SLOT_BYTES) * 5 / 2 / PAGE
 }
 
+/// What some segments store.
+#[derive(Default)]
+struct Need {
+    rows: u64,
+    bytes: u64,
+    /// Each takes a page.
+    trees: u64,
+    /// A few must pass on full disks too, or no table could be dropped.
+    catalog_bytes: u64,
+}
+
 impl Follower {
     /// Leaves out the last of the `segments`, as far as the rows in them lack room. It fails if none is left.
     pub(super) async fn keep_what_fits(&self, segments: &mut Vec<Segment>) -> Result<()> {
         let bytes: u64 = segments.iter().map(Segment::unpacked_bytes).sum();
-        if self.lack_for(pages_for(bytes / SLOT_BYTES, bytes)).await? == 0 {
+        if self.lack_for(pages_for(bytes / SLOT_BYTES, bytes) + bytes / SLOT_BYTES).await? == 0 {
             return Ok(());
         }
         let begun = if self.keeps_readers_out().await? { self.bookmark.begun } else { 0 };
-        let (mut rows, mut bytes) = (0, 0);
+        let mut sum = Need::default();
         for (index, segment) in segments.iter().enumerate() {
-            let more = self.database.runtime().aside(async { self.stored_by(segment) }).await?;
-            (rows, bytes) = (rows + more.0, bytes + more.1);
-            let lack = self.lack_for(pages_for(rows, bytes)).await?;
+            self.database.runtime().aside(async { self.add_need_of(segment, &mut sum) }).await?;
+            let of_catalog = sum.trees + pages_for(0, sum.catalog_bytes);
+            let lack = self.lack_for(pages_for(sum.rows, sum.bytes) + of_catalog).await?;
             if lack > 0 && segment.link().number > begun {
                 self.database.runtime().probe("standby: a segment lacked room");
+                // An earlier release has written rows of all up to there, into trees that a shorter batch may show.
+                let is_bound = segment.link().number <= self.bookmark.begun;
                 segments.truncate(index);
-                return if index == 0 { Err(lacking(lack)) } else { Ok(()) };
+                return if index == 0 || is_bound { Err(lacking(lack)) } else { Ok(()) };
             }
         }
         Ok(())
     }
 
-    /// How many rows, and their bytes. What only frees space needs no room.
-    fn stored_by(&self, segment: &Segment) -> Result<(u64, u64)> {
-        let (flawed, mut rows, mut bytes) = (flawed(segment.link()), 0, 0);
+    /// What only frees space needs no room.
+    fn add_need_of(&self, segment: &Segment, sum: &mut Need) -> Result<()> {
+        let flawed = flawed(segment.link());
         for commit in Commit::all_of(&segment.unpack().map_err(flawed)?) {
             let commit = commit.map_err(flawed)?;
             for row in commit.rows().map_err(flawed)? {
-                let is_stored =
-                    row.operation != Operation::Delete && !TreeId::FIXED.contains(&row.tree);
-                if is_stored && !self.bookmark.is_in_base(&commit) {
-                    (rows, bytes) = (rows + 1, bytes + (row.key.len() + row.value.len()) as u64);
+                let bytes = (row.key.len() + row.value.len()) as u64;
+                match row.tree {
+                    _ if row.operation == Operation::Delete
+                        || self.bookmark.is_in_base(&commit) => {}
+                    TreeId::REGISTRY => sum.trees += 1,
+                    tree if TreeId::FIXED.contains(&tree) => {
+                        sum.catalog_bytes += bytes + SLOT_BYTES
+                    }
+                    _ => (sum.rows, sum.bytes) = (sum.rows + 1, sum.bytes + bytes),
                 }
             }
         }
-        Ok((rows, bytes))
+        Ok(())
     }
 
     /// How many bytes the disks lack for so many more pages.

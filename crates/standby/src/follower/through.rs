@@ -14,8 +14,8 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// A delivery is some time old, so a lead that shows is really greater.
 const MARGIN: Duration = Duration::from_millis(250);
 
-/// A relay that is silent for longer has been held up, and not by its link.
-const JOURNEY_MAX: Duration = Duration::from_secs(2);
+/// A relay that is silent for longer has been held up, and not by its link, unless it is so twice in a row.
+const QUICK_JOURNEY: Duration = Duration::from_secs(2);
 
 /// Each is named by its first moment. See [`conclave_stream::Segment::since`].
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(super) struct Periods {
     leads: [Duration; 2],
     renewed: Instant,
     last_delivery: Option<Instant>,
+    /// That before the last delivery.
+    silence: Duration,
 }
 
 impl Follower {
@@ -41,9 +43,11 @@ impl Follower {
             (periods.leads, periods.renewed) = ([periods.leads[1], Duration::ZERO], runtime.now());
         }
         // The journey would hide a lead. But a relay asks for a delivery only once it has brought the last.
-        let journey = periods.last_delivery.replace(runtime.now()).map(|last| runtime.now() - last);
-        let asked =
-            runtime.wall_clock() - journey.filter(|&it| it < JOURNEY_MAX).unwrap_or_default();
+        let last = periods.last_delivery.replace(runtime.now());
+        let silence = last.map(|last| runtime.now() - last).unwrap_or_default();
+        let before = std::mem::replace(&mut periods.silence, silence);
+        let journey = if silence < QUICK_JOURNEY { silence } else { silence.min(before) };
+        let asked = runtime.wall_clock() - journey;
         periods.leads[1] = periods.leads[1].max(closed.since(asked.into()));
     }
 

@@ -78,6 +78,8 @@ struct Ticks {
     awaited: u64,
     /// This one is to make a segment, even if nothing has happened.
     marked: u64,
+    /// Of a demoted cluster's, none closes any time once this one or a later has succeeded.
+    last_closing: Option<u64>,
 }
 
 impl State {
@@ -113,6 +115,17 @@ impl Collector {
     /// Absent unless this member is the control node.
     pub fn status(&self) -> Option<Status> {
         self.state.read(|state| state.is_loaded.then(|| state.register.status.clone()))
+    }
+
+    /// The time up to which the stream is closed, if there is one.
+    pub fn closed(&self) -> Option<Time> {
+        self.state.read(|it| Some(it.live()?.tip.progress.dating.closed()))
+    }
+
+    /// A demoted cluster closes no time after the first call, since its successor may have commits of that.
+    pub async fn mark_demotion(&self) -> Result<Option<Link>> {
+        self.state.update(|it| _ = it.ticks.last_closing.get_or_insert(it.ticks.begun + 1));
+        self.await_tick(true).await
     }
 
     fn runtime(&self) -> &Runtime {
@@ -187,7 +200,7 @@ impl Collector {
             tip.attached.clear();
         }
         self.state.update(|state| state.live = Some(Live { spool, tip, files }));
-        let mut output = Output { spool, last_index, appender: None };
+        let mut output = Output { spool, last_index, made_bytes: 0, appender: None };
         let ticking = async {
             let outcome = self.keep_ticking(&mut output).await;
             // A write of the register must not be left under way.
@@ -250,7 +263,9 @@ impl Collector {
         let Settings { chunk_bytes, segment_bytes, .. } = self.settings;
         self.leap_if_due(output).await?;
         let mut before = self.with_live(|it| it.tip.progress.clone());
-        let tick = Tick::close(&self.pages).await?;
+        let is_last = self.state.read(|State { ticks, .. }| ticks.last_closing > Some(ticks.ended));
+        let mut tick = Tick::close(&self.pages).await?;
+        tick.closes_time |= is_last;
         let mut merge = Merge::new(&self.database, &tick, before.clone(), chunk_bytes)?;
         let mut leap = self.leap_before(&tick, &before);
         loop {
@@ -337,7 +352,10 @@ impl Collector {
         let room = self.measure_room().await?;
         let (group, name) =
             (self.group().for_purpose(room.purpose()), (output.spool, output.last_index));
-        let appender = Appender::create(&group, name, &tip, room.file_bytes.max(bytes)).await?;
+        // The rest of a collector's last file stays unused, and counts against the readers. So its files begin small.
+        let bytes = room.file_bytes.min(output.made_bytes).max(bytes);
+        let appender = Appender::create(&group, name, &tip, bytes).await?;
+        output.made_bytes += appender.place.file.size;
         self.note_shown(appender.place.file, &tip).await?;
         self.with_live(|live| live.files.push_back(appender.place.file));
         Ok(appender)
@@ -425,5 +443,7 @@ struct Output {
     spool: u64,
     /// That of the last file which may have been made.
     last_index: u64,
+    /// Of all the files that it has made.
+    made_bytes: u64,
     appender: Option<Appender>,
 }

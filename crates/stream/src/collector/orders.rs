@@ -143,9 +143,7 @@ impl Collector {
                 self.change(|register| register.status.last_backup = Some(instant)).await.map(done)
             }
             Order::NeedsRun(run) => Ok(codec::encode(&self.needs_run(run).await?)),
-            Order::Closed => Ok(codec::encode(
-                &self.state.read(|it| Some(it.live()?.tip.progress.dating.closed())),
-            )),
+            Order::Closed => Ok(codec::encode(&self.closed())),
             Order::FindRun(run) => Ok(codec::encode(&self.find_run(run).await?)),
             Order::Locate { reader, after } => {
                 let location = self.await_state(|state| state.locate(&reader, after).transpose());
@@ -233,7 +231,12 @@ impl Collector {
         let (spool, link) = (runtime.random(), Link::start_of(stream));
         let progress = Progress { cursors, ..Progress::default() };
         let opening = Opening { link, progress, offset, ..Opening::default() };
-        let group = self.group().for_purpose(self.measure_room().await?.purpose());
+        // Only a switchover begins the stream of a standby, and nobody takes writes until it has.
+        let purpose = match self.database.is_primary() {
+            true => self.measure_room().await?.purpose(),
+            false => conclave_storage::Purpose::Growth,
+        };
+        let group = self.group().for_purpose(purpose);
         Appender::create(&group, (spool, 0), &opening, 0).await?;
         tracing::info!(stream = format_args!("{stream:016x}"), "the change stream begins");
         Ok((spool, link))

@@ -18,7 +18,7 @@ const FILE_BYTES_MAX: u64 = 31 << 20;
 /// The disks are short of room when less than an eighth of them is free beside the headroom, and less than this.
 const AMPLE_BYTES: u64 = 16 << 30;
 
-/// A reader that keeps up needs no more files than these.
+/// A reader that keeps up needs no more files of full size than these.
 const FILES_WHEN_SHORT: usize = 3;
 
 pub(super) struct Room {
@@ -72,9 +72,12 @@ impl Collector {
         if sizes.len() <= FILES_WHEN_SHORT {
             return Ok(());
         }
+        let bytes: u64 = sizes.iter().sum();
         let why = match self.measure_room().await? {
-            room if sizes.iter().sum::<u64>() > room.limit_bytes => Break::TooFarBehind,
-            room if room.is_short => Break::NoRoom,
+            room if bytes > room.limit_bytes => Break::TooFarBehind,
+            room if room.is_short && bytes > FILES_WHEN_SHORT as u64 * room.file_bytes => {
+                Break::NoRoom
+            }
             _ => return Ok(()),
         };
         self.break_readers(Some(spool), why, |_, reader| reader.link.number <= released).await

@@ -1,5 +1,6 @@
 //! The positions and identifiers of a history that was given up pass for none of the next.
 
+use conclave_instance::standby::finalize_after_standbys;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug_by, simulate};
@@ -217,9 +218,8 @@ fn switchovers_do_not_put_identifiers_ahead_of_the_clock() {
 }
 
 #[test]
-#[should_panic(expected = "the identifier has fallen")]
-fn known_issue_identifiers_rise_on_an_unfinalized_standby_of_a_finalized_primary() {
-    simulate(0..1, async |world: World| {
+fn identifiers_rise_on_a_standby_whichever_cluster_is_told_to_finalize_first() {
+    simulate(0..4, async |world: World| {
         let layout =
             conclave_instance::config::Layout { instances: 1, disks: 3, ..Default::default() };
         let sites = &Sites::start_as(&world, layout, |it| {
@@ -227,8 +227,16 @@ fn known_issue_identifiers_rise_on_an_unfinalized_standby_of_a_finalized_primary
         })
         .await;
         let (Sites { first, second, .. }, runtime) = (sites, world.runtime());
-        let session = conclave_instance::admin::Session::attach(&runtime, &first.deployment, None);
-        session.await.unwrap().finalize(&first.deployment).await.unwrap();
+        let mut relay = (world.seed() % 4 < 2).then(|| sites.relay());
+        let refusal = finalize_after_standbys(&runtime, &first.deployment).await.unwrap_err();
+        assert!(refusal.to_string().contains("not known to be finalized"), "{refusal}");
+        if world.seed().is_multiple_of(2) {
+            relay.get_or_insert_with(|| sites.relay());
+            for cluster in [second, first] {
+                finalize_after_standbys(&runtime, &cluster.deployment).await.unwrap();
+            }
+        }
+        drop(relay);
         world.sleep(SECOND).await;
         let lost = query(first, 1, IDENTIFIER).await;
         sites.promote(&*sites.pair().standby).await;
