@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use conclave_locks::{Grants, Locker, Release};
+use conclave_locks::{Claim, Grants, Locker, Release};
 use conclave_plan::memory::Charge;
 use conclave_plan::stop::{Abort, Flow, Stop, error};
 use conclave_transaction::{Claimant, Lock, Notes, SessionId, TreeId};
@@ -33,6 +33,8 @@ pub struct TransactionLocks {
     pub(super) has_asked_for_rows: bool,
     /// Since answers last left, it has let go in a deadlock, which may not be over.
     pub(super) has_yielded: bool,
+    /// The locks on tables that it was asking for in such a deadlock.
+    pub(super) contested_tables: Vec<Claim>,
     /// The token of the hold that it has begun to wait for, until it has seen that go.
     awaited_hold: Option<u64>,
     released: Release,
@@ -143,6 +145,7 @@ impl TransactionLocks {
             self.note_release(locker.settle(&notes.all()[notes.told..], notes.told == 0));
         }
         (notes.told, self.has_yielded) = (notes.len(), false);
+        self.contested_tables.clear();
         self.are_told |= !notes.is_empty();
     }
 

@@ -4,13 +4,14 @@
 //! `LOCK` has ended, and commit after that. So `LOCK` goes on to *hold* the table, if it keeps writers out. That
 //! changes the schema's version: such writers run again, and new ones wait before they begin.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use conclave_locks::{Claim, Manner, Taken};
+use conclave_locks::{Claim, Manner, Modes, Taken};
 use conclave_plan::catalog::{Sequence, Table};
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail};
 use conclave_runtime::Bug;
-use conclave_transaction::{Lock, LockMode, TreeId};
+use conclave_transaction::{Lock, LockKind, LockMode, TreeId};
 
 use crate::locks::taking::Locking;
 
@@ -48,6 +49,31 @@ impl Locking<'_, '_> {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Writers come to wait for its rows with a lock on their table. So once keeping those out has closed a cycle,
+    /// the next runs do that before they lock a row.
+    pub(super) fn after_contested_tables<'c>(&self, claims: &'c [Claim]) -> Cow<'c, [Claim]> {
+        let tables = &self.executor.work.locks.contested_tables[..];
+        if tables.is_empty()
+            || !claims.iter().any(|it| it.lock.is_of_row_or_key())
+            || self.executor.engine.runtime().planted(Bug::MigrationRepeatsItsDeadlock)
+        {
+            return claims.into();
+        }
+        self.executor.engine.runtime().probe("sql: a migration locked a table before its rows");
+        [tables, claims].concat().into()
+    }
+
+    /// Those that have closed a cycle in spite of the earlier ones come before them.
+    pub(super) fn note_contested_tables(&mut self, claims: &[Claim]) {
+        let tables = &mut self.executor.work.locks.contested_tables;
+        let is_new = |it: &&Claim| {
+            matches!(it.lock.kind, LockKind::Table | LockKind::Definition)
+                && it.modes.opposes(Modes::real(LockMode::RowExclusive))
+                && !tables.contains(it)
+        };
+        *tables = claims.iter().filter(is_new).chain(&*tables).cloned().collect();
     }
 
     /// Whether another session has written or locked in the table, and is still open.

@@ -197,7 +197,11 @@ impl Locking<'_, '_> {
         let locker = work.locks.make_locker(self.executor.engine).clone();
         let may_yield = !work.locks.are_told && work.strategy.is_replayable;
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
+        let claims = &*if only_tries { claims.into() } else { self.after_contested_tables(claims) };
         let outcome = self.ask(&locker, claims, manner).await?;
+        if outcome == Err(Refusal::Deadlock) {
+            self.note_contested_tables(claims);
+        }
         if outcome == Err(Refusal::Deadlock)
             && (self.executor.work.locks.has_yielded || !locker.has_untold())
             && self.can_give_up_all()

@@ -128,3 +128,39 @@ fn a_migration_that_repeats_its_deadlock_is_caught() {
         );
     }
 }
+
+/// The writers queue for its rows with a lock on the table, which it goes on to drop.
+#[test]
+fn a_migration_that_locks_rows_before_their_table_gets_past_whole_writers() {
+    const SWAP: &str =
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE fresh ADD PRIMARY KEY (id); DROP TABLE t;
+        ALTER TABLE fresh RENAME TO t; ALTER INDEX fresh_pkey RENAME TO t_pkey";
+    simulate(0..6, |world| async move {
+        let (cluster, is_done, writes) = (start(&world).await, Cell::new(false), Cell::new(0));
+        let mut migrator = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+        let setup = "CREATE TABLE t (id int PRIMARY KEY, amount int, version int); CREATE TABLE other (id int);
+            INSERT INTO t SELECT generate_series(1, 20), 0, 0";
+        migrator.run(setup).await;
+        let write = async |number: u16| {
+            let mut writer = connect(&cluster, 1 + number % 2).await;
+            while !is_done.get() {
+                writer.run(&format!("UPDATE t SET amount = amount + 1 WHERE id = {number}")).await;
+                writes.set(writes.get() + 1);
+                world.sleep(Duration::from_millis(world.random_in(0..40))).await;
+            }
+        };
+        let migrate = async {
+            for middle in ["SELECT", "TRUNCATE other", "SELECT clock_timestamp()"] {
+                world.sleep(Duration::from_secs(1)).await;
+                let text = format!(
+                    "UPDATE t SET version = version + 1; {middle}; SELECT pg_sleep(0.2); {SWAP}"
+                );
+                world.within(BOUND, migrator.run(&text)).await;
+            }
+            is_done.set(true);
+        };
+        futures::future::join(migrate, join_all([1, 2, 3, 4].map(&write))).await;
+        let totals = migrator.run("SELECT sum(amount), sum(version) FROM t").await;
+        assert_eq!(totals, format!("{}|60", writes.get()));
+    });
+}
