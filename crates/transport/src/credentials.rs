@@ -8,6 +8,8 @@ use conclave_runtime::Bug;
 use conclave_types::{ClusterId, Level};
 use parking_lot::Mutex;
 use ring::hmac;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
@@ -144,6 +146,8 @@ pub enum TlsError {
     Authority(#[from] VerifierBuilderError),
     #[error("unusable certificate or key: {0}")]
     Identity(#[from] rustls::Error),
+    #[error("the other processes would refuse this certificate, by that authority: {0}")]
+    Untrusted(rustls::Error),
 }
 
 impl Tls {
@@ -167,7 +171,13 @@ impl Tls {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let (own, issuers) = chain.split_first().ok_or(pem::Error::NoItemsFound)?;
+        let now = DefaultTimeProvider.current_time().expect("the machine has a clock");
+        let of_servers =
+            WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        unless_untimely(of_servers.verify_server_cert(own, issuers, &Self::peer_name(), &[], now))?;
+        unless_untimely(verifier.verify_client_cert(own, issuers, now))?;
         let server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
@@ -189,6 +199,18 @@ impl Tls {
 
     pub(crate) fn peer_name() -> ServerName<'static> {
         ServerName::try_from(Self::PEER_NAME).expect("the peer name is a valid DNS name")
+    }
+}
+
+/// A wrong clock must not keep a process from starting, and [an expired certificate serves on](Tls::outlasting).
+fn unless_untimely<T>(verdict: Result<T, rustls::Error>) -> Result<(), TlsError> {
+    use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+    match verdict {
+        Ok(_)
+        | Err(rustls::Error::InvalidCertificate(
+            ExpiredContext { .. } | NotValidYetContext { .. },
+        )) => Ok(()),
+        Err(error) => Err(TlsError::Untrusted(error)),
     }
 }
 

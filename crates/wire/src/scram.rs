@@ -58,6 +58,7 @@ impl Verifier {
     }
 
     fn salted(password: &str, salt: Vec<u8>) -> Self {
+        let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted = Key::default();
         pbkdf2::derive(
             pbkdf2::PBKDF2_HMAC_SHA256,

@@ -150,6 +150,35 @@ fn a_certificate_that_has_expired_keeps_no_member_out_until_it_is_replaced() {
 }
 
 #[test]
+fn a_certificate_that_the_others_would_refuse_is_not_taken_up() {
+    let [ours, theirs] = [(); 2].map(|()| Testbed::new(PROGRAM, Options { tls: true, ..small() }));
+    let file = |of: &Testbed, name| of.directory().join(format!("secrets/{name}"));
+    for (cluster, name) in [(&theirs, "peer"), (&ours, "server")] {
+        for kind in ["pem", "key"] {
+            fs::copy(file(cluster, format!("{name}.{kind}")), file(&ours, format!("peer.{kind}")))
+                .unwrap();
+        }
+        let error = Directory::new(ours.directory()).load().err().expect("it is refused");
+        assert!(error.to_string().contains("would refuse"), "{error}");
+    }
+}
+
+#[test]
+fn the_administrators_password_is_normalized_as_clients_do() {
+    let (cluster, password) = (start_cluster(false), "a\u{308}\u{a0}new one");
+    assert!(cluster.run(["secrets", "password", "--stdin"], password.as_bytes()).status.success());
+    let has_noticed = |it| cluster.log(it).contains("took up new secrets");
+    cluster.await_until("it is taken up", || {
+        cluster.instances().into_iter().all(has_noticed).then_some(())
+    });
+    let mut psql = cluster.client("psql", 1);
+    assert!(
+        psql.env("PGPASSWORD", password).args(["-Xc", "select"]).output().unwrap().status.success()
+    );
+    cluster.succeed(["bench", "--accounts=100", "--steps=load"]);
+}
+
+#[test]
 fn every_secret_can_be_changed_while_the_cluster_serves() {
     let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
     let (directory, before) = (Directory::new(cluster.directory()), cluster.status());
