@@ -17,7 +17,7 @@ use conclave_value::{Context, Result, SqlState, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Engine;
-use crate::change::check_row;
+use crate::change::check_row_by;
 
 /// A snapshot is given up when a member dies.
 const ATTEMPTS_MAX: usize = 10;
@@ -314,12 +314,7 @@ fn read_row(
         }
     }
     // A condition on the time or the time zone may have held only when the row was written.
-    check_row(table, row, &Context::default()).map(drop).or_else(|error| {
-        let is_timely = table.checks.iter().any(|check| {
-            Some(&check.name) == error.constraint.as_ref() && !check.condition.bound.is_immutable()
-        });
-        if is_timely { Ok(()) } else { Err(error) }
-    })
+    check_row_by(table, row, &Context::default(), |it| it.condition.bound.is_immutable()).map(drop)
 }
 
 /// Returns a copy of `visitor` for each part of `tree`, that has seen its entries.

@@ -24,6 +24,7 @@ use self::reference::Pending;
 use self::trigger::Firing;
 pub(crate) use self::trigger::{TRIGGER_NESTING, event_of, precedes_foreign_keys};
 pub use self::write::check_row;
+pub(crate) use self::write::check_row_by;
 use crate::executor::Executor;
 use crate::replay::tape::Summary;
 

@@ -24,6 +24,17 @@ fn quoted(value: &Value, context: &Context) -> String {
 
 /// Checks the types, `NOT NULL`, the horizon and `CHECK`.
 pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Result<TypedRow<'r>> {
+    check_row_by(table, row, context, |_| true)
+}
+
+/// The same, but for the `CHECK` constraints that it does not `heed`.
+#[inline]
+pub(crate) fn check_row_by<'r>(
+    table: &Table,
+    row: &'r [Value],
+    context: &Context,
+    heed: impl Fn(&conclave_plan::catalog::Check) -> bool,
+) -> Result<TypedRow<'r>> {
     let typed = table.check_types(row)?;
     let name = || conclave_syntax::ast::unqualified(&table.name);
     let describe = |error: SqlError| {
@@ -43,7 +54,7 @@ pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Resu
         return Err(describe(table.named_in(error)));
     }
     table.check_age(row, context).map_err(describe)?;
-    for check in &table.checks {
+    for check in table.checks.iter().filter(|it| heed(it)) {
         let condition = &check.condition.bound;
         if condition.truth(row) != Some(true)
             && condition.evaluate(row, context)?.as_bool() == Some(false)

@@ -112,3 +112,15 @@ fn indexes_that_a_new_column_leaves_shared_show_no_later_rows() {
         assert_eq!(a.run("SELECT count(*) FROM t WHERE at = '2026-06-01 12:00'").await, "100");
     });
 }
+
+#[test]
+fn a_row_is_sound_although_its_check_can_be_worked_out_only_under_its_writers_settings() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut writer = connect(&cluster, 1).await;
+        writer.run("SET DateStyle = 'ISO, DMY'").await;
+        writer.run("CREATE TABLE t (day text CHECK (day::date > '2000-01-01'))").await;
+        writer.run("INSERT INTO t VALUES ('25/12/2020')").await;
+        crate::assert_sound(&cluster, 1).await;
+    });
+}
