@@ -10,4 +10,4 @@
 
 **Test.** `a_slot_gives_every_row_or_an_error_whatever_becomes_of_its_publication`, `a_connected_client_misses_no_row_of_a_table_that_its_publication_comes_back_with`.
 
-**Cost.** A table or index that is gone by then still stops the slot.
+**Cost.** A table or index that is gone by then still stops the slot. PostgreSQL 15 gives the same 42704, as `a_dropped_tables_rows_from_a_time_without_the_publication…` shows.

@@ -331,10 +331,18 @@ fn a_backup_that_wakes_after_its_lock_was_taken_changes_nothing() {
         Some(place.shell("fs.ls '/buckets/ledger/the books/'")).filter(|it| !it.contains("lock"))
     });
     assert!(files.contains("draft"), "{files}");
+    // This names each file's chunks, with their checksums.
+    let describe =
+        |name: &str| place.shell(&format!("fs.meta.cat '/buckets/ledger/the books/{name}'"));
+    let contents =
+        || Vec::from_iter(files.split_whitespace().filter(|it| *it != ">").map(describe));
+    let before = contents();
+    assert!(before.concat().contains("fileSize"), "{before:?}");
 
     drop(asleep);
     assert!(!sleeper.0.wait().unwrap().success());
     assert_eq!(place.shell("fs.ls '/buckets/ledger/the books/'"), files);
+    assert_eq!(contents(), before);
 }
 
 fn small_cluster() -> Testbed {
@@ -398,6 +406,16 @@ fn two_directories_with_one_path_are_two_archives() {
 
 #[test]
 fn no_backup_is_removed_from_a_bucket_while_a_command_reads_it() {
+    prune_beside_a_reader(true);
+}
+
+#[test]
+#[should_panic(expected = "its backup was removed")]
+fn known_issue_no_backup_is_removed_under_a_reader_that_may_not_write() {
+    prune_beside_a_reader(false);
+}
+
+fn prune_beside_a_reader(may_write: bool) {
     let (mut place, cluster, (sender, reads)) = (Place::bucket(), small_cluster(), mpsc::channel());
     place.run(&cluster, "backup").unwrap();
     let (direct, is_awake) = (place.environment.clone(), Arc::new(RwLock::new(())));
@@ -409,6 +427,11 @@ fn no_backup_is_removed_from_a_bucket_while_a_command_reads_it() {
             drop(gate.read());
         }
     });
+    if !may_write {
+        place.shell("s3.configure -user=guest -access_key=guest -secret_key=quill-and-ink -actions=Read,List -apply");
+        place.environment.push(("AWS_ACCESS_KEY_ID", "guest".into()));
+        cluster.await_until("the guest is known", || place.run(&cluster, "backups").ok());
+    }
     let mut reader = Running::start(&mut place.command(&cluster, "verify-backup"));
     reads.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
     place.environment = direct;
@@ -416,7 +439,7 @@ fn no_backup_is_removed_from_a_bucket_while_a_command_reads_it() {
         place.run(&cluster, words).unwrap();
         place.run(&cluster, "backups").unwrap()["backups"].as_array().unwrap().len()
     };
-    assert_eq!(count_after("backup --keep=1"), 2);
+    assert_eq!(count_after("backup --keep=1"), 2, "its backup was removed");
     drop(asleep);
     assert!(reader.0.wait().unwrap().success());
     assert_eq!(count_after("backups --keep=1"), 1);

@@ -573,9 +573,9 @@ fn the_staging_table_of_large_work_is_not_taken_for_anothers_new_table() {
 }
 
 #[test]
-#[should_panic(expected = "none of its rows was changed")]
-fn known_issue_a_slot_passes_a_dropped_tables_rows_from_a_time_without_its_publication() {
-    let cluster = &start_cluster(false);
+fn a_dropped_tables_rows_from_a_time_without_the_publication_stop_a_slot_as_in_postgresql() {
+    let (cluster, oracle) = (&start_cluster(false), Oracle::start());
+    let mut theirs = oracle.connect();
     for sql in [
         "CREATE TABLE t (id serial PRIMARY KEY); CREATE TABLE gone (id int)",
         "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
@@ -585,8 +585,13 @@ fn known_issue_a_slot_passes_a_dropped_tables_rows_from_a_time_without_its_publi
         "INSERT INTO t VALUES (9)",
     ] {
         ask(cluster, sql);
+        assert!(!theirs.query(sql).is_error());
     }
-    assert_eq!(read_slot(cluster, "s", "p"), "9", "none of its rows was changed");
+    let answer = theirs.query(
+        "SELECT pg_logical_slot_get_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')",
+    );
+    let ours = read_slot(cluster, "s", "p");
+    assert!(ours == " 42704" && answer.to_string().contains("42704"), "{ours}, against {answer}");
 }
 
 fn compare_messages(binary: bool, encoding: &str) {
