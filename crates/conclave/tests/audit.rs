@@ -142,6 +142,14 @@ fn a_slot_that_begins_after_its_snapshot_is_caught() {
 
 #[test]
 #[ignore = "`make audit` runs it"]
+fn a_slot_that_is_lost_by_a_mere_kill_is_caught() {
+    let mut round = Round::new(&[Fault::KillControl]);
+    round.load.trades = &[Trade::Followers];
+    assert_caught_in(&round, Bug::StreamForgetsSpool, Claim::Feed);
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
 fn a_feed_that_ignores_the_times_of_commits_is_caught() {
     let mut round = Round::new(&[Fault::SlowLinksOfAll]);
     (round.load.trades, round.load.changes_schema) = (&[Trade::Followers], false);

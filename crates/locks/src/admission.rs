@@ -216,3 +216,49 @@ impl Locks {
         self.0.masters.loaded().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use conclave_transaction::Lock;
+
+    use super::*;
+
+    /// The simulator runs one task at a time, so it never puts one commit between another's count and its check.
+    #[test]
+    fn of_two_threads_that_watch_one_lock_at_most_one_commits() {
+        const ROUNDS: usize = 20_000;
+        let (lock, mut slots, arrivals) =
+            (Lock::advisory(b"k"), Slots::default(), AtomicUsize::new(0));
+        slots.serve(Domain::of(&lock));
+        let meet = || {
+            let both = (arrivals.fetch_add(1, SeqCst) + 1).next_multiple_of(2);
+            for spins in (0..).take_while(|_| arrivals.load(SeqCst) < both) {
+                if spins > 10_000_u64 {
+                    std::thread::yield_now();
+                }
+            }
+        };
+        let commits = |_| {
+            let mut notes = Notes::default();
+            notes.add(Note {
+                lock: lock.clone(),
+                mode: LockMode::Exclusive,
+                tenure: Tenure::Lasting,
+            });
+            meet();
+            assert!(slots.watch(&mut notes));
+            meet();
+            matches!(slots.end_notes(&mut notes), Admission::Admitted)
+        };
+        let [first, second] = std::thread::scope(|scope| {
+            let threads =
+                [(); 2].map(|()| scope.spawn(|| Vec::from_iter((0..ROUNDS).map(commits))));
+            threads.map(|it| it.join().unwrap())
+        });
+        assert!(first.iter().chain(&second).any(|it| *it));
+        assert_eq!(first.iter().zip(&second).filter(|it| *it.0 && *it.1).count(), 0);
+    }
+}

@@ -164,18 +164,47 @@ fn run_lives(mut setup: Setup, follows: bool) {
     Runtime::run(8, run).unwrap();
 }
 
+async fn start_alone(runtime: &Runtime, directory: &Path, port: u16) -> (Pages, impl Sized) {
+    let ((config, servers), setup) =
+        (start_disks(runtime, directory, port).await, Setup::small(200));
+    let formatter = conclave_cluster::format(runtime, &config).await.unwrap();
+    setup.format(runtime, &formatter).await;
+    formatter.finish_format().await.unwrap();
+    let membership = conclave_cluster::join(runtime, &config, NodeId(1)).await.unwrap();
+    (setup.open(runtime, &membership, apply).await.unwrap(), servers)
+}
+
+#[test]
+fn the_clock_gives_each_thread_a_later_time_than_any_has_had_or_heard_of() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async move |runtime: Runtime| {
+        let (pages, _servers) = start_alone(&runtime, directory.path(), 7500).await;
+        let latest = Arc::new(AtomicU64::new(0));
+        let start = |_| {
+            let (pages, latest) = (pages.clone(), latest.clone());
+            let take = move |round: u64| {
+                let (clock, before) = (pages.clock(), latest.load(Ordering::SeqCst));
+                let floor = if round.is_multiple_of(64) { before + 100 } else { 0 };
+                let (steady, time) = (clock.steady_time(), clock.unique_time(floor));
+                assert!(before <= steady && steady.max(floor) < time);
+                latest.fetch_max(time, Ordering::SeqCst);
+                time
+            };
+            runtime.spawn_owned(async move { Vec::from_iter((0..200_000).map(take)) })
+        };
+        let mut times = futures::future::try_join_all((0..4).map(start)).await.unwrap().concat();
+        times.sort_unstable();
+        assert!(times.is_sorted_by(|one, next| one < next), "a time was given twice");
+    };
+    Runtime::run(6, run).unwrap();
+}
+
 #[test]
 fn a_biased_latch_keeps_writers_out() {
     const PAGE: PageId = PageId(0);
     let directory = tempfile::tempdir().unwrap();
     let run = async move |runtime: Runtime| {
-        let ((config, _servers), setup) =
-            (start_disks(&runtime, directory.path(), 7400).await, Setup::small(200));
-        let formatter = conclave_cluster::format(&runtime, &config).await.unwrap();
-        setup.format(&runtime, &formatter).await;
-        formatter.finish_format().await.unwrap();
-        let membership = conclave_cluster::join(&runtime, &config, NodeId(1)).await.unwrap();
-        let pages = setup.open(&runtime, &membership, apply).await.unwrap();
+        let (pages, _servers) = start_alone(&runtime, directory.path(), 7400).await;
         pages.ensure_capacity(1).await.unwrap();
         pages.acquire_blank(&[PAGE]).await.unwrap();
 

@@ -634,7 +634,7 @@ fn mistakes_of_merges_that_overtake_each_other_are_caught() {
 
 #[test]
 fn merges_that_are_cut_down_to_little_room_still_pay_off_the_debt() {
-    simulate(20..24, |world| async move {
+    simulate(0..24, |world| async move {
         let (_cluster, mut tree) =
             start(&world, Settings { run_bytes: 8 << 10, ..Settings::small() }).await;
         for _ in 0..16 {

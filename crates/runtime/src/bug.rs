@@ -357,6 +357,8 @@ bugs! {
     TickEndsRaggedly,
     /// The collector passes over redo that has been overwritten.
     StreamSkipsLostRedo,
+    /// A new collector gives up the spool that the last has left.
+    StreamForgetsSpool,
     /// A new collector does not know which runs the segments have attached.
     StreamForgetsAttachments,
     /// The runs into which a change log has spilled are not kept for the stream's readers.

@@ -32,6 +32,8 @@ pub const DAMAGED: &str = "XX001";
 pub struct Record {
     pub exchanges: Vec<Exchange>,
     pub tabs: Vec<conclave_rivals::tabs::Tab>,
+    /// From the sending of each of their pipelines to its last answer.
+    pub waits_of_tabs: Vec<std::ops::Range<Moment>>,
     /// The payments that the feed gave, in its order.
     pub fed: Vec<TransferKey>,
     /// Likewise the legs of a relay, each with the last that had been answered before it was sent.

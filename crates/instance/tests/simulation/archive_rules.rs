@@ -334,6 +334,25 @@ fn an_archive_that_is_outrun_is_broken_and_holds_up_no_commit() {
     });
 }
 
+#[test]
+fn the_collector_does_not_queue_behind_the_files_of_compactions() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let group = cluster.stack(1).unwrap().group.for_purpose(conclave_storage::Purpose::Tidying);
+        let create = async |number| {
+            group.create(&format!("run-{number}"), 0, conclave_storage::Options::database()).await
+        };
+        let subscribe = async {
+            world.sleep(10 * MILLISECOND).await;
+            Reader::subscribe(cluster).await;
+            group.names("run-").await.unwrap().len()
+        };
+        let (files, earlier) = tokio::join!(biased; join_all((0..200).map(create)), subscribe);
+        assert!(files.iter().all(Result::is_ok));
+        assert!(earlier < 100, "it waited for {earlier} files");
+    });
+}
+
 /// Holds back each of a backup's marks in the stream until the test lets it go.
 struct LateMarks {
     source: Cluster,

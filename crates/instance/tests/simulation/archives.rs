@@ -147,6 +147,7 @@ impl Archive {
         let base = self.last_break().is_none().then_some(first);
         let route =
             Route::plan(&*self.files, base, Goal::Latest).await.expect("an unbroken archive");
+        let identifier = draw_identifier(&self.cluster).await;
         let lives = self.cluster.stack(1).unwrap().membership.view().latest_lives.clone();
         let (files, runtime) = (self.files.clone(), self.cluster.world.runtime());
         let bug = BUGS_OF_A_RESTORE.into_iter().find(|&bug| runtime.planted(bug));
@@ -160,6 +161,7 @@ impl Archive {
                     .unwrap()
                     .retain(|key, _| !matches!(key[..], [13, 0, b'n' | b'a']));
             }
+            assert!(draw_identifier(&run.cluster).await > identifier, "identifiers fell");
             assert!(restored.keys().eq(trees.keys()), "the archive gives other trees");
             let masterships =
                 trees[&TreeId::ROOT].get(&[11][..]).map(|it| codec::decode(it).unwrap());
@@ -265,6 +267,22 @@ impl Store for Archive {
     fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         self.files.remove(name)
     }
+}
+
+async fn draw_identifier(cluster: &SimulatedCluster) -> i64 {
+    let insist = async {
+        loop {
+            if let Ok(mut connection) = connect(cluster, 1).await
+                && let Ok(reply) =
+                    connection.query(&["SELECT txid_current()".to_owned().into()]).await
+                && reply.error.is_none()
+            {
+                return reply.results[0][0][0];
+            }
+            cluster.world.sleep(SECOND).await;
+        }
+    };
+    cluster.world.within(PATIENCE, insist).await
 }
 
 async fn trees_of(cluster: &SimulatedCluster) -> Trees {
@@ -407,7 +425,7 @@ impl Inquest {
     }
 }
 
-/// The moments after `base` that the clocks have shown just once, in the first period or the last. It goes only by the files' names.
+/// The moments after `base` that the clocks have shown just once. It goes only by the files' names.
 fn moments_beyond_doubt(archive: &Archive, series: &Series, base: &Manifest) -> Vec<Range<u64>> {
     let (_, _, proof) = base.place_in_stream().unwrap();
     let prefix = format!("stream/{:016x}-", proof.stream);
@@ -419,18 +437,23 @@ fn moments_beyond_doubt(archive: &Archive, series: &Series, base: &Manifest) -> 
     let volumes = Vec::from_iter(archive.files.files.lock().keys().filter_map(volume));
     let periods = Vec::from_iter(volumes.chunk_by(|one, next| one.0 == next.0));
     let instant = Time::from(base.instant).0;
-    let Some((first, last)) = periods.first().zip(periods.last()) else { return Vec::new() };
     let restarts =
         series.backups().filter(|it| it.number > base.number && archive.last_break().is_some());
-    let restarts = Vec::from_iter(restarts.map(|it| Time::from(it.instant).0));
-    let steps =
-        periods[1..].iter().map(|it| it[0].0).chain(restarts.clone()).fold(u64::MAX, u64::min);
-    let until =
-        first.iter().map(|it| it.1).take_while(|&closed| closed < steps).last().unwrap_or(0);
-    let before_last = volumes[..volumes.len() - last.len()].iter().map(|it| it.1 + 1);
-    let from = before_last.fold(last[0].0.max(instant), u64::max);
-    let end = if restarts.is_empty() { last[last.len() - 1].1 } else { 0 };
-    [first[0].0.max(instant)..until, from..end].into_iter().filter(|it| !it.is_empty()).collect()
+    let restart = restarts.map(|it| Time::from(it.instant).0).min();
+    let moments = |(index, period): (usize, &&[(u64, u64)])| {
+        let earlier = periods[..index].iter().copied().flatten().map(|it| it.1 + 1);
+        let step = periods[index + 1..].iter().map(|it| it[0].0).chain(restart).min();
+        let closed = period.iter().map(|it| it.1);
+        let until = closed.take_while(|&it| step.is_none_or(|step| it < step)).last();
+        earlier.fold(period[0].0.max(instant), u64::max)..until.unwrap_or(0)
+    };
+    // Between a step and a dispute, or a step the other way, the clocks were wrong.
+    let only_leap = periods
+        .is_sorted_by(|one, next| (one[one.len() - 1].1..Time::NEVER.0).contains(&next[0].0))
+        && periods.iter().all(|it| it[0].0 != Time::NEVER.0);
+    let sound =
+        periods.iter().enumerate().filter(|it| only_leap || [0, periods.len() - 1].contains(&it.0));
+    sound.map(moments).filter(|it| !it.is_empty()).collect()
 }
 
 /// Keeps an archive of a whole run.

@@ -377,7 +377,7 @@ impl Faults {
             12 | 13 => Box::pin(self.trouble_devices()),
             14 => Box::pin(self.leave()),
             20..=22 => Box::pin(self.drain()),
-            15 | 16 => Box::pin(self.ask_a_sleeper()),
+            15 | 16 => Box::pin(self.ask_a_sleeper(false)),
             _ => Box::pin(self.mayhem()),
         };
         fault.await;
@@ -565,13 +565,16 @@ impl Faults {
 
     /// An instance caches an account and is paused. The others change the account, and the instance
     /// wakes to a request for it, before it can have heard of its eviction. Its clock may have stood still.
-    async fn ask_a_sleeper(&self) {
+    async fn ask_a_sleeper(&self, is_cut_off: bool) {
         let (instance, accounts) = (self.run.any_instance(), self.run.shape.accounts);
         let (sleeper, account) = (self.run.cluster.node(instance), 1 + self.run.below(accounts));
         let mut client = Client::new(&self.run, Some(instance), &[]).patient();
+        let mut others = self.everyone();
+        others.retain(|other| is_cut_off && *other != sleeper);
         let course = async {
             self.ledger.look(&mut client, &[account], None).await;
             sleeper.pause();
+            others.iter().for_each(|other| self.world.cut(&sleeper, other));
             if self.world.seed() % 2 == 1 {
                 sleeper.suspend();
             }
@@ -586,6 +589,18 @@ impl Faults {
         // Other faults may be in the way, or there may be no other instance.
         let _ = self.run.runtime.timeout(6 * SECOND, course).await;
         sleeper.resume();
+        others.iter().for_each(|other| self.world.repair_link(&sleeper, other));
+    }
+
+    /// Sleepers that are cut off too, so that nothing tells them of their eviction, among other faults.
+    pub async fn strike_sleepers(&self) {
+        for _ in 0..EPISODES {
+            self.run.sleep_up_to(3 * SECOND).await;
+            self.ask_a_sleeper(true).await;
+            if self.world.chance(0.5) {
+                self.any_passing_fault().await;
+            }
+        }
     }
 
     /// An instance leaves of its own accord, as when it is stopped, and joins again.

@@ -175,6 +175,17 @@ fn reading_without_a_membership_check_is_caught() {
 }
 
 #[test]
+fn drawn_faults_catch_that_too() {
+    let scene = async |world: World| {
+        let shape = shape::Shape::draw(&world);
+        run::scenario_with(world, shape, faults::Faults::strike_sleepers).await;
+    };
+    simulate(0..8, scene);
+    let symptoms = ["stale", "no serial order"];
+    catch_bug_by(Bug::NoMembershipCheckOnReads, &symptoms, 0..100, scene);
+}
+
+#[test]
 fn a_missing_quarantine_is_caught() {
     // In some seeds a late read of the reused extent fails first, which says nothing of writes.
     catch_bug_by(Bug::NoQuarantine, &["went astray: extent"], 0..400, scenario);

@@ -195,6 +195,9 @@ impl Collector {
         self.note_shown(files[files.len() - 1], &tip).await?;
         if tip.link.number > 0 {
             self.runtime().probe("stream: a collector took over");
+            if self.runtime().planted(Bug::StreamForgetsSpool) {
+                return Err(Break::Lost.into());
+            }
         }
         if self.runtime().planted(Bug::StreamForgetsAttachments) {
             tip.attached.clear();

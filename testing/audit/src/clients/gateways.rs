@@ -18,9 +18,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// So many payments are a chain that spans several writes of the log.
 const RUSHED_PAYMENTS: usize = 300;
 
-/// The most of a payment's wait that each one before it in its pipeline accounts for.
-const TURN: Duration = Duration::from_millis(20);
-/// A rush is meant to saturate the cluster.
+/// A rush is meant to saturate the cluster. So each of its payments accounts for this much of a later one's wait.
 const RUSHED_TURN: Duration = Duration::from_millis(100);
 const TURNS_MAX: Duration = Duration::from_secs(10);
 
@@ -61,7 +59,7 @@ pub async fn pay(mut client: Client) {
         let outcomes = answers.into_iter().map(|it| it.0).chain(std::iter::repeat(unanswered));
         for (ahead, (transfer, outcome)) in (0..).zip(transfers.into_iter().zip(outcomes)) {
             crowd.paid.lock().extend((outcome == Outcome::Committed).then_some(transfer));
-            let excused = ahead * if is_rushing { RUSHED_TURN } else { TURN };
+            let excused = ahead * if is_rushing { RUSHED_TURN } else { Duration::ZERO };
             let (turn, arrival) = (answered.min(sent + excused.min(TURNS_MAX)), arrivals.next());
             answered = arrival.map_or(answered, |at| at - crowd.origin);
             client.longest_wait = arrival.map_or(Duration::ZERO, |_| answered - turn);
@@ -92,8 +90,9 @@ async fn send_some(client: &mut Client, tab: &mut Tab) {
     let (crowd, session) = (&client.crowd, client.session.as_mut().expect("it has logged in"));
     let patience = || crowd.patience_with(client.instance, 4 * crowd.load.patience);
     let role_changes = || crowd.role_changes.load(Ordering::SeqCst);
-    let before = role_changes();
+    let (before, sent) = (role_changes(), crowd.now());
     let answers = session.ask_each(&client.runtime, &calls, patience).await;
+    crowd.record.lock().waits_of_tabs.push(sent..crowd.now());
     let may_have_met_standby = before % 2 == 1 || role_changes() > before;
     for (outcome, results) in answers {
         tab.answers.push(match (&outcome, results.first().and_then(only_row)) {

@@ -2,17 +2,20 @@
 
 use std::thread::sleep;
 
-use conclave_testbed::{Process, Reshaping};
+use conclave_storage::Placement;
+use conclave_testbed::{Process, Reshaping, Testbed};
 
 use super::{LINGER, instances, sleep_up_to};
 use crate::Claim;
-use crate::stage::Stage;
+use crate::stage::{Stage, list_files};
 
 /// With fewer, every disk might have a vote, or a removal be refused.
 pub const DISKS_MIN: usize = 6;
 
 /// Slow enough for a failure to come in the middle.
 const SLOWLY: &[&str] = &["--rate", "4MiB"];
+/// They take eight seconds at that rate.
+const EXTENTS_MIN: usize = 8;
 const AS_USUAL: &[&str] = &["--rate", "64MiB"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,11 +43,13 @@ pub fn remove(stage: &mut Stage, old: u16, mishap: Mishap) {
         add(stage, Mishap::None);
         stage.repeat();
     }
+    give_data_to(cluster, old);
     reshape(stage, mishap, |rate| cluster.remove_disk(old, rate));
 }
 
 pub fn replace(stage: &mut Stage, old: u16, mishap: Mishap) {
     let (cluster, new) = (stage.cluster, stage.new_disk());
+    give_data_to(cluster, old);
     reshape(stage, mishap, |rate| cluster.replace_disk(old, new, rate));
 }
 
@@ -54,6 +59,18 @@ pub fn replace_dead(stage: &mut Stage, old: u16) {
     stage.cluster.kill(Process::Disk(old));
     stage.cluster.replace_disk(old, new, AS_USUAL).finish();
     stage.repair();
+}
+
+/// A disk that is full of logs may have nothing to move, and a failure would come too late.
+fn give_data_to(cluster: &Testbed, disk: u16) {
+    let extents = || {
+        let mut files = list_files(cluster);
+        files.retain(|file| file.options.placement == Placement::Pairs);
+        files.iter().flat_map(|it| it.extents()).flatten().filter(|it| it.disk.0 == disk).count()
+    };
+    for number in (0..).take_while(|_| extents() < EXTENTS_MIN) {
+        cluster.succeed(["fs", "create", &format!("ballast-{disk}-{number}"), "64MiB"]);
+    }
 }
 
 /// After a mishap the command is interrupted too, and run again.
@@ -67,12 +84,7 @@ fn reshape<'a>(stage: &mut Stage, mishap: Mishap, command: impl Fn(&[&str]) -> R
     stage.strike(&[], None);
     let first = command(SLOWLY);
     stage.await_probe("storage: step move switched");
-    // A disk that is full of logs has little to move.
-    let left = cluster
-        .status()
-        .rebalancing
-        .map_or(0, |it| it.total_bytes.saturating_sub(it.moved_bytes) * 1000 / it.bytes_per_second);
-    sleep_up_to((left / 3).clamp(1, 1500));
+    sleep_up_to(1500);
     if cluster.status().rebalancing.is_none() {
         stage.crowd.object(Claim::Exercised, "the data had moved before the failure");
     }

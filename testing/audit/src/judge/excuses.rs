@@ -16,8 +16,8 @@ use crate::{Claim, Findings};
 const BLOCKING_GRACE: Duration = Duration::from_millis(250);
 /// Nor one whose client does not fall silent, for less than this.
 const BUSY_GRACE: Duration = Duration::from_secs(3);
-/// Half of `lock_blocking_budget`, since the record lacks the tabs' calls.
-const BLOCKED_MIN: Duration = Duration::from_secs(15);
+/// The default of `lock_blocking_budget`.
+const BLOCKED_MIN: Duration = Duration::from_secs(30);
 
 pub fn check(record: &Record, findings: &mut Findings) {
     let mut last_answers: BTreeMap<u32, Moment> = BTreeMap::new();
@@ -63,12 +63,13 @@ fn is_earned(record: &Record, exchange: &Exchange, idle_since: Moment) -> bool {
 /// Whether it has lasted long enough to lose its session, and others have waited long enough meanwhile.
 fn has_blocked(record: &Record, holder: &Exchange) -> bool {
     let may_be_silent = holder.form == Form::Dawdling;
-    let wait = |it: &Exchange| {
-        let overlap = it.answered.min(holder.answered).saturating_sub(it.sent.max(holder.sent));
-        overlap.min(it.longest_wait)
+    let wait = |(sent, answered, longest_wait): (Moment, Moment, Duration)| {
+        answered.min(holder.answered).saturating_sub(sent.max(holder.sent)).min(longest_wait)
     };
     let others = record.exchanges.iter().filter(|it| it.client != holder.client);
-    let waits = others.filter(|it| it.longest_wait >= BLOCKING_GRACE / 2).map(wait);
+    let tabs = record.waits_of_tabs.iter().map(|it| (it.start, it.end, it.end - it.start));
+    let all = others.map(|it| (it.sent, it.answered, it.longest_wait)).chain(tabs);
+    let waits = all.filter(|it| it.2 >= BLOCKING_GRACE / 2).map(wait);
     holder.answered - holder.sent >= if may_be_silent { BLOCKING_GRACE } else { BUSY_GRACE }
         && waits.sum::<Duration>() >= BLOCKED_MIN
 }
@@ -144,7 +145,7 @@ mod tests {
         };
         assert!(is_earned(Form::Dawdling, 2, 30) && is_earned(Form::Interactive, 4, 10));
         assert!(!is_earned(Form::Dawdling, 1, 30) && !is_earned(Form::Interactive, 2, 30));
-        assert!(!is_earned(Form::Dawdling, 9, 1));
+        assert!(!is_earned(Form::Dawdling, 9, 1) && !is_earned(Form::Dawdling, 2, 29));
     }
 
     #[test]

@@ -46,6 +46,9 @@ pub struct Scenario {
     /// them. All traffic then passes through relays, which takes more processors
     #[arg(long, conflicts_with = "dir")]
     late_heartbeats: bool,
+    /// For a busy machine: excuse waits beyond their bounds, and refusals and evictions without a fault
+    #[arg(long)]
+    lenient: bool,
     /// On separate machines: this one's copy of the cluster's directory
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -75,6 +78,7 @@ impl Scenario {
             clients: 4,
             thinking: Duration::from_millis(50),
             changes_schema: !self.steady_schema,
+            is_strict: !self.lenient,
             ..Load::default()
         };
         let Some(part) = self.part.clone() else {
