@@ -331,6 +331,11 @@ fn a_lifted_literal_has_a_type_for_each_use() {
 }
 
 #[test]
+fn shared_types() {
+    compare(include_str!("cases/shared_types.sql"));
+}
+
+#[test]
 fn whole_rows() {
     compare(include_str!("cases/whole_rows.sql"));
 }

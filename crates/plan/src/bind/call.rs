@@ -596,7 +596,11 @@ impl Binder<'_> {
         if value.base() == Type::Unknown { self.widen(value, base) } else { Ok(value) }
     }
 
-    fn routine_function(&mut self, candidate: Candidate, given: Vec<Expression>) -> Result<Called> {
+    fn routine_function(
+        &mut self,
+        candidate: Candidate,
+        mut given: Vec<Expression>,
+    ) -> Result<Called> {
         let routine = &candidate.routine;
         if routine.is_procedure {
             let error = error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.name);
@@ -606,6 +610,11 @@ impl Binder<'_> {
             unsupported!("calling a trigger function but as a trigger");
         }
         if routine.is_polymorphic() {
+            let shared =
+                given.iter_mut().zip(candidate.declared_types()).filter(|it| it.1.is_polymorphic());
+            let (mut values, types): (Vec<_>, Vec<_>) =
+                shared.map(|(it, base)| (it, base.instantiated(candidate.element))).unzip();
+            self.share_domain(&mut values, &types)?;
             let mut arguments = Vec::from_iter(
                 candidate.positions.iter().zip(self.convert_all(given, &candidate.types())?),
             );

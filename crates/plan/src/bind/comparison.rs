@@ -164,8 +164,9 @@ impl Binder<'_> {
     pub(super) fn note_shape<'e>(
         &mut self,
         slot: Slot,
-        values: impl IntoIterator<Item = &'e Expression>,
+        values: impl IntoIterator<Item = &'e Expression> + Clone,
     ) {
+        self.domains.extend(self.domain_within(values.clone()).map(|it| (slot, it)));
         match self.shape_of(values) {
             Shape::Plain(base) if !base.is_row() => {}
             shape => _ = self.shapes.insert(slot, shape),

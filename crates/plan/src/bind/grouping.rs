@@ -214,6 +214,10 @@ impl Binder<'_> {
             ("first_value", 1) => WindowFunction::FirstValue,
             ("last_value", 1) => WindowFunction::LastValue,
             ("lag" | "lead", 1..=3) => {
+                if let [value, _, default] = &mut arguments[..] {
+                    let types = [value.base(); 2];
+                    self.share_domain(&mut [value, default], &types)?;
+                }
                 let default = arguments.get(2).cloned().unwrap_or_default();
                 let one = || Expression::constant(Value::Int(1), Type::Int4);
                 let distance = self.argument_of(

@@ -5,6 +5,7 @@
 
 mod call;
 mod comparison;
+mod domains;
 mod feed;
 mod from;
 mod grouping;
@@ -74,6 +75,8 @@ pub struct Binder<'a> {
     references: Vec<Slot>,
     /// Of the slots that hold rows, or a `ctid`.
     shapes: BTreeMap<Slot, comparison::Shape>,
+    /// Of the slots that hold a domain's values, or an array of them.
+    domains: BTreeMap<Slot, DeclaredType>,
     /// The tables and views of whole rows. The copies of such a row share its list of names, whose address is the key.
     whole_rows: BTreeMap<usize, (Arc<[conclave_value::Text]>, Object)>,
     /// How many expressions bound so far are volatile.
@@ -235,6 +238,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             references: Vec::new(),
             shapes: BTreeMap::new(),
+            domains: BTreeMap::new(),
             whole_rows: BTreeMap::new(),
             volatile_count: 0,
             preludes: Vec::new(),

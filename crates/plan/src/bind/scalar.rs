@@ -429,8 +429,15 @@ impl Binder<'_> {
     pub(super) fn apply(
         &mut self,
         mut resolved: Resolved<&'static Function>,
-        arguments: Vec<Expression>,
+        mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
+        let joins =
+            ["array_cat", "array_append", "array_prepend"].contains(&resolved.function.name());
+        if (joins || searches_an_array(&resolved) || resolved.function.comparison().is_some())
+            && resolved.arguments.iter().any(|it| it.element().is_some())
+        {
+            self.share_domain(&mut Vec::from_iter(&mut arguments), &resolved.arguments)?;
+        }
         resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
         let mut arguments = self.convert_all(arguments, &resolved.arguments)?;
         if let (true, [left, right, ..]) = (searches_an_array(&resolved), &mut arguments[..]) {
@@ -497,8 +504,10 @@ impl Binder<'_> {
         let (left, right) = (self.expression(left)?, self.expression(right)?);
         // PostgreSQL compares these across types, and so does not convert the result.
         let is_moment = matches!(left.base(), Type::Date | Type::Timestamp);
-        let unconverted = (is_moment || (left.base().is_integer() && right.base().is_integer()))
-            .then(|| left.clone());
+        // Keys have been made from formulas that did convert these.
+        let is_narrow = matches!(left.base(), Type::Float4 | Type::Name) && !self.is_in_formula;
+        let are_integers = left.base().is_integer() && right.base().is_integer();
+        let unconverted = (is_moment || is_narrow || are_integers).then(|| left.clone());
         let equality = self.equality(left, right)?;
         let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
         let (declared, collation) = (value.declared, Expression::collation_of(&equality.operands));

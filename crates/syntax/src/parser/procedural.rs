@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use conclave_value::{Result, SqlError, SqlState, Value};
+use conclave_value::{Result, SqlError, SqlState};
 
 use super::Parser;
 use crate::ast::*;
@@ -406,11 +406,7 @@ impl Parser<'_> {
             raise.state = Some(state);
         }
         self.list_after("using", |parser| parser.raise_option(&mut raise))?;
-        if let Some(Expr { kind: ExprKind::Literal(Value::Text(code), _), .. }) = &raise.error_code
-        {
-            default_message = code.to_string();
-        }
-        if raise.format.is_empty() && raise.message.is_none() {
+        if raise.format.is_empty() && raise.message.is_none() && raise.error_code.is_none() {
             raise.format = vec![default_message];
         }
         Ok(Step::Raise(raise))

@@ -1,0 +1,19 @@
+-- NULLIF keeps the type of its first argument if an operator takes that as it is.
+select nullif(0.1::real, 0.1), nullif(0.1::real, 1), nullif(0.1::real, 0.2::float8)
+select nullif(0.1::float8, 0.2::real), nullif(1, 0.1::real), nullif(1.1, 0.1::real)
+select nullif('a'::name, 'b'::text), nullif('a'::name, 'b')
+-- A string beside a domain's value is of that domain if the two share a polymorphic type.
+create domain m as numeric(6,2); create domain s as varchar(2) ; create domain pos as int check (value > 0); create table t (id int, a m, b s, p pos); insert into t values (1, 1.23, 'ab', 1)
+select lag(a, 1, '1.234') over ()::text from t
+select lag(a, 1, 1.234) over ()::text from t
+select lag(b, 1, 'abc') over ()::text from t
+select lag(p, 1, '0') over ()::text from t
+select array_position(array[a], '1.234') from t
+select array_append(array[a], '1.234')::text from t
+select (array_agg(a) || '{1.234}')::text from t
+select array[a] = '{1.234}', array[a] @> '{1.234}' from t
+select coalesce(null::m, '1.234'), greatest(a, '1.234'), a in ('1.234', '2'), nullif(a, '1.234') from t
+create function second(anyelement, anyelement) returns anyelement language sql immutable as 'select $2'
+select second(a, '1.234')::text from t
+do $$ declare c text := '22012'; begin raise using errcode = c; exception when others then assert sqlerrm = '22012', sqlerrm; end $$
+select array_to_string(array[b, b], 'long'), array[a]::numeric(9, 3)[] = '{1.234}', a = any ('{1.234}'), array(select a from t) @> '{1.234}' from t

@@ -1,0 +1,14 @@
+# A string beside a domain's value was not fitted to that domain
+
+**Found by** an independent test of SQL.
+
+**How it showed.** With a domain over `numeric(6,2)`, `lag(amount, 1, '1.234')` gave 1.234, and `array_position(ARRAY[amount], '1.234')` found nothing. PostgreSQL reads 1.23.
+`nullif` of a `real` and another number gave a `double precision`, with more digits. `RAISE USING errcode = variable` had the message P0001.
+
+**Cause.** Polymorphic types were resolved without domains. `nullif` converted what PostgreSQL compares across types. The parser filled in the message, and knew only a literal code.
+
+**Fix.** `bind/domains.rs` gives such a string its neighbours' domain, also in the user's polymorphic functions. Checks, indexes and generated columns keep their meaning, since rows rest on it.
+
+**Not mended.** The elements of an array's literal are fitted, but not checked against the domain's constraints.
+
+**Test.** `written::shared_types`.
