@@ -4,6 +4,8 @@
 This time each kind was varied until it gave a wrong value or clearly could not. That found [unequal rows](../bugs/rows-of-different-types-were-unequal.md) and [smaller faults](../bugs/a-handler-caught-what-we-lack.md).
 The wrong guess had been that a refusal with another code is harmless: a handler catches it.
 
+[A later reading](710-the-regression-sql-by-kind.md) mended several of these.
+
 Refusing all that is left was not chosen. Drivers and migrations ask for most of it, and programs that run today would stop with nothing gained.
 
 | kind | why it stays |
