@@ -13,3 +13,10 @@
 **Cost.** A rebalancing that meets a lost block ends up to 40 s later. **Open:** a longer misread. Until it ends, every answer of the disks is that of rot.
 
 **Tests** (storage). `nor_one_that_a_disk_which_stays_misreads`, and `known_issue_a_move_outlasts_a_disk_that_misreads_for_minutes`.
+
+An independent test of this fix found three more ways.
+
+- **Zeros** in place of junk were not waited for. Beside a mirror's junk they now get those 30 s: `a_move_waits_for_a_last_copy_that_reads_as_zeros`.
+- **A resync** put a mirror's old page over junk. It now keeps the junk unless the mark names that page: `an_old_page_replaces_no_copy_that_reads_as_junk`.
+  **Open,** and not tried: it overwrites zeros, since a blank disk would cost a read of the marks for each page.
+- **Open:** the 30 s count from a disk's first misread in five minutes, so a later one gets none.

@@ -14,3 +14,4 @@
 The scrub and `check --repair` renew what it leaves, as when it dies or a mirror is away. Test: `old_sums_are_renewed_once_the_upgrade_is_final`.
 
 **Tests.** `a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc` (storage).
+**Open,** as an independent test showed: a new control node does not go on with it, since nothing stores that it is unfinished. That was not tried.

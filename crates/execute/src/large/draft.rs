@@ -331,6 +331,17 @@ impl Work {
         self.strategy.is_replayable && (self.spare_patches() || self.forgo_log_of_deletes())
     }
 
+    /// A run that is too large only because there was no room for its patches has failed for lack of that.
+    pub fn blame_full_disks(&self, stop: Stop) -> Stop {
+        let is_last_resort = self.strategy.space == Space::Full && self.strategy.prefers_loads;
+        match stop {
+            Stop::Retry(Retry::TooLarge) if is_last_resort => {
+                conclave_transaction::Error::NoSpace.into()
+            }
+            other => other,
+        }
+    }
+
     /// Full disks must be emptied, even if that costs the feed's slots.
     fn forgo_log_of_deletes(&mut self) -> bool {
         let helps = self.strategy.log_of_deletes == LogOfDeletes::Spilled;

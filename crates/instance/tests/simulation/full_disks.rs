@@ -108,6 +108,27 @@ fn known_issue_a_delete_beyond_the_cache_works_on_full_disks() {
     simulate(0..1, |world| is_emptied_by(world, delete));
 }
 
+/// With room it would be a patch. Without, it is tried in the leaves, which are too many for the cache.
+#[test]
+fn a_thin_delete_that_lacks_room_says_so() {
+    simulate(0..2, |world| async move {
+        let mut settings = with_runs(&world);
+        // No tree grows enough for a flush, so there are no runs, and no headroom.
+        (settings.compaction.delta_bytes, settings.compaction.promoted_bytes) = (1 << 40, u64::MAX);
+        (settings.sql.operator_memory_bytes, settings.sql.load_threshold_bytes) =
+            (64 << 20, 8 << 20);
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        assert_eq!(ask(&mut connections[0], CREATE).await.error, None);
+        fill(&mut connections, 0).await;
+        let reply = ask(&mut connections[0], "DELETE FROM bulk WHERE id % 7 = 1").await;
+        assert_eq!(code(&reply), Some("53100"));
+    });
+}
+
 /// Nearly all rows lie in runs, and the headroom is a small part of those.
 fn with_runs(world: &World) -> Settings {
     let mut settings = Settings::varied(world, 256);

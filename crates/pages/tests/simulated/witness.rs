@@ -483,6 +483,50 @@ fn so_does_a_move() {
     });
 }
 
+/// The mirror has dropped the last write, and the returning disk reads `misread` in its place for a while.
+fn resync_a_disk_that_misreads(misread: [u8; BLOCK_SIZE]) {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        let sound = good.block();
+        stop(&rig, good.disk).await;
+        bad.drive.poke(bad.offset, &bad.old);
+        good.drive.poke(good.offset, &misread);
+        resync_in_full(&rig, good.disk).await;
+        assert!(good.block() == misread[..], "the last copy is overwritten");
+        good.drive.poke(good.offset, &sound);
+        rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn an_old_page_replaces_no_copy_that_reads_as_junk() {
+    resync_a_disk_that_misreads([0xa5; BLOCK_SIZE]);
+}
+
+/// So does a blank disk, in every place.
+#[test]
+#[should_panic(expected = "the last copy is overwritten")]
+fn known_issue_a_resync_spares_a_last_copy_that_reads_as_zeros() {
+    resync_a_disk_that_misreads([0; BLOCK_SIZE]);
+}
+
+#[test]
+fn a_move_waits_for_a_last_copy_that_reads_as_zeros() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        let (sound, disk) = (good.block(), DiskId(good.disk));
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        good.drive.poke(good.offset, &[0; BLOCK_SIZE]);
+        crate::one_bad_disk::begin_move(&rig, &[disk]).await;
+        world.sleep(15 * SECOND).await;
+        good.drive.poke(good.offset, &sound);
+        world.until(PATIENCE, || !rig.life(1).membership.view().disks.contains_key(&disk)).await;
+        assert!(change(&rig, 1, PAGE).await.is_ok(), "the move has freed the last copy");
+    });
+}
+
 #[test]
 fn a_page_whose_mark_has_gone_back_everywhere_is_served_on_an_operators_word() {
     simulate(0..2, |world| async move {

@@ -463,3 +463,18 @@ fn five_seats_in_that_state_have_the_bytes_of_five_that_have_lost_a_commit() {
         scene.expect(Outcome::Stops).await;
     });
 }
+
+/// The seats do not say that the third was away only after the writer had died.
+#[test]
+#[should_panic(expected = "the outcome is Stops")]
+fn known_issue_three_hosts_outlast_two_blank_seats_and_a_third_that_is_late() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::with(&world, 5, 3, 1 << 20).await;
+        scene.kill_writer().await;
+        scene.stop(&[3]).await;
+        scene.bring_back(&[3]).await;
+        scene.make_blank(1).await;
+        scene.make_blank(2).await;
+        scene.expect(Outcome::Whole).await;
+    });
+}

@@ -68,7 +68,7 @@ impl Script {
             if matches!(outcome, Err(Stop::Retry(Retry::Again | Retry::Long | Retry::TooLarge))) {
                 self.work.tape.spending.forgive_other_steps();
             }
-            let is_long = match outcome {
+            let is_long = match outcome.map_err(|stop| self.work.blame_full_disks(stop)) {
                 Err(Stop::Abort(Abort::Interrupted(error))) if self.blame_new_step(&error) => {
                     origin.iter().for_each(|origin| origin.identity.canceller.reset());
                     start = self.begin_again(engine);

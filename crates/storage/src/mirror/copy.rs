@@ -124,6 +124,41 @@ impl Verifier<'_> {
         })
     }
 
+    /// Whether the first copy has zeros in a block of which another has junk, and none is sound.
+    pub fn has_zeros_beside_junk(&self, copies: &Copies) -> bool {
+        let in_file = self.end.saturating_sub(self.first) as usize;
+        (0..in_file.min(copies.current[0].len() / BLOCK_SIZE)).any(|index| {
+            copies.of_block(index).next() == Some(&ZEROS[..])
+                && copies.of_block(index).any(|it| self.may_be_misread(index, it))
+                && !copies.of_block(index).any(|it| self.quality(index, it).is_sound())
+        })
+    }
+
+    fn may_be_misread(&self, index: usize, block: &[u8]) -> bool {
+        block != ZEROS
+            && self.quality(index, block) == Quality::Junk
+            && block != MISSED
+            && !is_stray(block)
+    }
+
+    /// The blocks of `found` that read as junk, and whose sound source is not known for the last write.
+    async fn junk_to_keep(&self, found: &[u8], sources: &Copies) -> Vec<usize> {
+        let Some(is_last_write) = &self.is_last_write else { return Vec::new() };
+        let (mut indexes, mut asked) = (Vec::new(), Vec::new());
+        for (index, block) in found.chunks(BLOCK_SIZE).enumerate() {
+            if self.first + (index as u64) < self.foreign_from.min(self.end)
+                && sources.of_block(index).any(|it| it != block)
+                && self.may_be_misread(index, block)
+                && let (best, Quality::Sound(..)) = self.best(sources, index)
+            {
+                indexes.push(index);
+                asked.push(is_last_write(best));
+            }
+        }
+        let verdicts = indexes.into_iter().zip(join_all(asked).await);
+        verdicts.filter(|(_, is_last)| !is_last).map(|(index, _)| index).collect()
+    }
+
     /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
     /// the block without the disk.
     fn remedy<'a>(
@@ -233,6 +268,16 @@ impl Verifier<'_> {
         }
     }
 
+    fn payload_over(&self, old: &[u8], new: Bytes) -> Payload {
+        // An old block and the logs may be all that is left, should its source fail.
+        let must_not_tear = (self.format.is_labelled() || self.sums.is_some())
+            && old.chunks(BLOCK_SIZE).any(|block| block != ZEROS);
+        match payload_of(new) {
+            Payload::Data(data) if must_not_tear => Payload::Whole(data),
+            other => other,
+        }
+    }
+
     fn report_if_lost(&self, index: usize, quality: Quality, source: &[u8]) {
         // A run that is being written may hold anything. The scrub reports what a finished one has lost.
         if !quality.is_sound() && source != ZEROS && !self.file.starts_with(crate::RUN_FILE_PREFIX)
@@ -288,13 +333,16 @@ impl Disks {
         let is_suspect = |index| {
             suspects.contains(at(index)) && verifier.missed.is_none_or(|it| it.contains(at(index)))
         };
+        let mut kept = Vec::new();
         if let Sources::Mirrors(copies) = &mut sources {
             let unless_suspect = |it| found.chunks(BLOCK_SIZE).nth(it).filter(|_| !is_suspect(it));
             verifier.disown_strangers(copies, unless_suspect).await;
+            kept = verifier.junk_to_keep(&found, copies).await;
         }
         let remedy = |(index, found)| {
             let is_suspect = is_suspect(index);
             match &sources {
+                _ if kept.contains(&index) => Cow::Borrowed(found),
                 Sources::Mirrors(copies) => verifier.remedy(index, (found, copies), is_suspect),
                 Sources::Seats(register, answers) => {
                     let number = verifier.first + index as u64;
@@ -313,14 +361,8 @@ impl Disks {
         }
         let write = |run: Range<usize>| {
             let offset = at(run.start);
-            // An old block and the logs may be all that is left, should its source fail.
             let old = &found[run.start * BLOCK_SIZE..run.end * BLOCK_SIZE];
-            let must_not_tear = (verifier.format.is_labelled() || verifier.sums.is_some())
-                && old.chunks(BLOCK_SIZE).any(|block| block != ZEROS);
-            let payload = match payload_of(wanted[run].concat().into()) {
-                Payload::Data(data) if must_not_tear => Payload::Whole(data),
-                other => other,
-            };
+            let payload = verifier.payload_over(old, wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
         let writes = Vec::from_iter(runs.into_iter().map(write));

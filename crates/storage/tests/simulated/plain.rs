@@ -91,9 +91,19 @@ fn an_old_sum_that_fits_two_copies_chooses_neither() {
     });
 }
 
-/// With an odd seed the control node dies before it has come to that, and a repair or a scrub does it.
 #[test]
 fn old_sums_are_renewed_once_the_upgrade_is_final() {
+    finalize_with_old_sums(true);
+}
+
+#[test]
+#[should_panic(expected = "a misplaced block is served")]
+fn known_issue_the_renewal_of_old_sums_outlasts_a_restart() {
+    finalize_with_old_sums(false);
+}
+
+/// With an odd seed the control node dies before it has come to them.
+fn finalize_with_old_sums(is_then_repaired: bool) {
     use conclave_types::Level;
     simulate(0..4, |world| async move {
         let mut shape = five_votes();
@@ -110,7 +120,7 @@ fn old_sums_are_renewed_once_the_upgrade_is_final() {
         if world.seed() % 2 == 1 {
             cluster.stop_everything();
             world.heal_and_demand(PATIENCE, cluster.whole()).await;
-            assert_eq!(cluster.group(1).await.check(true).await.unwrap().problems, []);
+            assert_eq!(cluster.group(1).await.check(is_then_repaired).await.unwrap().problems, []);
         }
         world.sleep(Duration::from_secs(5)).await;
         assert_sound(&cluster).await;
