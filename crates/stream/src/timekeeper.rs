@@ -55,6 +55,15 @@ struct Standing {
     is_proven: bool,
 }
 
+/// Goes with the task that compares, however that ends.
+struct Running(Arc<Timekeeper>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.day().expect_no_more_comparisons();
+    }
+}
+
 fn micros(duration: Duration) -> u64 {
     duration.as_micros() as u64
 }
@@ -65,8 +74,11 @@ impl Timekeeper {
         if pages.membership().view().level >= Level::V0_5 {
             keeper.day().expect_comparisons();
         }
-        let running = keeper.clone();
-        pages.runtime().spawn(async move { _ = running.run().await });
+        let running = Running(keeper.clone());
+        pages.runtime().spawn(async move {
+            running.0.run().await;
+            drop(running);
+        });
         keeper
     }
 

@@ -374,3 +374,18 @@ fn a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
         assert!(shown <= world.runtime().wall_clock().into(), "it shows the fast clock's time");
     });
 }
+
+#[test]
+fn a_request_that_waits_for_the_time_is_answered_when_its_instance_is_evicted() {
+    simulate(0..8, async |world: World| {
+        let cluster = &start(&world, 3, |_| {}).await;
+        let mut client = crate::drains::connect(cluster, 3).await.unwrap();
+        cluster.node(3).suspend();
+        let wake = async {
+            world.sleep(5 * SECOND).await;
+            cluster.node(3).resume();
+        };
+        let asking = world.within(7 * SECOND, crate::drains::ask(&mut client, "BEGIN"));
+        tokio::join!(biased; asking, wake);
+    });
+}

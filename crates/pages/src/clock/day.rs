@@ -87,6 +87,12 @@ impl Day {
         self.compared_origin.store(u64::MAX, Ordering::SeqCst);
     }
 
+    /// Sessions outlive an incarnation's timekeeper, and must not wait for it.
+    pub fn expect_no_more_comparisons(&self) {
+        self.compared_origin.store(0, Ordering::SeqCst);
+        self.comparisons.update(|it| it.ended = u64::MAX);
+    }
+
     pub async fn comparison_is_wanted(&self) {
         self.comparisons.wait_for(|it| (it.wanted > it.begun).then_some(())).await;
     }
