@@ -103,5 +103,6 @@ Giving the scout four batches for each of the scan's gained nothing, and was not
 
 **Left.** With a quarter of all splits lost, some other seeds miss the tests' limits: 3 of 12 for the check, and 1 of 12 for growth in the middle of a report. Three of those four were run with longer limits.
 The checks ended in 6 and 8 s, and the report in 14. With every split posted they take 2.6, 1.2 and 3.7 s.
+`reports::known_issue_a_slow_report_keeps_its_pace…` loses three quarters of the splits, so that it needs no chosen seed.
 
 **Cost.** A long scan of a changing tree reads up to 128 more leaves.

@@ -220,6 +220,13 @@ fn a_slow_report_passes_leaves_that_their_parents_lack() {
     simulate(0..2, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.25));
 }
 
+/// With a quarter unposted, some seeds run out of time too.
+#[test]
+#[should_panic(expected = "did not happen within 10s")]
+fn known_issue_a_slow_report_keeps_its_pace_where_parents_lack_most_leaves() {
+    simulate(0..4, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.75));
+}
+
 /// Long rows of new keys lie between the few of the snapshot, of which some are gone by then.
 #[test]
 fn a_leap_misses_no_row_of_the_snapshot() {
