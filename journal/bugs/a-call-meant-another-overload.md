@@ -10,6 +10,8 @@ another table: its fields went by position, and 2.5 became 3. A whole row was de
 **Fix.** A choice goes by the declared types. The [shape](rows-of-different-types-were-unequal.md) of a whole row names its table or view, and a choice, a conversion and a client's description ask that.
 Its type within a plan is still `record`, since stored views have columns of it.
 
+An independent test of the fix found that a polymorphic function no longer took a whole row beside one that had forgotten its table, such as an aggregate's state. The choice is now made again without the tables.
+
 **Cost.** A stored view or default with such a call now means what it does in PostgreSQL. One that is ambiguous there keeps its meaning. psycopg gives a whole row as a text, as it does for PostgreSQL.
 
 **Tests.** `written::whole_rows`, `a_whole_row_has_its_columns_types_in_binary` and `mistakes`.

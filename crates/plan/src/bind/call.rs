@@ -481,6 +481,11 @@ impl Binder<'_> {
         let types =
             Vec::from_iter(arguments.iter().map(|it| self.named_type(it).unwrap_or(it.base())));
         let mut chosen = self.choose_routine(call, &types)?;
+        // Another argument may be of the same table, and have forgotten that.
+        if chosen.is_none() && types != types_of(arguments) {
+            let unnamed = self.choose_routine(call, &types_of(arguments)).ok().flatten();
+            return Ok(unnamed.filter(|it| it.routine.is_polymorphic()));
+        }
         if let Some(Candidate { element, .. }) = &mut chosen
             && element.is_row()
             && arguments.iter().all(|it| it.base().user() != element.user())

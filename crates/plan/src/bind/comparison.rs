@@ -2,8 +2,9 @@
 //!
 //! Rows without a declared type all have the type `record`, and a `ctid` is a text.
 //! Every slot that is filled from an expression has that one's [`Shape`] noted. A row whose fields are not
-//! known is not compared, so a slot that is forgotten means a refusal and no wrong answer.
+//! known is checked as it is compared, or refused. So a slot that is forgotten means no wrong answer.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use conclave_value::{Function, Resolved, Result, Type, fuel, resolve_function, resolve_operator};
@@ -13,14 +14,18 @@ use crate::catalog::Object;
 use crate::plan::{Expression, Operation, Slot, Task};
 use crate::stop::unsupported;
 
-/// With the fields of fields. Rows within rows can grow exponentially with their text.
+/// Rows within rows can grow exponentially with their text. Inner fields count more, which bounds the depth.
 const FIELDS_MAX: usize = 1 << 14;
+
+const ROW_LIKE: &str = "row like";
 
 /// What is known of a value, or of the elements of an array.
 #[derive(Clone)]
 pub(super) enum Shape {
     /// A null that can stand for anything.
     Null,
+    /// A null that a recursive query begins with. All that it meets must be alike, and is merged into this.
+    Open(Rc<RefCell<Shape>>),
     /// One type stands for all whose values are alike.
     Plain(Type),
     /// A `ctid`.
@@ -39,7 +44,7 @@ impl Shape {
     fn of_fields(fields: impl Iterator<Item = Self>, origin: Option<Object>) -> Self {
         let (mut all, mut count) = (Vec::new(), 0);
         for field in fields {
-            count += if let Self::Fields(_, inner, _) = field { inner + 1 } else { 1 };
+            count += if let Self::Fields(_, inner, _) = field { inner + inner / 8 + 1 } else { 1 };
             if matches!(field, Self::Mixed) || count > FIELDS_MAX || !fuel::note(1) {
                 return Self::Mixed;
             }
@@ -51,6 +56,11 @@ impl Shape {
     fn merged(self, other: Self) -> Self {
         match (self, other) {
             (Self::Null, known) | (known, Self::Null) => known,
+            (Self::Open(met), other) | (other, Self::Open(met)) => {
+                let all = met.borrow().clone().merged(other.with_nulls(&|| Self::Null));
+                met.replace(all.clone());
+                if matches!(all, Self::Mixed) { all } else { Self::Open(met) }
+            }
             (Self::Identity, Self::Identity | Self::Plain(Type::Text))
             | (Self::Plain(Type::Text), Self::Identity) => Self::Identity,
             (Self::Plain(own), Self::Plain(other)) if own == other => Self::Plain(own),
@@ -83,10 +93,15 @@ impl Shape {
         }
     }
 
-    fn has_null(&self) -> bool {
+    /// What is known so far, with `null` in place of what is not.
+    fn with_nulls(&self, null: &dyn Fn() -> Self) -> Self {
         match self {
-            Self::Fields(fields, ..) => fields.iter().any(Self::has_null),
-            shape => matches!(shape, Self::Null),
+            Self::Null => null(),
+            Self::Open(met) => met.borrow().with_nulls(null),
+            Self::Fields(fields, _, origin) => {
+                Self::of_fields(fields.iter().map(|it| it.with_nulls(null)), origin.clone())
+            }
+            known => known.clone(),
         }
     }
 }
@@ -130,8 +145,10 @@ impl Binder<'_> {
                 _ => Shape::Mixed,
             },
             Operation::Fail(_) => Shape::Null,
+            Operation::Function(it) if it.name() == ROW_LIKE => Shape::Null,
             Operation::Field(_) => Shape::Mixed,
-            _ if !value.operands.iter().any(|it| is_row(&it)) => Shape::Mixed,
+            Operation::Function(_) if !value.operands.iter().any(|it| is_row(&it)) => Shape::Mixed,
+            // No text can be cast to such a row, so a cast of anything but a row gives a null.
             _ => self.shape_of(value.operands.iter().filter(is_row)),
         }
     }
@@ -191,8 +208,9 @@ impl Binder<'_> {
 
     /// For the slot that a recursive term reads. What is null at first may be anything later.
     pub(super) fn note_seed(&mut self, slot: Slot, seed: &Expression) {
-        if !self.own_shape(seed).has_null() {
-            self.note_shape(slot, [seed]);
+        self.note_shape(slot, [seed]);
+        if let Some(shape) = self.shapes.get_mut(&slot) {
+            *shape = shape.with_nulls(&|| Shape::Open(Rc::new(RefCell::new(Shape::Null))));
         }
     }
 
@@ -238,6 +256,22 @@ impl Binder<'_> {
             self.require_comparable([left, right])?;
         }
         Ok(resolved)
+    }
+
+    /// Rows whose fields are not known now are checked as they are compared. They must not be used otherwise.
+    pub(super) fn checked_alike(&mut self, sides: [Expression; 2]) -> Result<[Expression; 2]> {
+        if self.is_in_formula
+            || !sides.iter().all(|it| kind_of(it.base()).is_row())
+            || !sides.iter().any(|it| matches!(self.own_shape(it), Shape::Mixed))
+        {
+            return Ok(sides);
+        }
+        let check = resolve_function(ROW_LIKE, &[])?.function;
+        let swapped = [self.copy(&sides[1])?, self.copy(&sides[0])?];
+        Ok([sides, swapped].map(|pair| {
+            let declared = pair[0].declared;
+            Expression::new(Operation::Function(check), pair.into(), declared)
+        }))
     }
 
     /// Each, for a comparison with the other.

@@ -407,6 +407,10 @@ impl Binder<'_> {
             return self.apply(resolve_operator(symbol, None, right.base())?, vec![right]);
         };
         self.require_one_meaning(symbol, &[left.base(), right.base()])?;
+        let [left, right] = match symbol {
+            "=" | "<>" | "<" | "<=" | ">" | ">=" => self.checked_alike([left, right])?,
+            _ => [left, right],
+        };
         let resolved = self.operator_between(symbol, [&left, &right], right.base())?;
         if resolved.function.comparison().is_none() {
             return self.apply(resolved, vec![left, right]);
@@ -493,6 +497,7 @@ impl Binder<'_> {
     }
 
     fn distinction(&mut self, left: Expression, right: Expression) -> Result<Expression> {
+        let [left, right] = self.checked_alike([left, right])?;
         let equality = self.equality(left, right)?;
         if equality.as_comparison().is_none() {
             unsupported!("IS DISTINCT FROM between values of different types");

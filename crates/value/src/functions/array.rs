@@ -78,6 +78,16 @@ static LENIENT: &[Function] = &[
     .stable(),
     lenient(&["string_to_array"], &[Text, Text], Type::Array(&Text), |it, _| split(it)),
     lenient(&["string_to_array"], &[Text, Text, Text], Type::Array(&Text), |it, _| split(it)),
+    // Gives the first of two rows, or arrays of them, if they can be compared.
+    Function::variadic(&["row like"], &[], Type::Record, |it, _| match it {
+        [own, other] if (own.is_null() || own.items().is_some()) && are_alike(own, other) => {
+            Ok(own.clone())
+        }
+        _ => Err(SqlError::new(
+            SqlState::DATATYPE_MISMATCH,
+            "cannot compare rows with unlike fields",
+        )),
+    }),
     Function::variadic(&["num_nulls"], &[Any], Int4, |it, _| {
         Ok(Value::Int(it.iter().filter(|value| value.is_null()).count() as i64))
     }),
@@ -105,6 +115,15 @@ static SETS: &[Function] = &[
     })
     .yielding(&[("x", AnyElement), ("n", Int4)]),
 ];
+
+fn are_alike(own: &Value, other: &Value) -> bool {
+    let (parts, others) = (items(own), items(other));
+    own.is_null()
+        || other.is_null()
+        || (std::mem::discriminant(own) == std::mem::discriminant(other)
+            && (parts.len() == others.len() || matches!(own, Value::Array(_)))
+            && fuel::paced(parts, 1).zip(others).all(|(a, b)| are_alike(a, b)))
+}
 
 fn items(array: &Value) -> &[Value] {
     array.items().unwrap_or_default()

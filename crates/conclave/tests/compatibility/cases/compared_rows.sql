@@ -60,11 +60,12 @@ refused: select ctid from t except select '(0,1)'
 refused: select from (select ctid c from t limit 1) q full join (select 1) o on true where c = '(0,1)'
 select t.a from t join places on place = t.ctid where place in (select max(ctid) from t) and coalesce(place::text, '(none)') like '%'
 select count(ctid) = 1, string_agg(ctid::text, ',') = '(' from t
--- Rows within rows are followed, and a row whose fields are not known is not compared.
+-- Rows within rows are followed, and a row whose fields are not known is checked or refused.
 create function any_row(n int) returns record language plpgsql as 'begin if n = 1 then return row(1); end if; return row(1.0); end'
 refused: select array[row(row(1))] = array[row(row(1.0))]
 refused: select row(array[t]) = r from t, (select row(array[u]) r from u) q
-refused: select any_row(1) = any_row(2)
+select any_row(1) = any_row(2)
+select any_row(1) = any_row(1), any_row(2) is distinct from row(1.00), any_row(1) < row(2)
 refused: select distinct any_row(n) from generate_series(1, 2) n
 refused: with q as materialized (select u from u) select t = u from t, q
 refused: with q as (update u set a = a returning u) select t = u from t, q
@@ -87,3 +88,10 @@ select r = row(1, 2) from (select (select (o.a, t.b) from t o) r from t) q
 create function is_same(x anyelement, y anyelement) returns bool language sql immutable as 'select x = y'; create function first_of(x anyelement, y anyelement) returns anyelement language sql immutable strict as 'select x'
 select is_same(t, t), first_of(t, t) = t from t
 refused: select is_same(row(1), row(1.0))
+-- A null fits any row.
+select t is distinct from lag(t) over (), (a, b) is distinct from lag((a, b)) over () from t order by case when a = 1 then (b, a) end
+select count(distinct case when a = 1 then (a, b) end), array_remove(array_agg(t), null)::text from t
+select count(*) from (select t from t union select null) q
+with recursive q (n, seen) as (select 1, array[]::record[] union all select n % 2 + 1, seen || row(n) from q where row(n) <> all (seen)) select count(*) from q
+refused: with recursive q (n, seen) as (select 1, array[]::record[] union all select n + 1, seen || row(n) from q where row(1.0) <> all (seen) and n < 4) select count(*) from q
+do $$ declare x record; begin select t o, t n, u into x from t, u; assert x.o = x.n; assert x.o is distinct from x.u; end $$

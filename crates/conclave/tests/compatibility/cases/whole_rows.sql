@@ -40,3 +40,7 @@ select pick(current_date)
 create function upper(anyelement) returns text language sql immutable as 'select ''own'''
 select upper('a'::varchar), upper('a'), upper('a'::text), upper(1)
 create schema later; create function later.pick(bool) returns text language sql as 'select ''bool'''; set search_path = public, later; select pick(true)
+-- Beside a row that has forgotten its table, it still fits one polymorphic type.
+create function former(anyelement, anyelement) returns anyelement language sql immutable strict as 'select $1'; create aggregate first(anyelement) (sfunc = former, stype = anyelement)
+create function all_u() returns setof u language sql as 'table u'
+select first(u)::text, first(former(u, x))::text from u, all_u() x
