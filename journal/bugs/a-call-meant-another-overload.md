@@ -11,6 +11,7 @@ another table: its fields went by position, and 2.5 became 3. A whole row was de
 Its type within a plan is still `record`, since stored views have columns of it.
 
 An independent test of the fix found that a polymorphic function no longer took a whole row beside one that had forgotten its table, such as an aggregate's state. The choice is now made again without the tables.
+It also found that asyncpg could not read a whole row with a domain, since the binary form named the base type (`a_binary_row_names_the_domains_of_its_fields`).
 
 **Cost.** A stored view or default with such a call now means what it does in PostgreSQL. One that is ambiguous there keeps its meaning. psycopg gives a whole row as a text, as it does for PostgreSQL.
 

@@ -81,7 +81,8 @@ impl Record {
         for (position, value) in self.values.iter().enumerate() {
             let field = base.fields().and_then(|fields| fields.get(position));
             let base = field.map_or_else(|| widest_type(value), |(_, declared)| declared.base);
-            output.extend(base.oid().to_be_bytes());
+            // A driver checks it against the catalog, which names a column's domain.
+            output.extend(field.map_or(base.oid(), |it| it.1.oid()).to_be_bytes());
             write_counted(value, base, output);
         }
     }
@@ -172,10 +173,12 @@ pub(crate) fn from_binary(target: Type, mut bytes: &[u8]) -> Result<Value> {
     if take_integer(input)? != fields.len() as i32 {
         return Err(mismatch());
     }
-    let mut field = |base: Type| match take_integer(input)?.cast_unsigned() == base.oid() {
-        true => take_counted(base, input),
+    let mut field = |it: DeclaredType| match [it.oid(), it.base.oid()]
+        .contains(&take_integer(input)?.cast_unsigned())
+    {
+        true => take_counted(it.base, input),
         false => Err(mismatch()),
     };
-    let values = fields.iter().map(|(_, declared)| field(declared.base)).collect::<Result<_>>()?;
+    let values = fields.iter().map(|(_, declared)| field(*declared)).collect::<Result<_>>()?;
     if bytes.is_empty() { assemble(target, values) } else { Err(invalid_binary()) }
 }

@@ -349,6 +349,19 @@ fn a_whole_row_has_its_columns_types_in_binary() {
     comparison.exactly(sql, |peer| peer.exchange(&messages));
 }
 
+#[test]
+fn a_binary_row_names_the_domains_of_its_fields() {
+    let cluster = start_cluster(false);
+    let mut peer = Peer::log_in(&cluster, 1);
+    let create = "CREATE DOMAIN d AS int; CREATE TABLE t (n d); INSERT INTO t VALUES (7)";
+    assert!(!peer.query(create).is_error());
+    let spelt = "SELECT int4send(1) || int4send('d'::regtype::int) || int4send(4) || int4send(7)";
+    let [given, wanted] = ["SELECT t FROM t", spelt].map(|sql| {
+        peer.exchange(&[parse("", sql, &[]), bind("", "", &[], true), execute("", 0), sync()])
+    });
+    assert!(!given.is_error() && given.lines == wanted.lines, "{given} is not {wanted}");
+}
+
 /// One from before `upgrade finalize` fares the same.
 #[test]
 fn a_ctid_that_a_subquery_hands_on_is_compared_with_no_place_in_a_file() {
