@@ -15,6 +15,7 @@ A suspend looks like a step, but there the monotonic clock is the wrong one. So 
 A round trip only bounds the other's clock, and a member changes its time only as far as that rules it out. So on one machine, however loaded, nothing is ever corrected.
 
 **A wrong guess.** The first version took it that a comparison always ends. The simulator showed a session waiting for ever, since its instance had been evicted during the suspend, and the timekeeper with it.
+An independent test also showed a wrong clock taking over as soon as the right one restarted. A member now keeps to the agreed time for a minute, and for as long as any clock bears it out.
 
 **What no design can do.** Two clocks that have differed since the start look the same whichever is right. Going by one would keep the order under a lock, and half the time put a wrong date into every row. Each keeps to its own.
 Of two that drift apart, both follow one, and the other's log says so only when it next steps or joins.

@@ -14,3 +14,6 @@ A clock that is behind what the copy has inherited is plainly wrong, and takes t
 
 **What no design can do.** A restore whose clock shows ten seconds after its original began is either right, or a year behind an original that has counted on for a year. Its rows and its clock are the same.
 In the first case it must stay below a restore that follows ten seconds later, and 63 bits have no year's worth of room in every ten seconds. It now takes its clock to be right there.
+
+**What it cost.** An independent test found that the band is no longer a rising function of the clock. If the original began with a fast clock, an early restore takes the margin, and a later one does not.
+That stays: it needs a wrong clock, and the bug that it replaces needed none. No other rule was built.

@@ -333,6 +333,14 @@ mod tests {
         );
     }
 
+    /// To the first restore, its own clock might as well be the slow one.
+    #[test]
+    #[should_panic(expected = "the identifiers fall")]
+    fn known_issue_two_restores_of_a_copy_that_began_with_a_fast_clock_are_in_order() {
+        let restores = [10, 60].map(|second| copy_at(copy_at(ORIGINAL, 30), second).0.limit);
+        assert!(restores.is_sorted(), "the identifiers fall");
+    }
+
     #[test]
     fn fuzz_counters() {
         conclave_simulator::fuzz_codec!(Counter, Age, Call);

@@ -254,7 +254,8 @@ impl DiskGroup {
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
-        self.node.ask_control(ControlRequest::Status).await
+        let status: Status = self.node.ask_control(ControlRequest::Status).await?;
+        Ok(status.paired_as_in(&Geometry::of(&*self.view()?, self.extent_size())))
     }
 
     /// Adds or removes a disk, or just evens out the data. It returns once that has begun, with about

@@ -1,5 +1,6 @@
 //! What members ask each other. Every answer is a `Result<T, Error>`, with `T` as noted.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::absences::Absence;
 use crate::metadata::attested::Attestation;
 use crate::metadata::catalog::{Intent, RequestId};
+use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
 use crate::mirror::{Bequest, Blocks, Chunks, Estate};
 use crate::{Purpose, Rebalancing, Reshape};
@@ -129,6 +131,9 @@ pub struct Status {
     /// There is little space left, or none, for [`Purpose::Tidying`].
     pub is_tight: bool,
     pub rebalancing: Option<Rebalancing>,
+    /// The unused space that has none to be mirrored in. Whoever asks works it out.
+    #[serde(skip)]
+    pub(crate) unpaired_bytes: u64,
 }
 
 /// These count all disks together.
@@ -137,8 +142,29 @@ impl Status {
         self.disks.iter().map(|disk| disk.capacity_bytes).sum()
     }
 
+    /// Only space that can be mirrored counts.
     pub fn free_bytes(&self) -> u64 {
-        self.disks.iter().map(|disk| disk.capacity_bytes.saturating_sub(disk.used_bytes)).sum()
+        self.unused_on(|_| true) - self.unpaired_bytes
+    }
+
+    fn unused_on(&self, is_chosen: impl Fn(DiskId) -> bool) -> u64 {
+        let chosen = self.disks.iter().filter(|it| is_chosen(it.disk));
+        chosen.map(|it| it.capacity_bytes.saturating_sub(it.used_bytes)).sum()
+    }
+
+    /// No disk, failure group or zone can take more than the disks that it is paired with.
+    pub(crate) fn paired_as_in(mut self, geometry: &Geometry) -> Self {
+        let mut sides = BTreeMap::<_, u64>::new();
+        for (&disk, shape) in &geometry.disks {
+            let pairs =
+                Vec::from_iter(geometry.pairs.iter().filter(|it| it.contains(&disk)).flatten());
+            let of_mirrors = self.unused_on(|other| other != disk && pairs.contains(&&other));
+            let side = (shape.zone, (shape.zone == 0).then_some(shape.failure_group));
+            *sides.entry(side).or_default() += self.unused_on(|it| it == disk).min(of_mirrors);
+        }
+        let (all, largest) = (sides.values().sum::<u64>(), sides.into_values().fold(0, u64::max));
+        self.unpaired_bytes = self.unused_on(|_| true) - all.min(2 * (all - largest));
+        self
     }
 
     pub fn headroom_bytes(&self) -> u64 {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use conclave_cluster::View;
 use conclave_mesh::Channel;
 use conclave_pages::{Day, Pages, Reading};
-use conclave_runtime::Watched;
+use conclave_runtime::{Instant, Watched};
 use conclave_types::{Level, Member, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,17 @@ const PERIOD: Duration = Duration::from_secs(2);
 /// Work may be waiting, so a silent member is left out after this long.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// For so long a member keeps to a time whose clocks have left, as they do in a restart.
+const MEMORY: Duration = Duration::from_secs(60);
+
 /// A member keeps to its own clock if that is off by fewer microseconds.
 const ERROR_MIN: u64 = 2000;
 
 pub(crate) struct Timekeeper {
     pages: Pages,
     last: Watched<Option<Choice>>,
+    /// When some clock last bore its choice out.
+    proven_at: Watched<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -70,7 +75,11 @@ fn micros(duration: Duration) -> u64 {
 
 impl Timekeeper {
     pub fn start(pages: &Pages) -> Arc<Self> {
-        let keeper = Arc::new(Self { pages: pages.clone(), last: Watched::default() });
+        let keeper = Arc::new(Self {
+            pages: pages.clone(),
+            last: Watched::default(),
+            proven_at: Watched::default(),
+        });
         if pages.membership().view().level >= Level::V0_5 {
             keeper.day().expect_comparisons();
         }
@@ -131,10 +140,17 @@ impl Timekeeper {
         let asking = Vec::from_iter(others.map(|&member| self.ask(member, &call, own)));
         let mut clocks = Vec::from_iter(join_all(asking).await.into_iter().flatten());
         clocks.push((own, self.standing(own)));
-        // The silent may be the ones that it has gone by.
-        let kept = last.filter(|_| clocks.len() < view.members.len());
-        let mut choice = (choose(&mut clocks, view.members.len(), own).or(kept))
-            .unwrap_or(Choice { origin: own, is_proven: false });
+        let (chosen, now) =
+            (choose(&mut clocks, view.members.len(), own), self.pages.runtime().now());
+        let is_borne_out = |last: &Choice| {
+            last.is_proven && clocks.iter().any(|it| it.0.abs_diff(last.origin) < micros(SKEW_MAX))
+        };
+        let chosen = chosen.or(last.filter(|it| clocks.len() > 1 && is_borne_out(it)));
+        chosen.inspect(|_| self.proven_at.set(now));
+        // Those who are silent, or have just left, may be the ones that it has gone by.
+        let is_recent = now < self.proven_at.get() + MEMORY && !self.day().is_in_doubt();
+        let kept = last.filter(|it| clocks.len() < view.members.len() || it.is_proven && is_recent);
+        let mut choice = chosen.or(kept).unwrap_or(Choice { origin: own, is_proven: false });
         let error = Duration::from_micros(choice.origin.abs_diff(own));
         if micros(error) < ERROR_MIN {
             choice.origin = own;
@@ -178,6 +194,15 @@ fn choose(clocks: &mut [(u64, Standing)], members: usize, own: u64) -> Option<Ch
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It is told just the same if the other's clock is the right one.
+    #[test]
+    #[should_panic(expected = "it goes by the wrong clock")]
+    fn known_issue_a_right_clock_that_joins_one_a_little_off_is_gone_by() {
+        let [settled, new] = [0, u64::MAX].map(|error| Standing { error, is_proven: false });
+        let choice = choose(&mut [(1_800_000, settled), (1_000_000, new)], 2, 1_000_000);
+        assert_eq!(choice.unwrap().origin, 1_000_000, "it goes by the wrong clock");
+    }
 
     #[test]
     fn fuzz_accounts() {

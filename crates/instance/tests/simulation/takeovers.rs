@@ -458,3 +458,62 @@ fn a_standby_has_its_primarys_level_and_takes_no_rows_of_a_later_one() {
         switch_over(first, second).await;
     });
 }
+
+/// The disk without a vote has no logs, and so much space that no other can mirror.
+#[test]
+fn no_space_counts_as_free_once_the_disks_take_no_more() {
+    simulate(0..2, async |world: World| {
+        let mut settings = Settings::varied(&world, 1024);
+        (settings.storage.extent_size, settings.pages.redo.capacity_bytes) = (64 << 10, 26 << 20);
+        let layout =
+            Layout { instances: 1, disks: 4, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let fill = async |conclave_instance::Stack { group, .. }| {
+            group.create("db/stream/ballast", 0, group.options_for_records()?).await?;
+            for extents in 1.. {
+                if group.extend("db/stream/ballast", extents << 16).await.is_err() {
+                    break;
+                }
+            }
+            group.status().await.map(|it| it.free_bytes())
+        };
+        let free = crate::files::inside(cluster.stack(1).unwrap(), fill).await.unwrap().unwrap();
+        assert!(free < 1 << 20, "{free} bytes pass for free");
+    });
+}
+
+#[test]
+fn deletes_that_do_not_fit_leave_a_standby_readable() {
+    simulate(0..2, async |world: World| {
+        let with_runs = |it: &mut Settings| it.compaction = conclave_compaction::Settings::small();
+        let [first, second] = &start_tight(&world, 30 << 20, with_runs).await;
+        run(first, 1, "CREATE TABLE t (k text PRIMARY KEY)").await;
+        let key = |number| format!("lpad(({number})::text, 7, '0') || repeat('k', 700)");
+        run(
+            first,
+            1,
+            &format!("INSERT INTO t SELECT {} FROM generate_series(1, 6000) i", key("i")),
+        )
+        .await;
+        demand_equality(first, second).await;
+        world.sleep(20 * SECOND).await;
+        let fill = async |conclave_instance::Stack { group, .. }| {
+            let status = group.status().await?;
+            let size = (status.free_bytes() - status.headroom_bytes()) / 2 - (512 << 10);
+            group.create("db/stream/more", size, group.options_for_records()?).await.map(drop)
+        };
+        crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
+        let _relay = keep_relaying(first, second, false);
+        for from in (0..6000).step_by(100) {
+            run(
+                first,
+                1,
+                &format!("DELETE FROM t WHERE k BETWEEN '{from:07}' AND '{:07}'", from + 95),
+            )
+            .await;
+        }
+        world.sleep(30 * SECOND).await;
+        assert_eq!(query(second, 1, "SELECT count(*) FROM old").await, [0]);
+    })
+    .assert_reached(&["standby: a segment lacked room"]);
+}

@@ -389,3 +389,21 @@ fn a_request_that_waits_for_the_time_is_answered_when_its_instance_is_evicted() 
         tokio::join!(biased; asking, wake);
     });
 }
+
+#[test]
+fn a_wrong_clock_stays_overruled_while_the_right_one_restarts() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
+        let stamp = format!("{} RETURNING {CLOCK}", increment(1));
+        cluster.node(2).jump_wall_clock(-3600);
+        let mut times = query(cluster, 2, &stamp).await;
+        cluster.node(1).restart();
+        world.sleep(3 * SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        for instance in [2, 1, 2, 1, 2] {
+            times.extend(query(cluster, instance, &stamp).await);
+            world.sleep(40 * SECOND).await;
+        }
+        assert!(times.is_sorted(), "the clock has run back: {times:?}");
+    });
+}

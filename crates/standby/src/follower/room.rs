@@ -16,6 +16,9 @@ const SPLITS_MAX: u64 = 512;
 /// What a row takes of a leaf beside its key and value.
 const SLOT_BYTES: u64 = 8;
 
+/// What a new tree takes of a segment, in which it is a commit of its own.
+const NEW_TREE_BYTES_MIN: u64 = 16;
+
 pub(super) fn lacking(bytes: u64) -> Error {
     let lack = bytes.div_ceil(1 << 20);
     for_now(format_args!(
@@ -33,25 +36,39 @@ fn pages_for(rows: u64, bytes: u64) -> u64 {
 struct Need {
     rows: u64,
     bytes: u64,
+    /// Of a row that lies in a run, each leaves a tombstone.
+    deletes: u64,
+    deleted_key_bytes: u64,
     /// Each takes a page.
     trees: u64,
     /// A few must pass on full disks too, or no table could be dropped.
     catalog_bytes: u64,
 }
 
+impl Need {
+    fn pages_for_rows(&self) -> u64 {
+        pages_for(self.rows, self.bytes) + self.trees + pages_for(0, self.catalog_bytes)
+    }
+}
+
 impl Follower {
     /// Leaves out the last of the `segments`, as far as the rows in them lack room. It fails if none is left.
     pub(super) async fn keep_what_fits(&self, segments: &mut Vec<Segment>) -> Result<()> {
         let bytes: u64 = segments.iter().map(Segment::unpacked_bytes).sum();
-        if self.lack_for(pages_for(bytes / SLOT_BYTES, bytes) + bytes / SLOT_BYTES).await? == 0 {
+        let most = Need {
+            rows: bytes / SLOT_BYTES,
+            bytes,
+            trees: bytes / NEW_TREE_BYTES_MIN,
+            ..Need::default()
+        };
+        if self.lack_for(&most).await? == 0 {
             return Ok(());
         }
         let begun = if self.keeps_readers_out().await? { self.bookmark.begun } else { 0 };
         let mut sum = Need::default();
         for (index, segment) in segments.iter().enumerate() {
             self.database.runtime().aside(async { self.add_need_of(segment, &mut sum) }).await?;
-            let of_catalog = sum.trees + pages_for(0, sum.catalog_bytes);
-            let lack = self.lack_for(pages_for(sum.rows, sum.bytes) + of_catalog).await?;
+            let lack = self.lack_for(&sum).await?;
             if lack > 0 && segment.link().number > begun {
                 self.database.runtime().probe("standby: a segment lacked room");
                 // An earlier release has written rows of all up to there, into trees that a shorter batch may show.
@@ -63,7 +80,6 @@ impl Follower {
         Ok(())
     }
 
-    /// What only frees space needs no room.
     fn add_need_of(&self, segment: &Segment, sum: &mut Need) -> Result<()> {
         let flawed = flawed(segment.link());
         for commit in Commit::all_of(&segment.unpack().map_err(flawed)?) {
@@ -71,8 +87,13 @@ impl Follower {
             for row in commit.rows().map_err(flawed)? {
                 let bytes = (row.key.len() + row.value.len()) as u64;
                 match row.tree {
-                    _ if row.operation == Operation::Delete
-                        || self.bookmark.is_in_base(&commit) => {}
+                    _ if self.bookmark.is_in_base(&commit) => {}
+                    tree if row.operation == Operation::Delete => {
+                        if !TreeId::FIXED.contains(&tree) {
+                            sum.deletes += 1;
+                            sum.deleted_key_bytes += row.key.len() as u64;
+                        }
+                    }
                     TreeId::REGISTRY => sum.trees += 1,
                     tree if TreeId::FIXED.contains(&tree) => {
                         sum.catalog_bytes += bytes + SLOT_BYTES
@@ -84,15 +105,24 @@ impl Follower {
         Ok(())
     }
 
-    /// How many bytes the disks lack for so many more pages.
-    async fn lack_for(&self, pages: u64) -> Result<u64> {
-        let (forest, group) = (self.database.forest(), self.database.forest().pages().group());
-        let growth = pages.saturating_sub(forest.count_free_pages(pages).await.map_err(for_now)?);
-        if growth == 0 {
+    /// How many bytes the disks lack.
+    async fn lack_for(&self, need: &Need) -> Result<u64> {
+        let forest = self.database.forest();
+        let disks = forest.pages().group().status().await.map_err(for_now)?;
+        // Only a database with runs has a headroom, and only deletes that come alone may take some of it.
+        let (mut pages, mut kept) = (need.pages_for_rows(), disks.headroom_bytes());
+        if kept > 0 {
+            kept -= if pages == 0 { kept / 4 } else { 0 };
+            pages += pages_for(need.deletes, need.deleted_key_bytes);
+        }
+        let lack = |growth: u64| match growth {
+            0 => 0,
+            _ => (kept + 2 * (growth * PAGE + 2 * forest.pages().group().extent_size()))
+                .saturating_sub(disks.free_bytes()),
+        };
+        if lack(pages) == 0 {
             return Ok(0);
         }
-        let disks = group.status().await.map_err(for_now)?;
-        let needed = 2 * (growth * PAGE + 2 * group.extent_size());
-        Ok((disks.headroom_bytes() + needed).saturating_sub(disks.free_bytes()))
+        Ok(lack(pages.saturating_sub(forest.count_free_pages(pages).await.map_err(for_now)?)))
     }
 }

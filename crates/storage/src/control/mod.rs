@@ -216,7 +216,13 @@ impl Control {
             let quarantined_bytes =
                 quarantined.map(|run| run.extents.len() as u64 * extent_size).sum();
             let is_tight = is_tight(catalog, &to_fill);
-            Status { disks: disks.collect(), quarantined_bytes, is_tight, rebalancing }
+            Status {
+                disks: disks.collect(),
+                quarantined_bytes,
+                is_tight,
+                rebalancing,
+                unpaired_bytes: 0,
+            }
         }))
     }
 
