@@ -178,8 +178,8 @@ impl Forest {
         }
     }
 
-    /// About how many pages can be had without growing their file. It stops counting once there are `enough`.
-    pub async fn count_free_pages(&self, enough: u64) -> Result<u64> {
+    /// To how many pages their file must grow, if at all, so that `enough` can be had from it.
+    pub async fn capacity_to_have(&self, enough: u64) -> Result<Option<u64>> {
         let space = Space::of(self.borrow_page(SPACE_PAGE).await?.body());
         // Fresh pages are taken several batches at a time.
         let end = space.frontier + 16 * self.0.settings.batch_pages as u64;
@@ -189,7 +189,7 @@ impl Forest {
         {
             (count, next) = (count + 1 + trunk.pages.len() as u64, trunk.below);
         }
-        Ok(count)
+        Ok((count < enough).then(|| end.max(self.pages().capacity()) + enough - count))
     }
 
     /// Those of `pages` that have had contents, and have lost them.

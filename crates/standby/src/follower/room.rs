@@ -1,4 +1,4 @@
-//! Rows that readers can see cannot be taken back, so no batch is begun that the disks are unlikely to hold.
+//! Rows that readers can see cannot be taken back, so no batch is begun until the file of pages has room for it.
 
 use conclave_stream::{Commit, Segment};
 use conclave_transaction::TreeId;
@@ -55,20 +55,16 @@ impl Follower {
     /// Leaves out the last of the `segments`, as far as the rows in them lack room. It fails if none is left.
     pub(super) async fn keep_what_fits(&self, segments: &mut Vec<Segment>) -> Result<()> {
         let bytes: u64 = segments.iter().map(Segment::unpacked_bytes).sum();
-        let most = Need {
-            rows: bytes / SLOT_BYTES,
-            bytes,
-            trees: bytes / NEW_TREE_BYTES_MIN,
-            ..Need::default()
-        };
-        if self.lack_for(&most).await? == 0 {
+        let most = pages_for(bytes / SLOT_BYTES, bytes) + bytes / NEW_TREE_BYTES_MIN;
+        let disks = self.database.forest().pages().group().status().await.map_err(for_now)?;
+        if !disks.is_tight && disks.free_bytes() / 2 > disks.headroom_bytes() + 2 * most * PAGE {
             return Ok(());
         }
         let begun = if self.keeps_readers_out().await? { self.bookmark.begun } else { 0 };
         let mut sum = Need::default();
         for (index, segment) in segments.iter().enumerate() {
             self.database.runtime().aside(async { self.add_need_of(segment, &mut sum) }).await?;
-            let lack = self.lack_for(&sum).await?;
+            let lack = self.reserve(&sum, disks.headroom_bytes() > 0).await?;
             if lack > 0 && segment.link().number > begun {
                 self.database.runtime().probe("standby: a segment lacked room");
                 // An earlier release has written rows of all up to there, into trees that a shorter batch may show.
@@ -105,24 +101,23 @@ impl Follower {
         Ok(())
     }
 
-    /// How many bytes the disks lack.
-    async fn lack_for(&self, need: &Need) -> Result<u64> {
-        let forest = self.database.forest();
-        let disks = forest.pages().group().status().await.map_err(for_now)?;
-        // Only a database with runs has a headroom, and only deletes that come alone may take some of it.
-        let (mut pages, mut kept) = (need.pages_for_rows(), disks.headroom_bytes());
-        if kept > 0 {
-            kept -= if pages == 0 { kept / 4 } else { 0 };
-            pages += pages_for(need.deletes, need.deleted_key_bytes);
-        }
-        let lack = |growth: u64| match growth {
-            0 => 0,
-            _ => (kept + 2 * (growth * PAGE + 2 * forest.pages().group().extent_size()))
-                .saturating_sub(disks.free_bytes()),
-        };
-        if lack(pages) == 0 {
+    /// Grows the file of pages, and returns how many bytes the disks lack for that. Only deletes that come alone may take
+    /// of the headroom, and they leave no tombstones unless the database `has_runs`.
+    async fn reserve(&self, need: &Need, has_runs: bool) -> Result<u64> {
+        let (forest, for_rows) = (self.database.forest(), need.pages_for_rows());
+        let all = for_rows + u64::from(has_runs) * pages_for(need.deletes, need.deleted_key_bytes);
+        let Some(capacity) = forest.capacity_to_have(all).await.map_err(for_now)? else {
             return Ok(0);
+        };
+        let grown = match for_rows {
+            0 => forest.pages().ensure_capacity_for_deletes(capacity).await,
+            _ => forest.pages().ensure_capacity(capacity).await,
+        };
+        match grown {
+            Err(conclave_pages::Error::NoSpace) => {
+                Ok(2 * PAGE * capacity.saturating_sub(forest.pages().capacity()))
+            }
+            outcome => outcome.map(|()| 0).map_err(for_now),
         }
-        Ok(lack(pages.saturating_sub(forest.count_free_pages(pages).await.map_err(for_now)?)))
     }
 }
