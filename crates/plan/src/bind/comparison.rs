@@ -229,6 +229,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let is_loading = self.is_in_formula && self.trace.is_none();
         let rows = values.into_iter().filter(|it| kind_of(it.base()).is_row());
+        let rows = rows.inspect(|_| self.compared_row_count.update(|count| count + 1));
         if !is_loading && matches!(self.shape_of(rows), Shape::Mixed) {
             unsupported!("comparing rows whose fields may differ in type or number");
         }

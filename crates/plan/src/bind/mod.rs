@@ -75,6 +75,8 @@ pub struct Binder<'a> {
     references: Vec<Slot>,
     /// Of the slots that hold rows, or a `ctid`.
     shapes: BTreeMap<Slot, comparison::Shape>,
+    /// How many rows have been compared on the word of their shapes.
+    compared_row_count: std::cell::Cell<usize>,
     /// Of the slots that hold a domain's values, or an array of them.
     domains: BTreeMap<Slot, DeclaredType>,
     /// The tables and views of whole rows. The copies of such a row share its list of names, whose address is the key.
@@ -238,6 +240,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             references: Vec::new(),
             shapes: BTreeMap::new(),
+            compared_row_count: 0.into(),
             domains: BTreeMap::new(),
             whole_rows: BTreeMap::new(),
             volatile_count: 0,

@@ -199,7 +199,9 @@ impl Binder<'_> {
 
         self.common_tables[position].source =
             CommonSource::CurrentRow { row, names: names.clone() };
+        let compared_before = self.compared_row_count.get();
         let (step, _) = self.query(step)?;
+        let compares_rows = self.compared_row_count.get() > compared_before;
         if matches!(step.node, Node::Aggregate(_) | Node::Window(_)) {
             unsupported!("an aggregate or a window function in a recursive term");
         }
@@ -220,7 +222,11 @@ impl Binder<'_> {
                 );
             }
             let value = self.widen(value, seed.base())?;
-            self.require_like_seed(current.start + at, [seed, &value])?;
+            if !all {
+                self.require_comparable([seed, &value])?;
+            } else if compares_rows {
+                self.require_like_seed(current.start + at, [seed, &value])?;
+            }
             self.note_shape(slots.start + at, [seed, &value]);
             steps.push(value);
         }

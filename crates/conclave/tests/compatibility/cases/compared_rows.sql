@@ -95,3 +95,5 @@ select count(*) from (select t from t union select null) q
 with recursive q (n, seen) as (select 1, array[]::record[] union all select n % 2 + 1, seen || row(n) from q where row(n) <> all (seen)) select count(*) from q
 refused: with recursive q (n, seen) as (select 1, array[]::record[] union all select n + 1, seen || row(n) from q where row(1.0) <> all (seen) and n < 4) select count(*) from q
 do $$ declare x record; begin select t o, t n, u into x from t, u; assert x.o = x.n; assert x.o is distinct from x.u; end $$
+-- A recursion that compares no rows may change their fields.
+with recursive w (n, p) as (select 1, (0, 0) union all select n + 1, (n, n * 1.5) from w where n < 3) table w
