@@ -59,8 +59,8 @@ pub(crate) struct Control {
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// Why the copies of a disk that is overdue have not begun to leave it.
     refused_mending: parking_lot::Mutex<Option<Obstacle>>,
-    /// When a move first found junk on each disk, in a block that no mirror has.
-    junk_since: parking_lot::Mutex<BTreeMap<DiskId, Instant>>,
+    /// When a move first read some junk from a disk, by its checksum, in blocks that no mirror has.
+    junk_since: parking_lot::Mutex<BTreeMap<(DiskId, u64), Instant>>,
     /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
     /// When the rebalancing last ended a rest.

@@ -56,7 +56,7 @@ const FAILED_READS_MAX: u32 = 8;
 /// Junk on a disk that stays in the cluster is taken for rot after so long, and so are zeros on any.
 /// Otherwise a lost block would stop a rebalancing for ever.
 const JUNK_PATIENCE: Duration = Duration::from_secs(30);
-/// The disk is given that time again after this.
+/// The same junk is given that time again after this.
 const JUNK_MEMORY: Duration = Duration::from_mins(5);
 
 /// Some chunks of one new copy, which may not be right yet.
@@ -426,7 +426,8 @@ impl Mover<'_> {
         let (now, mut junk_since) =
             (self.control.node.runtime.now(), self.control.junk_since.lock());
         junk_since.retain(|_, since| now - *since < JUNK_MEMORY);
-        now - *junk_since.entry(disk).or_insert(now) < JUNK_PATIENCE
+        now - *junk_since.entry((disk, verifier.checksum_of_losses(sources))).or_insert(now)
+            < JUNK_PATIENCE
     }
 
     /// Whom `status` names for a copy that was not read. The operator should sooner give up a disk that is to leave anyway.

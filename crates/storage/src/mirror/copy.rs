@@ -134,6 +134,17 @@ impl Verifier<'_> {
         })
     }
 
+    /// Of what the first copy has in the blocks that are sound on none, and of their places.
+    pub fn checksum_of_losses(&self, copies: &Copies) -> u64 {
+        let is_lost = |index| !copies.of_block(index).any(|it| self.quality(index, it).is_sound());
+        let blocks = copies.current[0].chunks(BLOCK_SIZE).enumerate();
+        let lost = blocks
+            .filter(|&(index, _)| is_lost(index) && copies.of_block(index).any(|it| it != ZEROS));
+        lost.fold(0, |sum, (index, block)| {
+            xxhash_rust::xxh3::xxh3_64_with_seed(block, sum ^ (self.first + index as u64))
+        })
+    }
+
     fn may_be_misread(&self, index: usize, block: &[u8]) -> bool {
         block != ZEROS
             && self.quality(index, block) == Quality::Junk

@@ -305,17 +305,17 @@ fn a_move_frees_no_copy_that_it_could_not_read_beside_a_rotten_one() {
 
 #[test]
 fn nor_one_that_a_disk_which_stays_misreads() {
-    add_a_disk_while_others_misread_for(15 * SECOND);
+    add_disks_while_others_misread_for(15 * SECOND);
 }
 
 /// Until it ends, the disks answer just as if the blocks had rotted on both copies.
 #[test]
 #[should_panic(expected = "the move has freed the last copy")]
 fn known_issue_a_move_outlasts_a_disk_that_misreads_for_minutes() {
-    add_a_disk_while_others_misread_for(120 * SECOND);
+    add_disks_while_others_misread_for(120 * SECOND);
 }
 
-fn add_a_disk_while_others_misread_for(length: Duration) {
+fn add_disks_while_others_misread_for(length: Duration) {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
         let group = cluster.group(1).await;
@@ -324,21 +324,24 @@ fn add_a_disk_while_others_misread_for(length: Duration) {
         for index in 0..24 {
             write_block(&file, index * blocks_apart, 7).await;
         }
-        let map = map_of(&group, "file").await.unwrap();
-        let copies = |side: usize| map.extents().map(move |it| it[side % 2]);
-        let poke = |copy: conclave_storage::Location, block: &[u8]| {
-            cluster.drive(copy.disk.0).poke(device_offset(&group, copy), block)
-        };
-        let side = world.seed() as usize;
-        copies(side + 1).for_each(|copy| poke(copy, b"rot"));
-        copies(side).for_each(|copy| poke(copy, b"misread"));
-        cluster.start_disk(11);
-        group.reshape(crate::reshape::add(11)).await.unwrap();
-        world.sleep(length).await;
-        let kept = Vec::from_iter(map_of(&group, "file").await.unwrap().extents().flatten());
-        copies(side).filter(|it| kept.contains(it)).for_each(|it| poke(it, &block_of(7)));
-        world.sleep(PATIENCE).await;
-        assert!(group.status().await.unwrap().rebalancing.is_none());
+        for new in [11, 12, 13, 14] {
+            let map = map_of(&group, "file").await.unwrap();
+            let copies = |side: usize| map.extents().map(move |it| it[side % 2]);
+            let poke = |copy: conclave_storage::Location, block: &[u8]| {
+                cluster.drive(copy.disk.0).poke(device_offset(&group, copy), block)
+            };
+            let side = world.seed() as usize;
+            copies(side + 1).for_each(|copy| poke(copy, b"rot"));
+            copies(side).for_each(|copy| poke(copy, &[new as u8; 9]));
+            cluster.start_disk(new);
+            group.reshape(crate::reshape::add(new)).await.unwrap();
+            world.sleep(length).await;
+            let kept = Vec::from_iter(map_of(&group, "file").await.unwrap().extents().flatten());
+            copies(side).filter(|it| kept.contains(it)).for_each(|it| poke(it, &block_of(7)));
+            world.sleep(PATIENCE).await;
+            assert!(group.status().await.unwrap().rebalancing.is_none());
+            group.check(true).await.unwrap();
+        }
         for index in 0..24 {
             let block = file.read(index * group.extent_size(), BLOCK_SIZE, Priority::Read).await;
             assert!(block == Ok(block_of(7)), "the move has freed the last copy");
