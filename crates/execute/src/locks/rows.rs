@@ -239,9 +239,10 @@ impl Locking<'_, '_> {
     /// sees to that.
     pub(super) async fn require_latest_rows(&mut self) -> Flow<()> {
         let targets = self.executor.work.draft().targets.clone();
+        let key_shared = &self.executor.work.attempt.effects.key_shared;
         let is_compared = |it: &&Note| {
             it.lock.kind == LockKind::Row
-                && it.mode != LockMode::FOR_KEY_SHARE
+                && (it.mode != LockMode::FOR_KEY_SHARE || key_shared.contains(&it.lock.tree))
                 && !targets.contains(&it.lock.tree)
         };
         let pending = self.executor.work.transaction.notes().pending().filter(is_compared);

@@ -29,6 +29,8 @@ pub struct Effects {
     pub(crate) locks_before_commit: Option<usize>,
     /// It has waited for those, so whatever interrupts it now fails that statement.
     pub awaits_only_commit: bool,
+    /// The trees in which its queries have asked for `FOR KEY SHARE`, if it is a draft.
+    pub(crate) key_shared: std::collections::BTreeSet<conclave_transaction::TreeId>,
     /// How often its client has gone back to a savepoint.
     pub rollbacks: u64,
     /// The tables that its statements have locked, and whether each of those has been rolled back.

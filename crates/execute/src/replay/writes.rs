@@ -125,6 +125,9 @@ impl Work {
     /// The same for a row that a query locks.
     #[inline]
     pub(crate) fn note_locked_row(&mut self, table: &Table, key: &[u8], mode: LockMode) {
+        if mode == LockMode::FOR_KEY_SHARE && self.is_draft() {
+            self.attempt.effects.key_shared.insert(table.storage_id());
+        }
         if self.sums_writes() {
             // The opaque key of a row that it has inserted differs from run to run.
             let lasts = !table.key.is_empty()

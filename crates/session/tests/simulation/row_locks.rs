@@ -570,3 +570,16 @@ fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
     })
     .assert_reached(&["sql: a loser followed its rows to their home"]);
 }
+
+#[test]
+fn large_work_shares_the_key_of_no_row_that_has_been_deleted() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = crate::pair(&world).await;
+        other.run("CREATE TABLE upload (); CREATE TABLE parents (id int PRIMARY KEY, n int); INSERT INTO parents VALUES (1, 0), (2, 0)").await;
+        client.run("BEGIN; LOCK upload; INSERT INTO upload DEFAULT VALUES").await;
+        other.run("UPDATE parents SET n = 1 WHERE id = 1").await;
+        client.run("SELECT FROM parents WHERE id = 1").await;
+        other.run("DELETE FROM parents WHERE id = 2").await;
+        assert_eq!(client.run("SELECT id FROM parents FOR KEY SHARE").await, "1");
+    });
+}
