@@ -10,9 +10,11 @@ A hub takes the limit from the timeout that already came with the request. A can
 **Tests.** `losses::a_call_that_waits_for_a_paused_instance_heeds_its_timeout` was expected to fail. `bounds::a_statement_that_waits_for_a_silent_instances_page_heeds_its_timeout` fails in all its eight cases without the fix.
 `waits::a_call_that_waits_for_a_paused_instance_heeds_a_cancel_and_the_next_does_not` has the cancels.
 
+Beside a savepoint the limits hold for one step at a time, and fail only that. `waits::a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint` was a known issue.
+
 **Cost.** A statement with a short timeout now gets 57014 in a failover, where it used to succeed late.
 
 **Left.** These still wait, until the eviction at most:
 
-- A transaction with savepoints. The wait may be that of its validation, which no savepoint outlives: `known_issue_a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint`.
+- The validation of a transaction with savepoints, which none of them outlives: `known_issue_a_validation_heeds_a_timeout_after_a_savepoint`. See [the attempt](../decisions/721-attempts-on-refusals.md).
 - A call whose hub is itself silent. It may have committed, so 57014 could be false.

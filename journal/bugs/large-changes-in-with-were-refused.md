@@ -20,5 +20,5 @@ The fourth test uses a sequence of its own transaction. Its earlier form also me
 **Left.** Those, and two parts that update or delete in one table, still get 54000 when large. Taking turns in bulk would need patches that can be read while they are built.
 
 **Tried, and not kept.** A statement that asks for `currval` was let run in bulk once it had proved too large, as one that only draws is. A move of 400,000 rows then went through on a real instance,
-but `max(currval('u_id_seq') - id)` over its returned rows was 399,999, where row by row it is 0. The refusal is better than that. Keeping the session's draws with each returned row was not tried,
-nor was anything for two parts that change one table.
+but `max(currval('u_id_seq') - id)` over its returned rows was 399,999, where row by row it is 0. The refusal is better than that. Keeping the session's draws with each returned row was not tried.
+[Two parts that change one table](../decisions/721-attempts-on-refusals.md) went wrong in bulk too.

@@ -6,5 +6,4 @@ What was tried for [listings beside a copy](../bugs/a-copy-appears-late.md) and 
 | refusal | option | why not |
 |---|---|---|
 | A replay of over half a million readings of the clock | A coarser clock, or a denser tape | The first breaks the order under locks, and the second only moves the limit. Spilling the tape would mend it. |
-| Large work with triggers gets 54000 only at its commit | Refuse once the writes exceed the log's limit | Work that is then rolled back to a savepoint succeeds today. The limit on pages is not known before the commit. |
 | Debezium's incremental snapshot gets 40001, and skips the rest of its table | Give `READ COMMITTED` to each role with `REPLICATION` | One that also pays could then overdraw an account, and no administrator would have chosen that. A writer whose answers have changed has no place at its commit. |

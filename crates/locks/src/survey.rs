@@ -17,6 +17,11 @@ pub struct Wait {
     pub rivals: Vec<u32>,
     /// They are only waiting themselves.
     pub is_for_turn: bool,
+    #[serde(skip)]
+    pub is_at_origin: bool,
+    /// The rivals that are in its way only with what they have at a hub.
+    #[serde(skip)]
+    pub rivals_at_hubs: Vec<u32>,
 }
 
 /// A lock that a locker of this member has, or asks for.

@@ -37,6 +37,16 @@ struct Waiter {
     rivals: Vec<Pid>,
     /// They are only waiting themselves.
     is_for_turn: bool,
+    #[serde(skip)]
+    place: Place,
+}
+
+/// What members tell of each wait from level 5 on.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Place {
+    is_at_origin: bool,
+    /// The rivals that are in its way only with what they have at a hub.
+    rivals_at_hubs: Vec<Pid>,
 }
 
 type Graph = BTreeMap<Pid, Waiter>;
@@ -53,6 +63,8 @@ pub struct Cycle {
     pub is_mine: bool,
     /// The session waits only for its turn, so it can go first instead of failing.
     pub is_of_turns: bool,
+    /// It rests on a lock that a session has left at a hub, and whose release should be on its way.
+    pub has_leftovers: bool,
 }
 
 impl Waits {
@@ -64,6 +76,10 @@ impl Waits {
             blockage: Blockage::Lock(it.kind),
             rivals: it.rivals.into_iter().map(Pid::of).collect(),
             is_for_turn: it.is_for_turn,
+            place: Place {
+                is_at_origin: it.is_at_origin,
+                rivals_at_hubs: it.rivals_at_hubs.into_iter().map(Pid::of).collect(),
+            },
         });
         let mut waits = Self { waiters: at_master.collect(), ..Self::default() };
         for activity in listed.iter().filter_map(Weak::upgrade) {
@@ -74,10 +90,20 @@ impl Waits {
             }
             if let Some(blockage @ Blockage::Table(_)) = state.blockage {
                 let (rivals, is_for_turn) = Default::default();
-                waits.waiters.push(Waiter { pid, number, blockage, rivals, is_for_turn });
+                let place = Place { is_at_origin: true, ..Place::default() };
+                waits.waiters.push(Waiter { pid, number, blockage, rivals, is_for_turn, place });
             }
         }
         waits
+    }
+
+    pub(super) fn take_places(&mut self) -> Vec<Place> {
+        self.waiters.iter_mut().map(|it| std::mem::take(&mut it.place)).collect()
+    }
+
+    pub(super) fn with_places(mut self, places: Vec<Place>) -> Self {
+        self.waiters.iter_mut().zip(places).for_each(|(waiter, place)| waiter.place = place);
+        self
     }
 }
 
@@ -97,17 +123,24 @@ fn waits_for_row(waiter: &Waiter) -> bool {
     matches!(waiter.blockage, Blockage::Lock(LockKind::Row | LockKind::Key))
 }
 
-fn cycle_in(graph: &Graph, me: Pid, is_mine: bool) -> Option<Cycle> {
+fn cycle_in(graph: &Graph, me: Pid, is_mine: bool, has_leftovers: bool) -> Option<Cycle> {
     let rank = |it: &Waiter| (it.is_for_turn, !waits_for_row(it), it.pid);
     let own @ (is_of_turns, ..) = rank(graph.get(&me)?);
     let leaves_it_to_me = |other: &&Waiter| !is_mine || is_of_turns || rank(other) < own;
     let (mut reached_from, mut next) = (BTreeMap::new(), VecDeque::from([me]));
     while let Some(pid) = next.pop_front() {
-        for rival in graph[&pid].rivals.iter().filter(|&&rival| rival != pid) {
+        let Waiter { rivals, place, .. } = &graph[&pid];
+        let is_leftover = |rival| {
+            place.rivals_at_hubs.contains(rival)
+                && graph.get(rival).is_some_and(|it| it.place.is_at_origin)
+        };
+        for rival in
+            rivals.iter().filter(|&rival| *rival != pid && (has_leftovers || !is_leftover(rival)))
+        {
             if *rival == me {
                 let path = std::iter::successors(Some(pid), |pid| reached_from.get(pid).copied());
                 let waits = path.map(|pid| (pid, graph[&pid].number)).collect();
-                return Some(Cycle { waits, is_mine, is_of_turns });
+                return Some(Cycle { waits, is_mine, is_of_turns, has_leftovers });
             }
             if graph.get(rival).filter(leaves_it_to_me).is_some()
                 && let Entry::Vacant(new) = reached_from.entry(*rival)
@@ -131,5 +164,19 @@ pub async fn find_cycle(engine: &Engine, me: Pid) -> Option<Cycle> {
         }
     };
     drop(last);
-    cycle_in(&graph, me, true).or_else(|| cycle_in(&graph, me, false))
+    let find = |has_leftovers| {
+        [true, false].into_iter().find_map(|is_mine| cycle_in(&graph, me, is_mine, has_leftovers))
+    };
+    find(false).or_else(|| find(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_keeps_its_bytes() {
+        let place = Place { is_at_origin: true, rivals_at_hubs: vec![Pid(7)] };
+        assert_eq!(conclave_types::codec::encode(&place), [1, 1, 14]);
+    }
 }

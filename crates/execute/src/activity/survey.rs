@@ -10,13 +10,13 @@ use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::stop::{Flow, fail};
 use conclave_transaction::LockKind;
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::deadlock::Waits;
+use super::deadlock::{Place, Waits};
 use super::{LockWait, Pid, Report, Waiter};
 use crate::Engine;
 use crate::executor::{Executor, interruptible};
@@ -69,6 +69,8 @@ enum Answer {
     Signalled,
     Awaited(Option<Waiter>),
     Rest(Duration),
+    /// From level 5 on.
+    PlacedWaits(Vec<Place>, Waits),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -108,7 +110,11 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         return Answer::Noted;
     }
     if let Question::Waits = question {
-        return Answer::Waits(Waits::of(engine));
+        let mut waits = Waits::of(engine);
+        return match engine.database().membership().view().level >= Level::V0_5 {
+            true => Answer::PlacedWaits(waits.take_places(), waits),
+            false => Answer::Waits(waits),
+        };
     }
     let Question::Signal { pid, signal, sender } = question else {
         return Answer::Report(engine.reports(), engine.locks().waits());
@@ -214,7 +220,11 @@ async fn ask_briefly(engine: &Engine, question: &Question) -> impl Iterator<Item
 
 /// Who waits for whom, on the members that answer soon. A cycle through another is found later.
 pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
-    let waits = |answer| if let Answer::Waits(waits) = answer { Some(waits) } else { None };
+    let waits = |answer| match answer {
+        Answer::Waits(waits) => Some(waits),
+        Answer::PlacedWaits(places, waits) => Some(waits.with_places(places)),
+        _ => None,
+    };
     ask_briefly(engine, &Question::Waits).await.filter_map(waits).collect()
 }
 

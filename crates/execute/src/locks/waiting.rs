@@ -16,6 +16,9 @@ use crate::locks::taking::Locking;
 /// Longer than a waiter's polls, so that a wait which two checks have seen was real in between.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(300);
 
+/// A hub that has not released what a session has left there after so long is taken to keep it.
+const LEFTOVER_PATIENCE: Duration = Duration::from_secs(30);
+
 pub(crate) struct Waiting {
     pub started: Instant,
     pub deadline: Option<Instant>,
@@ -109,7 +112,11 @@ impl Locking<'_, '_> {
         self.release_unlocked().await?;
         let now = engine.runtime().now();
         let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);
-        let has_lasted = since.is_some_and(|at| now - at >= engine.settings().deadlock_timeout);
+        let limit = match cycle.has_leftovers && !cycle.is_of_turns {
+            true => LEFTOVER_PATIENCE,
+            false => engine.settings().deadlock_timeout,
+        };
+        let has_lasted = since.is_some_and(|at| now - at >= limit);
         let (must_break, is_of_turns) = (cycle.is_mine && has_lasted, cycle.is_of_turns);
         wait.may_jump_queue |= must_break && is_of_turns;
         wait.suspected = Some((cycle, since.unwrap_or(now)));

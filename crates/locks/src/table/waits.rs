@@ -221,11 +221,20 @@ impl Table {
                 let ahead = ahead.filter(|it| !it.modes.and(waiter.opponents).is_empty());
                 let rivals =
                     queue.rivals(session, waiter.opponents).chain(ahead.map(|it| it.owner));
-                let rivals = rivals.map(|it| it.session.pid).take(RIVALS_MAX).collect();
+                let owners = Vec::from_iter(rivals.take(RIVALS_MAX));
+                let at_origins = owners.iter().filter(|it| it.keeper == it.session.origin);
+                let at_origins = HashSet::from_iter(at_origins.map(|it| it.session.pid));
+                let rivals = Vec::from_iter(owners.iter().map(|it| it.session.pid));
                 waits.push(Wait {
                     pid: session.pid,
                     request: waiter.request,
                     kind: lock.kind,
+                    is_at_origin: waiter.owner.keeper == session.origin,
+                    rivals_at_hubs: rivals
+                        .iter()
+                        .copied()
+                        .filter(|it| !at_origins.contains(it))
+                        .collect(),
                     rivals,
                     is_for_turn,
                 });

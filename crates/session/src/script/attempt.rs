@@ -1,7 +1,7 @@
 //! One run of a transaction's steps, up to its commit or its confirmation.
 
 use conclave_execute::change::Changer;
-use conclave_execute::executor::{Executor, Origin};
+use conclave_execute::executor::{Executor, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, routine};
@@ -10,9 +10,10 @@ use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::AccessSet;
+use conclave_transaction::{AccessSet, WaitLimits};
 use conclave_value::SqlError;
 
+use super::route::{is_given_up, wait_limits};
 use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
 use crate::command::Block;
 use crate::forward::send_batch;
@@ -254,7 +255,15 @@ async fn take_step(
     };
     let undo = is_guarded.then(|| executor.work.before_step());
     executor.is_in_step = true;
-    let outcome = block.perform(step, executor).await;
+    let is_limited = is_guarded && !step.is_framing() && step.control().is_none();
+    if is_limited {
+        let timeout = executor.work.attempt.configuration.statement_timeout;
+        executor.work.transaction.limit_waits(wait_limits(executor.identity()?, timeout));
+    }
+    let mut outcome = block.perform(step, executor).await;
+    if is_limited {
+        outcome = lift_limits(outcome, executor);
+    }
     let has_answered = outcome.is_ok();
     let outcome = match outcome {
         Err(Stop::Retry(Retry::Barred(table))) => {
@@ -303,6 +312,18 @@ async fn take_step(
     };
     executor.drawing().end_draws().await;
     outcome.and_then(|()| executor.follow_mode())
+}
+
+/// Giving up a wait for pages fails just the step. What follows it concerns the whole transaction, and must go on.
+fn lift_limits(outcome: Flow<()>, executor: &mut Executor<'_>) -> Flow<()> {
+    let is_interrupted = outcome.as_ref().is_err_and(|stop| is_given_up(stop, executor.work));
+    executor.work.transaction.limit_waits(WaitLimits::default());
+    if !is_interrupted {
+        return outcome;
+    }
+    Err(Stop::Abort(Abort::Interrupted(
+        executor.identity()?.canceller.reason().unwrap_or_else(timed_out),
+    )))
 }
 
 /// Tells the waits of a `COMMIT` from those of the statements before it. Returns `is_guarded`.

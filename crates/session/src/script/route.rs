@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use conclave_execute::executor::{Interrupts, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
+use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity};
 use conclave_plan::configuration::Isolation;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
@@ -90,14 +91,16 @@ impl Script {
         }
     }
 
-    /// Lets a timeout or a cancel end a wait for a failed member's pages. That loses the whole transaction.
+    /// Lets a timeout or a cancel end a wait for a failed member's pages. That loses the whole transaction, so beside a
+    /// savepoint each step has limits of its own.
     fn limit_waits(&mut self, engine: &Engine, identity: &Identity) {
         let mut limits = WaitLimits::default();
         if !self.has_savepoints {
-            let (canceller, timeout) =
-                (identity.canceller.clone(), self.work.attempt.configuration.statement_timeout);
-            limits.is_cancelled = Some(Box::new(move || canceller.reason().is_some()));
-            limits.longest = timeout.filter(|_| !self.new_steps().iter().any(may_be_a_setting));
+            let timeout = self.work.attempt.configuration.statement_timeout;
+            limits = wait_limits(
+                identity,
+                timeout.filter(|_| !self.new_steps().iter().any(may_be_a_setting)),
+            );
             // A replay of earlier steps is not charged to it.
             if self.work.request.is_one_statement && self.first == 0 {
                 limits.until = self.deadlines(engine.runtime()).statement;
@@ -108,14 +111,9 @@ impl Script {
 
     /// Words the loss of a transaction that has given up such a wait, for this `reason` or else for its timeout.
     pub(crate) fn blame_interruption(&self, stop: Stop, reason: Option<SqlError>) -> Stop {
-        match stop {
-            Stop::Abort(Abort::Lost(error))
-                if error.state == SqlState::CANNOT_CONNECT_NOW
-                    && self.work.transaction.has_given_up_a_wait() =>
-            {
-                Stop::Abort(Abort::Lost(reason.unwrap_or_else(timed_out)))
-            }
-            stop => stop,
+        match is_given_up(&stop, &self.work) {
+            true => Stop::Abort(Abort::Lost(reason.unwrap_or_else(timed_out))),
+            false => stop,
         }
     }
 
@@ -219,6 +217,21 @@ impl Script {
         let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
         self.work.transaction.expect_trees(&trees);
     }
+}
+
+pub(super) fn wait_limits(identity: &Identity, longest: Option<std::time::Duration>) -> WaitLimits {
+    let canceller = identity.canceller.clone();
+    WaitLimits {
+        until: None,
+        longest,
+        is_cancelled: Some(Box::new(move || canceller.reason().is_some())),
+    }
+}
+
+/// Whether those limits have led to this.
+pub(super) fn is_given_up(stop: &Stop, work: &Work) -> bool {
+    matches!(stop, Stop::Abort(Abort::Lost(error)) if error.state == SqlState::CANNOT_CONNECT_NOW)
+        && work.transaction.has_given_up_a_wait()
 }
 
 fn may_be_a_setting(step: &Step) -> bool {

@@ -384,9 +384,13 @@ fn an_open_transaction_is_in_no_deadlock_with_what_its_session_has_left_behind()
     close_a_false_cycle_while_open(Duration::from_millis(600));
 }
 
-/// A cycle that lasts cannot be told from one through locks that a hub still keeps.
+#[test]
+fn an_open_transaction_outlasts_a_release_that_takes_seconds() {
+    close_a_false_cycle_while_open(Duration::from_secs(15));
+}
+
 #[test]
 #[should_panic(expected = "40P01")]
-fn known_issue_an_open_transaction_outlasts_a_release_that_takes_seconds() {
-    close_a_false_cycle_while_open(Duration::from_secs(15));
+fn a_cycle_through_what_a_hub_never_releases_is_a_deadlock() {
+    close_a_false_cycle_while_open(Duration::from_secs(600));
 }

@@ -339,10 +339,27 @@ fn a_call_that_waits_for_a_paused_instance_heeds_a_cancel_and_the_next_does_not(
     });
 }
 
-/// Giving that wait up would lose the savepoints too.
+fn time_out_after_a_savepoint(first: &'static str) {
+    simulate(0..2, move |world| async move {
+        let (cluster, mut client, mut other) = crate::pair(&world).await;
+        client.run("CREATE TABLE credits (id int PRIMARY KEY, n int); INSERT INTO credits VALUES (1, 0); CREATE TABLE log (id int PRIMARY KEY)").await;
+        client
+            .run(&format!(
+                "BEGIN; INSERT INTO log VALUES (1); {first}; SET LOCAL statement_timeout = 200"
+            ))
+            .await;
+        other.run("INSERT INTO credits VALUES (2, 0)").await;
+        cluster.node(2).pause();
+        let text = format!("SAVEPOINT s; {CREDIT}");
+        let answer = world.runtime().timeout(Duration::from_secs(1), client.query(&text)).await;
+        assert_eq!(answer.expect("it has outlasted its timeout"), Err("57014".into()));
+        client.run(&format!("ROLLBACK TO s; RESET statement_timeout; {CREDIT}; COMMIT")).await;
+        assert_eq!(client.run("SELECT n FROM credits JOIN log USING (id)").await, "1");
+    });
+}
+
 #[test]
-#[should_panic(expected = "it has outlasted its timeout")]
-fn known_issue_a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint() {
+fn a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint() {
     simulate(0..1, async |world| {
         let (_cluster, mut client) = behind_a_paused_instance(&world, 0).await;
         client.run("SET statement_timeout = 200").await;
@@ -350,4 +367,12 @@ fn known_issue_a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint(
         let answer = world.runtime().timeout(Duration::from_secs(1), client.send([block])).await;
         assert!(answer.is_ok(), "it has outlasted its timeout");
     });
+    time_out_after_a_savepoint("");
+}
+
+/// Its earlier reads are validated before any answer. Giving that up would lose the savepoints too.
+#[test]
+#[should_panic(expected = "it has outlasted its timeout")]
+fn known_issue_a_validation_heeds_a_timeout_after_a_savepoint() {
+    time_out_after_a_savepoint("SELECT n FROM credits WHERE id = 1");
 }
