@@ -7,10 +7,15 @@
 **Cause.** It must give the latest values, so it had no [twin](../decisions/670-a-cursors-twin.md).
 
 **Fix** (`replay::candidates`). It keeps the snapshot of its opening too. What lies beneath its locks is run there, as far as is needed, for the keys that it may give.
-`READ COMMITTED` and `SKIP LOCKED` pass over any other row. A serializable transaction gets 40001, since it commits after that row came.
-If the locks are in a subquery, each row is looked up in the snapshot, and one that has changed is 40001.
+Any other row is 40001, unless `SKIP LOCKED` can pass over it without an effect.
+If the locks are in a subquery, or a condition is volatile, each row is looked up in the snapshot, and one that has changed is 40001.
 
 The same work found that a twin read the latest rows of a table that its transaction had locked since, so that any cursor showed later commits after `LOCK`. It no longer reads outside the transaction.
+
+**Failed attempt.** At first `READ COMMITTED` passed over such rows too, and volatile conditions were left out of the list. An independent test showed three faults, none released.
+A job's `claim(id)` was committed though the job was given to nobody; a row whose key had been updated went missing; and a row that had come to fit a volatile condition was given.
+
+**Left,** as known issues: that refusal, and later commits to the tables that it does not lock. Nothing was tried for the second.
 
 **Cost,** not measured. A snapshot for each such cursor that outlasts its request, and a second reading of its rows.
 

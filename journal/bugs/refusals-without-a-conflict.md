@@ -11,3 +11,5 @@
 **Cost.** A true conflict in `REPEATABLE READ` is reported after one more run. In that run and after it each read asks every member, and nothing is lowered. Such a cursor keeps up to 16 MiB of results, and beyond that compares whole rows again.
 
 **Limits,** which the manual has. A scan judges only by its own plain conditions, and not rows with long values. The old value of a row that a dead instance has changed is gone.
+
+**Left.** An independent test found that a transaction which reads a snapshot of its own is still lost with any instance. Asking the log there would delay every report in a failover, and was not tried.

@@ -1,14 +1,14 @@
 //! A cursor that locks gives the latest values of its rows, but no row that it would not have found when it was opened.
 //!
 //! Those *candidates* are listed by its query on the snapshot of that opening, without the locks, and only as far as is
-//! needed. In `READ COMMITTED` and under `SKIP LOCKED` any other row is passed over, as in PostgreSQL. A serializable transaction has its place
-//! after the commit that has made that row fit, and so gets 40001.
+//! needed. Any other row is 40001: it may be an old one with a new key, and its volatile calls have been made. Only
+//! `SKIP LOCKED` may pass over it, if there are none.
 
 use std::sync::Arc;
 
 use conclave_plan::catalog::Table;
 use conclave_plan::memory::Charge;
-use conclave_plan::plan::{Expression, Node, Plan, Query};
+use conclave_plan::plan::{Expression, Plan, Query};
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::{Intent, KeptSnapshot};
 use conclave_types::{HashMap, codec};
@@ -21,9 +21,9 @@ use crate::query::Cursor;
 
 pub(crate) struct Candidates {
     snapshot: KeptSnapshot,
-    /// Absent if its locks lie deep in its query.
+    /// Absent if its locks lie deep in its query, or it has volatile conditions.
     list: Option<List>,
-    skips_locked: bool,
+    may_pass_over: bool,
 }
 
 struct List {
@@ -97,15 +97,14 @@ impl Executor<'_> {
                 charge,
             }
         });
-        let skips_locked =
-            query_of(plan).node.any(&|it| matches!(it, Node::Scan(scan) if scan.skips_locked));
-        Candidates { snapshot: opening.snapshot.outlasting_deaths(), list, skips_locked }
+        let may_pass_over = query_of(plan).may_pass_over_rows();
+        Candidates { snapshot: opening.snapshot.outlasting_deaths(), list, may_pass_over }
     }
 
     /// For the row in the frame, which its own transaction has left alone. Its `key` is in those slots.
     pub(super) async fn is_candidate(
         &mut self,
-        Candidates { snapshot, list, skips_locked }: &mut Candidates,
+        Candidates { snapshot, list, may_pass_over }: &mut Candidates,
         (table, key): (&Arc<Table>, &[Expression]),
         frame: &mut Frame,
     ) -> Flow<bool> {
@@ -122,7 +121,7 @@ impl Executor<'_> {
         };
         match finding {
             Ok(Finding::Candidate) => Ok(true),
-            Ok(Finding::Later) if *skips_locked || self.work.is_read_committed() => Ok(false),
+            Ok(Finding::Later) if *may_pass_over => Ok(false),
             // A conflict says that the snapshot has been given up.
             Ok(_) | Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => {
                 self.work.transaction.confirm_midway().await?;

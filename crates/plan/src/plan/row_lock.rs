@@ -40,11 +40,27 @@ impl Serialize for RowLock {
     }
 }
 
+fn is_check(value: &Expression) -> bool {
+    matches!(&value.operation, Operation::Task(task) if matches!(**task, Task::IsUnchanged(_)))
+}
+
 impl Query {
+    /// Whether all its locks have `SKIP LOCKED`, and a row that it skips has had no effect.
+    pub fn may_pass_over_rows(&self) -> bool {
+        let acts = |it: &Expression| !it.is_steady() && !is_check(it) && it.as_row_lock().is_none();
+        let has_effects = |node: &Node| {
+            matches!(node, Node::Routine { .. } | Node::Spooled { .. })
+                || node.expressions().into_iter().any(acts)
+        };
+        self.node.any_scan(&|it| it.skips_locked)
+            && !self.node.any_scan(&|it| it.is_locked && !it.skips_locked)
+            && !self.node.any(&has_effects)
+            && self.outputs.iter().all(Expression::is_steady)
+    }
+
     /// For a cursor's, if all its rows are locked in one place above its joins: a query for the keys of all that could
-    /// come there. It locks nothing, and has none of the volatile conditions on those tables.
+    /// come there. It locks nothing.
     pub fn keys_to_lock(&self) -> Option<Self> {
-        let is_check = |it: &&Expression| matches!(&it.operation, Operation::Task(task) if matches!(**task, Task::IsUnchanged(_)));
         // A subquery may lock too.
         let may_lock =
             |it: &Expression| it.any(&|it| it.as_subquery().is_some_and(|it| !it.is_steady));
@@ -57,7 +73,7 @@ impl Query {
         while outputs.is_empty() {
             node = match node {
                 Node::Project { input, assignments, .. } => {
-                    let checks = assignments.iter().map(|it| &it.1).filter(is_check);
+                    let checks = assignments.iter().map(|it| &it.1).filter(|it| is_check(it));
                     outputs.extend(checks.flat_map(|it| it.operands.iter().cloned()));
                     input
                 }
@@ -89,16 +105,9 @@ impl Node {
     }
 
     fn forgo_locks(&mut self) {
-        match self {
-            Self::Scan(scan) if scan.is_locked => {
-                scan.filter.retain(Expression::is_steady);
-                (scan.is_locked, scan.skips_locked, scan.early_lock) = (false, false, None);
-                scan.intent = conclave_transaction::Intent::Read;
-            }
-            Self::Filter { input, conditions } if input.any_scan(&|it| it.is_locked) => {
-                conditions.retain(Expression::is_steady)
-            }
-            _ => {}
+        if let Self::Scan(scan) = self {
+            (scan.is_locked, scan.skips_locked, scan.early_lock) = (false, false, None);
+            scan.intent = conclave_transaction::Intent::Read;
         }
         self.inputs_mut().into_iter().for_each(Self::forgo_locks);
     }

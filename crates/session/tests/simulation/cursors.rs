@@ -353,16 +353,26 @@ fn a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit() {
         let mut committed = log_in(&cluster, 1).await;
         for (query, change) in LOCKING_QUERIES.iter().flat_map(|it| ARRIVALS.map(|by| (*it, by))) {
             let (cursor, steps) = ((kind, query), [GAPS, change, ""]);
-            let is_through = read_beside((&mut serializable, &mut other), cursor, steps).await;
-            assert_eq!(is_through, query.ends_with("SKIP LOCKED"), "{query}");
-            assert!(read_beside((&mut committed, &mut other), cursor, steps).await, "{query}");
+            for client in [&mut serializable, &mut committed] {
+                let is_through = read_beside((client, &mut other), cursor, steps).await;
+                assert_eq!(is_through, query == LOCKING_QUERIES[1], "{query}");
+            }
             let steps =
                 [GAPS, "UPDATE t SET unread = 1 WHERE id = 20; INSERT INTO t VALUES (21, 1)", ""];
-            assert!(read_beside((&mut serializable, &mut other), cursor, steps).await, "{query}");
+            let is_through = read_beside((&mut serializable, &mut other), cursor, steps).await;
+            assert_eq!(is_through, !query.contains("random"), "{query}");
+        }
+        for (query, change) in [
+            ("SELECT echo(id) FROM t FOR UPDATE SKIP LOCKED", ARRIVALS[0]),
+            (LOCKING_QUERIES[0], "UPDATE t SET id = 30 WHERE id = 20"),
+        ] {
+            assert!(
+                !read_beside((&mut committed, &mut other), (kind, query), [GAPS, change, ""]).await
+            );
         }
         let nested = "SELECT id FROM generate_series(1, 21) k,
             LATERAL (SELECT id FROM t WHERE id = k AND n = 0 LIMIT 1 FOR UPDATE) locked";
-        for (change, is_through) in [("", true), (ARRIVALS[0], true), (ARRIVALS[1], false)] {
+        for (change, is_through) in [("", true), (ARRIVALS[0], false), (ARRIVALS[1], false)] {
             let reading =
                 read_beside((&mut committed, &mut other), (kind, nested), [GAPS, change, ""]);
             assert_eq!(reading.await, is_through, "{change}");
@@ -386,5 +396,50 @@ fn a_cursor_that_locks_gives_the_latest_values_of_the_rows_that_still_fit() {
         client.run("INSERT INTO t VALUES (22, 0)").await;
         assert_eq!(kind.rest(&mut client).await.unwrap(), ["20|1", "21|2"]);
         client.run("LOCK log; COMMIT").await;
+    });
+}
+
+fn lock_beside_a_new_row(query: &'static str) {
+    simulate(0..1, move |world| async move {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}; INSERT INTO log VALUES (0)")).await;
+        let (mut client, steps) =
+            (log_in(&cluster, 1).await, ["BEGIN", "INSERT INTO t VALUES (21, 0)", ""]);
+        let is_through =
+            read_beside((&mut client, &mut other), (Kind::Declared, query), steps).await;
+        assert!(is_through, "it is refused");
+    });
+}
+
+/// Nothing tells a new row from an old one with a new key.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_since() {
+    lock_beside_a_new_row(LOCKING_QUERIES[0]);
+}
+
+#[test]
+#[should_panic(expected = "FOR SHARE); [INSERT")]
+fn known_issue_a_cursor_that_locks_shows_no_later_rows_of_its_other_tables() {
+    lock_beside_a_new_row(
+        "SELECT id FROM t WHERE EXISTS (SELECT FROM log WHERE log.n = t.n FOR SHARE)",
+    );
+}
+
+/// The cursor is read ahead as a part of that write.
+#[test]
+#[should_panic(expected = "55000")]
+fn known_issue_a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was() {
+    simulate(0..1, async |world| {
+        world.configure(|settings| settings.buggify = false);
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(SCHEMA).await;
+        let query = "SELECT k FROM generate_series(1, 20000) k WHERE k < 9";
+        client.run(&format!("BEGIN; {WRITE}; DECLARE c CURSOR FOR {query}")).await;
+        client.run("FETCH 2 c; SAVEPOINT s").await;
+        let canceller = client.session.canceller().clone();
+        assert_eq!(join(client.refusal(WRITE), async { canceller.cancel() }).await.0, "57014");
+        assert_eq!(client.run("ROLLBACK TO s; FETCH c").await, "3");
+        assert_eq!(client.run(&format!("{WRITE}; FETCH c")).await, "4");
     });
 }

@@ -253,3 +253,25 @@ fn a_portal_that_was_bound_after_a_savepoint_goes_with_that() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "34000")]
+fn known_issue_a_close_after_an_error_is_skipped() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        let [parse, Request::Bind(mut bind), ..] = extended("SELECT 1", &[], 0) else {
+            unreachable!("a statement is bound once it is parsed")
+        };
+        bind.portal = "p".into();
+        client.run("BEGIN").await;
+        client.send([parse, Request::Bind(bind), Request::Sync]).await.unwrap();
+        client.run("SAVEPOINT s").await;
+        let rest = [Request::Close(Target::Portal("p".into())), Request::Sync];
+        client.send(extended("SELECT 1 / 0", &[], 0).into_iter().chain(rest)).await.unwrap_err();
+        client.run("ROLLBACK TO s").await;
+        client
+            .send([Request::Execute { portal: "p".into(), row_limit: 0 }, Request::Sync])
+            .await
+            .unwrap();
+    });
+}

@@ -156,3 +156,17 @@ fn only_debezium_may_signal_after_its_chunk_has_changed() {
     let stored = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'";
     read_a_chunk_and_then_signal(stored, "Debezium General", Some("40001"));
 }
+
+/// It reads a snapshot of its own, for which no log is asked.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_report_outlasts_an_idle_instances_death() {
+    simulate(0..1, async |world| {
+        let (cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        client.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT sum(n) FROM t").await;
+        cluster.node(2).kill();
+        connect(&cluster, 1).await.run("UPDATE t SET n = 1").await;
+        client.run("SELECT sum(n) FROM t").await;
+    });
+}
