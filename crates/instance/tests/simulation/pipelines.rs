@@ -88,13 +88,8 @@ impl Gateways {
                 if is_simple {
                     connection.queue(&call);
                 } else if is_named && tab.calls.len() < 8 {
-                    tab.answers.push(answer_in(
-                        &runtime
-                            .timeout(PATIENCE / 2, connection.pipeline(&call))
-                            .await
-                            .ok()?
-                            .ok()?,
-                    ));
+                    let reply = runtime.timeout(PATIENCE / 2, connection.pipeline(&call)).await;
+                    Self::note(tab, &reply.ok()?.ok()?)?;
                 } else {
                     connection.queue_prepared(&call);
                 }
@@ -102,21 +97,25 @@ impl Gateways {
             let left = if goes_on { world.random_in(0..8) as usize } else { 0 };
             while tab.unanswered() > left {
                 let reply = runtime.timeout(PATIENCE / 2, connection.reply()).await.ok()?.ok()?;
-                if code(&reply) == Some(DRAINED) {
-                    tab.answers.resize(tab.calls.len(), Answer::NoEffect);
-                    return None;
-                }
-                let is_expected = matches!(
-                    code(&reply),
-                    None | Some(
-                        "23514" | "57P03" | "08007" | "57014" | "40001" | "53100" | "XX001"
-                    )
-                );
-                assert!(is_expected, "{reply:?}");
+                Self::note(tab, &reply)?;
                 self.successes.update(|it| *it += u64::from(reply.error.is_none()));
-                tab.answers.push(answer_in(&reply));
             }
         }
+        Some(())
+    }
+
+    /// Returns nothing after the server's last word.
+    fn note(tab: &mut Tab, reply: &Reply) -> Option<()> {
+        if code(reply) == Some(DRAINED) {
+            tab.answers.resize(tab.calls.len(), Answer::NoEffect);
+            return None;
+        }
+        let is_expected = matches!(
+            code(reply),
+            None | Some("23514" | "57P03" | "08007" | "57014" | "40001" | "53100" | "XX001")
+        );
+        assert!(is_expected, "{reply:?}");
+        tab.answers.push(answer_in(reply));
         Some(())
     }
 
