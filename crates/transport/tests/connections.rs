@@ -94,8 +94,10 @@ fn both_ends_learn_why_they_cannot_talk() {
 #[test]
 fn each_end_needs_a_certificate_from_the_clusters_authority() {
     Runtime::run(1, |runtime| async move {
-        let (ours, [_, certificate, key]) = (certificates(), certificates());
-        let (stranger, member) = (encrypted([ours[0].clone(), certificate, key]), encrypted(ours));
+        let (ours, [theirs, certificate, key]) = (certificates(), certificates());
+        // It trusts our authority too, so that only our end can refuse.
+        let stranger = encrypted([theirs + &ours[0], certificate, key]);
+        let member = encrypted(ours);
         for (caller, callee) in [(&stranger, &member), (&member, &stranger)] {
             let (caller, callee) = meet(&runtime, caller, callee, Purpose::Mesh).await;
             assert!(caller.is_err() && callee.is_err());
