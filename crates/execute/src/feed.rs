@@ -38,6 +38,10 @@ impl Calls {
     pub fn is_empty(&self) -> bool {
         self.transaction_id.is_none() && self.made.is_empty()
     }
+
+    pub fn have_changed_slots(&self) -> bool {
+        !self.made.is_empty()
+    }
 }
 
 fn lacks_right() -> SqlError {

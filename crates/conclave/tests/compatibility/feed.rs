@@ -321,6 +321,34 @@ fn debeziums_incremental_snapshot_has_every_row_of_a_busy_table() {
     assert_eq!(seen.len().to_string(), ask(cluster, "SELECT count(*) FROM accounts"));
 }
 
+#[test]
+fn debezium_copies_busy_tables_for_a_slot_that_exists() {
+    let cluster = &start_ledger();
+    ask(
+        cluster,
+        "CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0);
+        CREATE TABLE b (id int PRIMARY KEY); INSERT INTO b SELECT generate_series(1, 20000);
+        CREATE PUBLICATION dbz_publication FOR TABLE a, b",
+    );
+    ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
+    let mut java = cluster.client("java", 1);
+    java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
+    let mut running = Running::start(java.args(["errors.max.retries", "0"]));
+    let copying = std::thread::spawn(move || {
+        running
+            .1
+            .by_ref()
+            .lines()
+            .any(|it| it.unwrap().contains(r#""id":20000"#))
+            .then(|| drop(running))
+    });
+    let mut payer = Peer::log_in(cluster, 2);
+    while !copying.is_finished() {
+        assert!(!payer.query("UPDATE a SET n = n + 1").is_error());
+    }
+    assert!(copying.join().unwrap().is_some(), "its copy has failed");
+}
+
 /// The changes of the next transaction, without positions, times and oids of tables.
 fn next_transaction(peer: &mut Peer) -> Vec<String> {
     let mut lines = Vec::new();

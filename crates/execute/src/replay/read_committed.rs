@@ -140,7 +140,7 @@ impl Work {
         let portals = self.attempt.portals.iter().filter(|it| it.statement <= start.statement);
         let may_retry = (start.is_empty || (is_of_rows && start.tries < TRIES_WITH_WRITES))
             && portals.count() == start.portals
-            && self.tape.has_only_draws()
+            && self.tape.has_only_draws_and_identifier()
             && !self.attempt.catalog.is_private
             && !self.is_long_writer(engine);
         if !may_retry || !self.answers.take_back(start.answers) {

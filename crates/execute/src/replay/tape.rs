@@ -176,11 +176,16 @@ impl Tape {
 
     /// Whether the transaction has done nothing outside itself that a rollback would leave.
     pub(crate) fn has_only_draws(&self) -> bool {
+        self.has_only_draws_and_identifier() && self.feed_calls.is_empty()
+    }
+
+    /// The same, but for an identifier, which is given again to a statement that runs again.
+    pub(crate) fn has_only_draws_and_identifier(&self) -> bool {
         let is_setting = |track: &Track| matches!(track.source, Source::Setting(_));
         self.trees.is_empty()
             && self.holds.is_none()
             && self.signals.is_empty()
-            && self.feed_calls.is_empty()
+            && !self.feed_calls.have_changed_slots()
             && !self.draws.tracks.iter().any(is_setting)
     }
 
