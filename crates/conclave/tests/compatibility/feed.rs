@@ -322,6 +322,7 @@ fn debeziums_incremental_snapshot_has_every_row_of_a_busy_table() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "it reads the output of a real process")]
 fn debezium_copies_busy_tables_for_a_slot_that_exists() {
     let cluster = &start_ledger();
     ask(
