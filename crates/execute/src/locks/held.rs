@@ -17,6 +17,9 @@ use crate::replay::writes::AnsweredWrites;
 /// What one real lock takes, in its note, its ledger and its master's table.
 pub(super) const LOCK_BYTES: usize = 512;
 
+/// A draft can meet a new hold in each run. A cycle that outlasts so many rests on the locks that its client knows of.
+const FRESH_STARTS_MAX: u8 = 16;
+
 #[derive(Default)]
 pub struct TransactionLocks {
     /// Absent for work that takes no locks, such as a part of a query.
@@ -37,6 +40,8 @@ pub struct TransactionLocks {
     pub(super) contested_tables: Vec<Claim>,
     /// The token of the hold that it has begun to wait for, until it has seen that go.
     awaited_hold: Option<u64>,
+    /// How often, since answers last left, another holder has let it yield once more.
+    fresh_starts: u8,
     released: Release,
     pub choices: LockChoices,
     charge: Charge,
@@ -128,7 +133,11 @@ impl TransactionLocks {
     /// Letting go for one holder says nothing of whether it would help with the next.
     pub(super) fn note_awaited_hold(&mut self, token: Option<u64>) {
         let earlier = std::mem::replace(&mut self.awaited_hold, token);
-        self.has_yielded &= earlier.is_none() || earlier == token;
+        let is_another = earlier.is_some() && earlier != token;
+        if is_another && self.has_yielded && self.fresh_starts < FRESH_STARTS_MAX {
+            self.fresh_starts += u8::from(self.are_told);
+            self.has_yielded = false;
+        }
     }
 
     /// Gives up what only lost attempts have taken.
@@ -146,6 +155,7 @@ impl TransactionLocks {
         }
         (notes.told, self.has_yielded) = (notes.len(), false);
         self.contested_tables.clear();
+        self.fresh_starts = 0;
         self.are_told |= !notes.is_empty();
     }
 
