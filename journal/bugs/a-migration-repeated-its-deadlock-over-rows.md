@@ -11,3 +11,5 @@
 **Test.** `a_migration_that_locks_rows_before_their_table_gets_past_whole_writers`, which failed in all six seeds before.
 
 **Cost.** Writers of that table wait for the whole of such a rerun.
+
+**Open.** An independent test of the fix found that `SKIP LOCKED`, or swapping two tables, still repeats the deadlock.

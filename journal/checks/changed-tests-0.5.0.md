@@ -109,3 +109,29 @@ The two finders of pages were to be mended apart. **All else that is not "yes" i
 
 After that reading, and with no second reader: the tests that looked for pages by their old label find the new one. The upgrade's planted `UpgradeBelievesOneCopy` is now caught
 by the server itself, which refuses a page beyond its mark, so `one_bad_disk_changes_nothing` expects that symptom.
+
+## Changes after 391f9ebf
+
+This is an independent reading up to 93f026c8, with nothing run; it leaves out wholly new tests and SQL cases, the new groups of `kill-commands`, and most of the server's own changes.
+
+| test | change | as strict? | what it could hide |
+|---|---|---|---|
+| P9, P102, guarantee 2; session `any_reader_may_signal…`, now `only_debezium_may_signal…` | A role that may read the feed gets `READ COMMITTED` by naming its connection `Debezium General`. The test demands that. The old case must now get 40001. | no | A weaker promise, whose words did not change. P9 allows that level only where an administrator has set it. Only the pages on the feed and on locks name the exception. Another reader like Debezium still gets 40001. |
+| session `…a_cursor_that_locks_passes_over_rows…` | It is still an expected failure. It expects a refusal, no longer a wrong row. It runs at `READ COMMITTED`, and its query has a condition. New tests demand 40001 at both levels. | in part | The wrong row became a 40001 that PostgreSQL does not give. Later rows of a cursor's other tables are still shown, as a new expected failure. |
+| instance `identifiers_rise_on_…_standby…` | The primary was finalized alone. Now the command must refuse that, and the test finalizes both clusters or neither. | in part | Only the command has the guard. The old call, `Session::finalize`, still passes it by. This test no longer promotes an unfinalized standby of a finalized primary. |
+| instance `Faults::drain` | It asks the stream before it discards a ring, as the command does. After a refusal or an error it discards nothing. | in part | The fault is milder, though truer. Nothing here demands that a ring is ever discarded. Directed tests do. A ring that goes before the stream has its logs is no longer drawn. |
+| instance `reports.rs`, three expected failures | They must now pass, with the same seeds and limits. A new expected failure loses three quarters of the splits. | stricter, on its seeds only | By the journal, other seeds miss the same limits: 3 of 12 for the check, and 1 of 12 for a report. |
+| audit `is_earned` | Others must have waited 30 s, not 15 s. But the tabs' pipelines now count, each from its sending to its last answer. | stricter, in part | A pipeline of up to 24 quick calls counts as one wait. A stall can still excuse an innocent session's end. The unit test has no tabs. |
+| instance `…a_restore_waits_for_the_only_current_copy_of_its_bookmark` | The expected failure is gone. A new test makes both copies stale, and the restore must give the right sum. | in part | Little. No disk is away in it, and the restore is cut only at its end. A stale bookmark is still believed, but should do no harm. |
+| instance `archives.rs`, `Keeper::verify` | Middle periods are judged too, if the clocks have only leapt forward. | stricter, not as once | A sound moment that is refused in a middle period, after a step back or a dispute. |
+| audit `gateways.rs` | Outside a rush, earlier payments excuse no wait. | stricter, not as once | A rush still excuses up to 10 s. |
+| compatibility `a_dropped_tables_rows…` | The expected failure now demands the stop with 42704. PostgreSQL must give the same. | yes | Nothing. The old test asked for more than PostgreSQL gives. The slot still stops. |
+| upgrade `a_log_whose_copies_end_differently…` | It is split. A last write that missed one copy must be carried, with all data. Rot must still be refused. | yes | Nothing likely. |
+| audit `reshape`; instance `Archive::verify`; `a_backup_that_wakes…` | A failure may again come 1.5 s into a move, and a leaving disk is given data first. The counter's age is left out too, but a restored identifier must be higher. Files' chunks are compared, not only names. | yes | Nothing likely. These mend earlier rows. |
+| Expected failures in `wrong_clocks.rs`, `feed/order.rs`, `crowding.rs`, `lock_faults.rs`, `losses.rs`, `waits.rs`, `written.rs`, the feed's `counter.rs`, and the rest of `refusals.rs` and `cursors.rs` | The old case, or its like, must now pass. Some have a harder case as a new expected failure. `xid8` and two statements of the regression SQL still differ. | yes | Nothing. `crowding.rs` marks a transaction's first request itself, and a new test of sessions covers that. |
+| The audit's scenarios; `pipelines.rs`, `large_work_schema_changes…`, `no_level_shows_a_cursor…`, `runs.rs`; `secrets` of `kill-commands` | Scenarios are strict unless told otherwise. Seeds, cases and checks are added. | yes | Nothing likely. `secrets` now runs only with TLS. |
+| `each_end_needs_a_certificate…`, `Tampering`, `ask_a_sleeper`, `no_backup_is_removed…`, `takeovers.rs`, `evicted.rs`, `threads.rs`, `damage.rs`, `log_in`, `Feed.java`, other unit tests | Only the set-up, names and signatures changed. | yes | Nothing. |
+| `docs/guarantees.md`; `testing/promises.md` | An open transaction may wait 4 s for flushes before it begins, and is still never refused. `now()` goes by most clocks. The promises' text is unchanged. | yes | Nothing beyond the first row. The wait is the cost of a fix. |
+
+Two tests were changed after that reading, each after a failure. `a_slow_report_ends_before_last_leaves…` is an expected failure again, as it was at 391f9ebf.
+`a_tree_is_flushed_although…` demanded a deep tree in each of two seeds; it now runs eight, and demands one in at least two.

@@ -1,6 +1,7 @@
 # Strictness of the fault tests
 
 A reading of the history found these tests weaker than they had been. Those that failed by chance follow, and then other gaps. "Fresh" seeds begin at 7000. What the reader found less strict than it once was is open.
+[Later changes](changed-tests-0.5.0.md#changes-after-391f9ebf) have tightened the audit and the judges of the archive, and [some mends were taken out](checks-of-0.5.0.md#tests-with-their-mends-taken-out) to try their tests.
 
 | test | what became of it | as strict, by an independent reading? |
 |---|---|---|
@@ -25,7 +26,7 @@ A reading of the history found these tests weaker than they had been. Those that
 | `a_run_without_a_file…` | The whole count did come from cached blocks, which get the spare memory of a large cache of pages. With those dropped, the same instance must give XX001. The four seeds and 100 fresh ones pass. | [yes](changed-tests-0.5.0.md#the-last-changes) |
 | `nothing_is_run_after_an_unknown_outcome` | The two calls raise different rows, and one that got 57P01 must have had no effect. The test also read on after that last word, which failed one fresh seed. 100 pass now. | [yes](changed-tests-0.5.0.md#the-last-changes) |
 | `seeds_that_once_failed_pass`; `when_every_disk_restarts…`; `every_answer_is_true_under_faults` | Unchanged. Any change of the code gives a seed another history, so the old numbers would test nothing in particular. | no change to check |
-| `reading_without_a_membership_check_is_caught`; audit `OldDiskWithoutTwo` | **Open.** Drawn faults are still not shown to catch that bug in the simulator. The second allows what the budget demands, and was left. | no change to check |
+| `reading_without_a_membership_check_is_caught`; audit `OldDiskWithoutTwo` | `drawn_faults_catch_that_too` catches that bug with sleepers that are cut off. The second allows what the budget demands, and was left. | no change to check |
 | `archives.rs`; `Standby::verify`; `a_catalog_that_cannot_be_read…` | A wait counts as at most 100 ms in the gauge. Ticks without progress excuse no break. The backup must fail again. | [stricter, not as once; no for the third, whose search for pages was out of date](changed-tests-0.5.0.md#the-last-changes) |
 | audit `judge/stalls.rs` | A pipelined payment is timed from its sending, less at most 20 ms for each before it. In a rush that is 100 ms, since 20 marked a saturated debug build with no fault. It is never over 10 s in all. No strict round has run with it. | [stricter, not as once; changed since](changed-tests-0.5.0.md#the-last-changes) |
 | audit `lose-site`; `lose-disks-in-turn` | Both votes must move, to two spare disks. The first lost disk votes again. One light round of each held. | [yes](changed-tests-0.5.0.md#the-last-changes) |
