@@ -744,11 +744,19 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Room in the log for a silence](decisions/682-room-in-the-log-for-a-silence.md)
 - [Admission at the pace of flushes](decisions/690-admission-at-the-pace-of-flushes.md)
 - [A crowd that is held back does not rest](decisions/691-no-rest-for-a-crowd.md)
+- [The regression SQL, by kind](decisions/710-the-regression-sql-by-kind.md)
+- [An anchor outlasts a death by asking the dead member's log](decisions/720-asking-a-dead-members-log.md)
+- [Attempts on refusals and waits that stay](decisions/721-attempts-on-refusals.md)
+- [One time of day](decisions/730-one-time-of-day.md)
+- [Copies below the line](decisions/731-copies-below-the-line.md)
+- [The stops that stay, and the histories that look alike](decisions/740-stops-that-stay.md)
 - [Tests that changed for 0.5.0](checks/changed-tests-0.5.0.md)
 - [Commands killed at each step](checks/commands-killed-at-each-step.md)
 - [The missed targets of failovers, in the simulator](checks/missed-targets-of-failovers.md)
 - [Strictness of the fault tests](checks/strictness-of-the-fault-tests.md)
 - [What the fixes of 0.5.0 cost](checks/what-the-fixes-of-0.5.0-cost.md)
+- [Checks of 0.5.0](checks/checks-of-0.5.0.md)
+- [Overload, and leads on stalls](checks/overload-and-leads-on-stalls.md)
 - [A backup beside a rewrite gave an empty table](bugs/a-backup-beside-a-rewrite-emptied-the-table.md)
 - [A backup destroyed other backups](bugs/a-backup-destroyed-other-backups.md)
 - [A backup took the faster of two clocks](bugs/a-backup-took-the-faster-of-two-clocks.md)
@@ -915,3 +923,37 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Waiting for a table ended a session](bugs/waiting-for-a-table-ended-a-session.md)
 - [What release 0.4 added could hide a table, or reach an instance that lacked it](bugs/what-0.4-added-met-older-schemas.md)
 - [What the sum of writes and the promise of a level had missed](bugs/what-the-sum-and-the-promise-missed.md)
+- [A call meant another function than in PostgreSQL](bugs/a-call-meant-another-overload.md)
+- [A check passed rotten marks](bugs/a-check-passed-rotten-marks.md)
+- [A crowd's calls all timed out](bugs/a-crowds-calls-all-timed-out.md)
+- [A cursor that locks showed later rows](bugs/a-cursor-that-locks-showed-later-rows.md)
+- [A demoted cluster claimed its successor's time](bugs/a-demoted-cluster-claimed-its-successors-time.md)
+- [A draft yielded in a true deadlock for ever](bugs/a-draft-yielded-in-a-true-deadlock-for-ever.md)
+- [A far standby got nothing](bugs/a-far-standby-got-nothing.md)
+- [A late seat leaves a log in doubt](bugs/a-late-seat-leaves-a-log-in-doubt.md)
+- [A migration repeated its deadlock over rows](bugs/a-migration-repeated-its-deadlock-over-rows.md)
+- [A move took a misread for rot](bugs/a-move-took-a-misread-for-rot.md)
+- [A portal outlived the savepoint that it was bound after](bugs/a-portal-outlived-its-savepoint.md)
+- [A retried load ruined a standby](bugs/a-retried-load-ruined-a-standby.md)
+- [A ring was discarded before it was collected](bugs/a-ring-was-discarded-before-it-was-collected.md)
+- [A row was locked before the order, or before a view's filter](bugs/a-row-was-locked-before-its-order.md)
+- [A standby counted on room that it lacked](bugs/a-standby-counted-on-room-that-it-lacked.md)
+- [A string before `BETWEEN` or `IN` had the type of its first comparison](bugs/a-string-before-between-had-one-type.md)
+- [A string beside a domain's value was not fitted to that domain](bugs/a-string-beside-a-domain-was-not-rounded.md)
+- [A switchover left no primary](bugs/a-switchover-left-no-primary.md)
+- [A thin `DELETE` on full disks got 54000](bugs/a-thin-delete-on-full-disks-got-54000.md)
+- [An untrusted certificate was taken up](bugs/an-untrusted-certificate-was-taken-up.md)
+- [`check` called a sound row bad](bugs/check-called-a-sound-row-bad.md)
+- [Damaged marks kept every instance from starting](bugs/damaged-marks-kept-every-instance-from-starting.md)
+- [Debezium skipped the rest of a table](bugs/debezium-skipped-the-rest-of-a-table.md)
+- [Each instance went by its own clock](bugs/each-instance-went-by-its-own-clock.md)
+- [Identifiers fell after repeated restores](bugs/identifiers-fell-after-repeated-restores.md)
+- [Impostors could end a starting instance](bugs/impostors-ended-a-starting-instance.md)
+- [Statements of large work missed earlier commits in `READ COMMITTED`](bugs/large-work-missed-earlier-commits.md)
+- [`FOR KEY SHARE` in large work gave a deleted row](bugs/large-work-shared-a-deleted-rows-key.md)
+- [New tables filled a standby](bugs/new-tables-filled-a-standby.md)
+- [Open transactions passed the door under overload](bugs/open-transactions-passed-the-door.md)
+- [Portals that end too soon (open)](bugs/portals-that-end-too-soon.md)
+- [40001 without a conflict](bugs/refusals-without-a-conflict.md)
+- [Takeovers filled the spool](bugs/takeovers-filled-the-spool.md)
+- [The administrator's password was not normalized](bugs/the-administrators-password-was-not-normalized.md)
