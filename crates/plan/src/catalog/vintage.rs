@@ -36,6 +36,7 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
         pg_get_publication_tables pg_get_replica_identity_index pg_last_wal_receive_lsn pg_last_wal_replay_lsn \
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
     let is_at_4 = match name {
+        "row like" => return Some(Level::V0_5),
         "pg_size_pretty" => arguments != [Type::Int8],
         "pg_has_role" => arguments.len() == 3,
         _ => AT_4.split_ascii_whitespace().any(|it| it == name),
@@ -172,7 +173,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [402, 101, 25],
+            [403, 101, 25],
             "`added_at` must have each new function and each new form"
         );
     }
