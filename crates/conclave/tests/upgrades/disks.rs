@@ -275,3 +275,27 @@ fn a_move_that_0_4_began_is_finished() {
     cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
     assert_whole(&cluster, &fixture, "moved");
 }
+
+#[test]
+fn the_disks_of_0_4_1_open_as_they_are_and_are_whole_once_finalized() {
+    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
+        let (fixture, cluster) = adopt_from("0.4.1", name);
+        assert_opens_whole(&cluster, &fixture, answers);
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
+
+        let (fixture, cluster) = adopt_from("0.4.1", name);
+        launch_all(&cluster);
+        cluster.succeed(["upgrade", "finalize"]);
+        cluster.restart_everything();
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
+        assert_whole(&cluster, &fixture, answers);
+    }
+}
+
+#[test]
+fn a_move_that_0_4_1_began_is_finished() {
+    let (fixture, cluster) = adopt_from("0.4.1", "moving");
+    launch_all(&cluster);
+    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
+    assert_whole(&cluster, &fixture, "moved");
+}
