@@ -9,6 +9,6 @@
 
 **Fix.** `bind/domains.rs` gives such a string its neighbours' domain, also in the user's polymorphic functions. Checks, indexes and generated columns keep their meaning, since rows rest on it.
 
-**Not mended.** The elements of an array's literal are fitted, but not checked against the domain's constraints.
+The elements of an array's literal were [checked only later](a-domain-was-passed-within-arrays-and-rows.md).
 
 **Test.** `written::shared_types`.

@@ -101,6 +101,17 @@ impl Value {
         Array::new(items, 1, false).checked()
     }
 
+    /// Replaces each element of an array, or each field of a row, given with its position.
+    pub fn map_items(&self, mut map: impl FnMut(usize, &Self) -> Result<Self>) -> Result<Self> {
+        let items = self.items().unwrap_or_default().iter().enumerate();
+        let items = Array::collect(items.map(|(position, item)| map(position, item)))?;
+        match self {
+            Self::Array(array) => Array::new(items, array.first, array.is_vector).checked(),
+            Self::Record(record) => Self::record(record.names.clone(), items),
+            _ => Ok(self.clone()),
+        }
+    }
+
     /// An array of any size, for what the server itself has to list.
     pub fn list(items: impl IntoIterator<Item = Self>) -> Self {
         Self::Array(Arc::new(Array::new(items.into_iter().collect(), 1, false)))

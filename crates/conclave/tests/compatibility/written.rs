@@ -331,6 +331,11 @@ fn a_lifted_literal_has_a_type_for_each_use() {
 }
 
 #[test]
+fn domains_within() {
+    compare(include_str!("cases/domains_within.sql"));
+}
+
+#[test]
 fn shared_types() {
     compare(include_str!("cases/shared_types.sql"));
 }
@@ -408,18 +413,15 @@ fn known_issue_some_of_postgresqls_regression_sql_differs() {
 fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
-        "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
-        PREPARE analyzed AS SELECT '2020-01-01'::timestamptz FROM one;
+        "SET timezone = 'UTC';
         CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql STABLE
             AS 'SELECT ''2020-01-01''::timestamptz';
         CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
             AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END';
         PREPARE inlining AS SELECT inlined()",
     );
-    comparison.statement(
-        "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
-    );
-    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
+    comparison.statement("SELECT start(); EXECUTE inlining; SET timezone = 'Asia/Tokyo'");
+    let statements = ["SELECT start()", "EXECUTE inlining"];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
@@ -447,6 +449,49 @@ fn a_literal_time_has_a_value_that_it_may_have_in_postgresql() {
         assert_ne!(kept, anew, "{sql} has only one answer");
         assert!([kept, anew].contains(&ours.lines) || ours.is_refusal(), "{sql}: {ours}");
     }
+}
+
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_json_agg_collects_as_many_rows_as_its_result_can_hold() {
+    compare(
+        "SELECT length(json_agg(r)::text) FROM (SELECT g AS a, g AS b FROM generate_series(1, 200000) g) r",
+    );
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_string_is_fitted_to_a_domain_in_formulas_and_rows_of_views() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE DOMAIN pos AS numeric(6, 2) CHECK (VALUE > 0);
+        CREATE TABLE t (p pos CHECK (ARRAY[p] <@ '{1.005}'));
+        CREATE VIEW v AS SELECT ARRAY[p] FROM t",
+    );
+    assert!(comparison.differences.is_empty());
+    let statements = ["INSERT INTO t VALUES (1.01)", "SELECT '({-1})'::v::text"];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+/// In PostgreSQL 15 a routine's bound cursor has its variable's name for the whole transaction.
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_routines_cursor_has_a_name_beside_the_clients() {
+    let mut comparison = Comparison::start();
+    let open = "DO 'DECLARE c CURSOR FOR SELECT 2; BEGIN OPEN c; END'";
+    let statements = [
+        format!("DECLARE c CURSOR FOR SELECT 1; {open}"),
+        format!("{open}; {open}"),
+        format!("{open}; FETCH c"),
+    ];
+    for sql in &statements {
+        comparison.statement(&format!("BEGIN; {sql}"));
+        comparison.statement("ROLLBACK");
+    }
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
 }
 
 #[test]

@@ -5,7 +5,13 @@
 use conclave_value::{Coercion, DeclaredType, Result, Type, fuel};
 
 use super::Binder;
-use crate::plan::{Expression, Operation};
+use crate::catalog::Routine;
+use crate::plan::{Expression, Operation, Task};
+
+/// Whether the function's result is an array of the type that all its arguments share.
+pub(super) fn makes_an_array(name: &str) -> bool {
+    ["array_cat", "array_append", "array_prepend", "array_remove", "array_replace"].contains(&name)
+}
 
 impl Binder<'_> {
     /// The domain that all of them have, or their elements.
@@ -22,15 +28,81 @@ impl Binder<'_> {
         let Some(element) = value.base().element() else {
             return value.declared.domain().map(|_| value.declared);
         };
+        let operands = &value.operands;
         let domain = match &value.operation {
             _ if !fuel::note(1) => None,
             Operation::Slot(slot) => self.domains.get(slot).copied(),
-            Operation::Array => self.domain_within(&value.operands),
+            Operation::CheckElements(domains) => domains.first().map(|it| it.declared()),
+            Operation::Array => self.domain_within(operands),
+            Operation::Function(it) if it.name() == "[:]" => self.domain_within(operands.first()),
+            Operation::Function(it) if makes_an_array(it.name()) => self.domain_within(operands),
+            // The others have been given the type of this one.
+            Operation::Coalesce | Operation::Greatest | Operation::Least => {
+                self.domain_within(operands.first())
+            }
+            Operation::Case => self.domain_within(operands.last()),
+            Operation::Task(task) if matches!(**task, Task::Inlined { .. }) => {
+                self.domain_within(operands.last())
+            }
             Operation::Task(_) => self.domain_within(&value.as_subquery()?.query.outputs),
-            Operation::Cast(_) => None,
-            _ => self.domain_within(value.operands.iter().find(|it| it.base() == value.base())),
+            _ => None,
         };
         domain.filter(|it| it.base == element)
+    }
+
+    /// That of an array's elements. A formula must go on meaning what its table's rows were admitted and indexed by.
+    pub(super) fn domain_of_elements(&self, array: &Expression) -> Option<DeclaredType> {
+        array.base().element().filter(|_| !self.is_in_formula).and_then(|_| self.own_domain(array))
+    }
+
+    /// Converts to the domain, or to an array of it if `base` is one.
+    pub(super) fn give_domain(
+        &mut self,
+        value: Expression,
+        base: Type,
+        domain: DeclaredType,
+    ) -> Result<Expression> {
+        if value.base() == base && self.own_domain(&value) == Some(domain) {
+            return Ok(value);
+        } else if base.element().is_none() {
+            return self.convert(value, domain, Coercion::Assignment);
+        }
+        let target = DeclaredType { base, ..self.catalog.underlying(domain) };
+        let array = self.convert(value, target, Coercion::Assignment)?;
+        let domains = self.catalog.domains_of(domain).cloned().collect();
+        Ok(Expression::new(Operation::CheckElements(domains), vec![array], base))
+    }
+
+    /// For what has been cast, which would otherwise pass for what it was.
+    pub(super) fn without_domain_of_elements(&self, array: Expression) -> Expression {
+        let declared = array.declared;
+        match self.domain_of_elements(&array) {
+            Some(_) => Expression::new(Operation::CheckElements(Vec::new()), vec![array], declared),
+            None => array,
+        }
+    }
+
+    /// The type of one of these values, or of their elements. Only a new table's columns are given
+    /// the domain, since views have been stored without.
+    pub(super) fn type_of_one<'e>(
+        &self,
+        plain: DeclaredType,
+        values: impl IntoIterator<Item = &'e Expression>,
+    ) -> DeclaredType {
+        let domain = self.is_for_new_table.then(|| self.domain_within(values)).flatten();
+        domain.filter(|it| it.base == plain.base).unwrap_or(plain)
+    }
+
+    /// That which a polymorphic function's arguments give to its result, or to the elements of that.
+    pub(super) fn domain_of_result(
+        &self,
+        routine: &Routine,
+        arguments: &[Expression],
+    ) -> Option<DeclaredType> {
+        let shared =
+            arguments.iter().zip(&routine.parameters).filter(|it| it.1.base.is_polymorphic());
+        routine.returns.filter(|it| it.is_polymorphic())?;
+        self.domain_within(shared.map(|it| it.0))
     }
 
     /// `types` are those that the `values` are to have: one, or arrays of it.
@@ -46,11 +118,7 @@ impl Binder<'_> {
         let Some(domain) = self.domain_within(values.iter().map(|it| &**it)) else { return Ok(()) };
         for (value, &base) in values.iter_mut().zip(types).filter(|it| it.0.base() == Type::Unknown)
         {
-            let target = match base.element() {
-                Some(_) => DeclaredType { base, ..self.catalog.underlying(domain) },
-                None => domain,
-            };
-            **value = self.convert(std::mem::take(*value), target, Coercion::Assignment)?;
+            **value = self.give_domain(std::mem::take(*value), base, domain)?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use conclave_syntax::ast;
 use conclave_syntax::ast::{FrameBound, FrameUnit, FunctionCall};
-use conclave_value::{Result, Type, Value, is_aggregate, resolve_aggregate};
+use conclave_value::{DeclaredType, Result, Type, Value, is_aggregate, resolve_aggregate};
 
 use super::Binder;
 use super::call::refuse_named_arguments;
@@ -196,17 +196,20 @@ impl Binder<'_> {
     fn window_arguments(
         &mut self,
         call: &FunctionCall,
-    ) -> Result<(WindowFunction, Vec<Expression>, Type)> {
+    ) -> Result<(WindowFunction, Vec<Expression>, DeclaredType)> {
         let name = &*call.name;
         if is_aggregate(name) {
             let (function, arguments, result) = self.aggregate_arguments(call)?;
-            return Ok((WindowFunction::Aggregate(function), arguments, result));
+            return Ok((WindowFunction::Aggregate(function), arguments, result.into()));
         }
         if call.filter.is_some() || !is_window_function(name) {
             unsupported!("{name} as a window function, in this form,");
         }
         refuse_named_arguments(call)?;
         let mut arguments = self.expressions(&call.arguments)?;
+        let own = arguments
+            .first()
+            .map(|it| self.type_of_one(it.base().into(), arguments.iter().step_by(2)));
         let function = match (name, arguments.len()) {
             ("row_number", 0) => WindowFunction::RowNumber,
             ("rank", 0) => WindowFunction::Rank,
@@ -233,7 +236,7 @@ impl Binder<'_> {
         };
         let arguments = self.settle_all(arguments)?;
         let result = arguments.first().map_or(Type::Int8, Expression::base);
-        Ok((function, arguments, result))
+        Ok((function, arguments, own.filter(|it| it.base == result).unwrap_or(result.into())))
     }
 
     fn frame(&mut self, frame: Option<&ast::Frame>) -> Result<[FrameEdge; 2]> {

@@ -107,6 +107,7 @@ impl Binder<'_> {
         }
         let (query, slots) = (routine.only_query()?, self.allocate(arguments.len()));
         self.note_shapes(slots.start, &arguments);
+        let domain = self.domain_of_result(routine, &arguments);
         let names = routine.parameters.iter().map(|it| it.name.clone().unwrap_or_default());
         let name = |((name, slot), value): (_, &Expression)| Name {
             name,
@@ -146,7 +147,14 @@ impl Binder<'_> {
             unsupported!("a polymorphic function that calls a volatile one, or one for rows,");
         }
 
-        let mut value = self.convert(value, result, Coercion::Assignment)?;
+        let mut value = match domain {
+            Some(domain) => self.give_domain(value, result, domain)?,
+            None => {
+                let converted = self.convert(value, result, Coercion::Assignment)?;
+                self.without_domain_of_elements(converted)
+            }
+        };
+        let declared = self.type_of_one(result.into(), domain.map(|_| &value));
         if routine.strict {
             value = Expression::new(
                 Operation::Case,
@@ -155,11 +163,8 @@ impl Binder<'_> {
             );
         }
         arguments.push(value);
-        Ok(self.task(
-            Task::Inlined { first: slots.start, is_volatile: routine.volatile },
-            arguments,
-            result,
-        ))
+        let task = Task::Inlined { first: slots.start, is_volatile: routine.volatile };
+        Ok(Expression { declared, ..self.task(task, arguments, result) })
     }
 
     /// The user's aggregate that this call means, if any has its name. It collects its group, and then goes through that.
@@ -174,6 +179,7 @@ impl Binder<'_> {
         let group =
             self.aggregate(&FunctionCall { name: "array_agg".to_owned(), ..call.clone() })?;
         let given = group.base().element().expect("it is an array");
+        self.note_overloads(call, &[given]);
         let Some((routine, wanted)) = self.choose_aggregate(call, given)? else {
             fail!(UNDEFINED_FUNCTION, "function {}({given}) does not exist", call.name);
         };

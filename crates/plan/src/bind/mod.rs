@@ -89,6 +89,10 @@ pub struct Binder<'a> {
     is_in_view: bool,
     /// That text is a check or a part of an index, without which its table cannot be loaded.
     is_in_formula: bool,
+    /// Its query gives the columns of a table.
+    is_for_new_table: bool,
+    /// See [`Plan::is_typed_anew`].
+    is_typed_anew: bool,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
     stored: StoredText,
@@ -248,6 +252,8 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             is_in_view: false,
             is_in_formula: false,
+            is_for_new_table: false,
+            is_typed_anew: false,
             view_owner: None,
             stored: StoredText::default(),
             read_at: None,
@@ -292,7 +298,7 @@ impl<'a> Binder<'a> {
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
-        plan.locked = self.locked;
+        (plan.locked, plan.is_typed_anew) = (self.locked, self.is_typed_anew);
         plan.is_local = self.read_at.is_some_and(|it| it.date_order != Default::default());
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
@@ -409,13 +415,10 @@ impl<'a> Binder<'a> {
                 explained.preludes = std::mem::take(&mut self.preludes);
                 (Body::Explain(explained.explain(None)), Some(plan_fields()))
             }
-            Statement::CreateTableAs { query, .. } => {
-                let source = self.result(query)?;
-                if !self.preludes.is_empty() {
-                    unsupported!("a data-modifying WITH in the definition of a table");
-                }
-                (Body::Define(Box::new(statement.clone()), Some(source)), None)
-            }
+            Statement::CreateTableAs { query, .. } => (
+                Body::Define(Box::new(statement.clone()), Some(self.source_of_table(query)?)),
+                None,
+            ),
             definition => {
                 if let Statement::Set { name, .. } | Statement::Reset(Some(name)) = definition {
                     self.uses.acts = true;
@@ -426,10 +429,25 @@ impl<'a> Binder<'a> {
         })
     }
 
+    fn source_of_table(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
+        self.is_for_new_table = true;
+        let source = self.result(query)?;
+        if !self.preludes.is_empty() {
+            unsupported!("a data-modifying WITH in the definition of a table");
+        }
+        if source.0.outputs.iter().any(|it| self.domain_of_elements(it).is_some()) {
+            unsupported!("a column that is an array of a domain");
+        }
+        Ok(source)
+    }
+
     /// A client is told the types of whole rows.
-    fn described(&self, mut fields: Vec<Field>, outputs: &[Expression]) -> Vec<Field> {
-        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| self.variables.is_none()) {
-            field.declared = self.named_type(output).map_or(field.declared, Into::into);
+    fn described(&mut self, mut fields: Vec<Field>, outputs: &[Expression]) -> Vec<Field> {
+        let is_for_client = self.variables.is_none();
+        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| is_for_client) {
+            if let Some(named) = self.named_type(output) {
+                (field.declared, self.is_typed_anew) = (named.into(), true);
+            }
         }
         fields
     }

@@ -184,7 +184,7 @@ impl Binder<'_> {
         }
         let name = if subscripts.len() == 1 { "[]" } else { "[:]" };
         let Resolved { function, result, .. } = resolve_function(name, &types_of(&arguments))?;
-        let declared = DeclaredType { base: result, ..element };
+        let declared = self.type_of_one(DeclaredType { base: result, ..element }, &arguments[..1]);
         Ok(Expression::new(Operation::Function(function), arguments, declared))
     }
 
@@ -453,7 +453,7 @@ impl Binder<'_> {
     pub(super) fn unnest(
         &mut self,
         source: ListSource,
-        columns: Vec<(String, DeclaredType)>,
+        mut columns: Vec<(String, DeclaredType)>,
     ) -> Called {
         let (slots, ordinal) = (self.allocate(columns.len()), self.allocate(1).start);
         let collation = match &source {
@@ -464,6 +464,9 @@ impl Binder<'_> {
         };
         if let (ListSource::Array(array), 1) = (&source, columns.len()) {
             self.note_shape(slots.start, [array]);
+            if matches!(array.operation, Operation::Function(it) if it.name() == "unnest") {
+                columns[0].1 = self.type_of_one(columns[0].1, &array.operands);
+            }
         }
         let list = List { source, slots: slots.clone(), is_spread: columns.len() > 1 };
         let column = |((name, declared), slot): ((_, DeclaredType), _)| {

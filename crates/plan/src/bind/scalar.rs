@@ -12,6 +12,7 @@ use conclave_value::{
 
 use super::Binder;
 use super::comparison::searches_an_array;
+use super::domains::makes_an_array;
 use super::parts::{field, row};
 use crate::catalog::Domain;
 use crate::plan::{
@@ -77,18 +78,7 @@ impl Binder<'_> {
             ExprKind::Case { operand, branches, otherwise } => self.without_sets("CASE", |it| {
                 it.case(operand.as_deref(), branches, otherwise.as_deref())
             }),
-            ExprKind::Cast(inner, target) => {
-                let target = &self.catalog.declared(target)?;
-                let operand = match (&inner.kind, target.element()) {
-                    (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
-                    _ => self.expression(inner)?,
-                };
-                let is_spelt = matches!(inner.kind, ExprKind::Array(_) | ExprKind::Literal(..));
-                if operand.declared == *target && !is_spelt {
-                    self.trace(|it| it.idle_casts.push([expr.position, inner.position]));
-                }
-                self.convert(operand, *target, Coercion::Explicit)
-            }
+            ExprKind::Cast(inner, target) => self.cast(expr, inner, target),
             ExprKind::Collate(operand, collation) => self.collate(operand, *collation),
             ExprKind::Coalesce(operands) => self.without_sets("COALESCE", |it| {
                 it.of_one_type(Operation::Coalesce, operands, "COALESCE")
@@ -101,6 +91,20 @@ impl Binder<'_> {
             ExprKind::NullIf(left, right) => self.null_if(left, right),
             ExprKind::Function(call) => self.function(call),
         }
+    }
+
+    fn cast(&mut self, expr: &Expr, inner: &Expr, target: &ast::TypeName) -> Result<Expression> {
+        let target = self.catalog.declared(target)?;
+        let operand = match (&inner.kind, target.element()) {
+            (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
+            _ => self.expression(inner)?,
+        };
+        let is_spelt = matches!(inner.kind, ExprKind::Array(_) | ExprKind::Literal(..));
+        if operand.declared == target && !is_spelt {
+            self.trace(|it| it.idle_casts.push([expr.position, inner.position]));
+        }
+        let converted = self.convert(operand, target, Coercion::Explicit)?;
+        Ok(self.without_domain_of_elements(converted))
     }
 
     fn collate(&mut self, operand: &Expr, collation: Collation) -> Result<Expression> {
@@ -242,7 +246,8 @@ impl Binder<'_> {
         let row = value.base().element().unwrap_or(value.base());
         let mut checks = Vec::new();
         for (position, (_, declared)) in row.fields().unwrap_or_default().iter().enumerate() {
-            checks.extend(self.catalog.domains_of(*declared).map(|it| (position, it.clone())));
+            let domains = Vec::from_iter(self.catalog.domains_of(*declared));
+            checks.extend(domains.into_iter().rev().map(|it| (position, it.clone())));
         }
         if checks.is_empty() {
             return value;
@@ -382,8 +387,14 @@ impl Binder<'_> {
         construct: &str,
     ) -> Result<(Vec<Expression>, DeclaredType)> {
         let base = common_type(&types_of(&values), construct)?;
-        let values: Vec<_> =
-            values.into_iter().map(|v| self.widen(v, base)).collect::<Result<_>>()?;
+        // Arrays of a domain and of its base convert to each other, so the first one decides.
+        let first = values.iter().find(|it| it.base() == base);
+        let domain = first.and_then(|it| self.domain_of_elements(it));
+        let convert = |value| match domain {
+            Some(domain) => self.give_domain(value, base, domain),
+            None => self.widen(value, base),
+        };
+        let values: Vec<_> = values.into_iter().map(convert).collect::<Result<_>>()?;
         let agree = values.iter().all(|value| value.declared == values[0].declared);
         let declared = values.first().filter(|_| agree).map_or(base.into(), |first| first.declared);
         Ok((values, declared))
@@ -435,8 +446,7 @@ impl Binder<'_> {
         mut resolved: Resolved<&'static Function>,
         mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
-        let joins =
-            ["array_cat", "array_append", "array_prepend"].contains(&resolved.function.name());
+        let joins = makes_an_array(resolved.function.name());
         if (joins || searches_an_array(&resolved) || resolved.function.comparison().is_some())
             && resolved.arguments.iter().any(|it| it.element().is_some())
         {
@@ -475,7 +485,10 @@ impl Binder<'_> {
     /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
     fn equality(&mut self, left: Expression, right: Expression) -> Result<Expression> {
         let resolved = self.operator_between("=", [&left, &right], right.base())?;
-        let sides = self.compared([left, right])?;
+        let mut sides = self.compared([left, right])?;
+        if resolved.arguments.iter().all(|it| it.element().is_some()) {
+            self.share_domain(&mut sides.each_mut(), &resolved.arguments)?;
+        }
         let sides = self.convert_all(sides.into(), &resolved.arguments)?;
         Ok(Expression::condition(Operation::Function(resolved.function), sides))
     }
@@ -511,6 +524,7 @@ impl Binder<'_> {
         let is_moment = matches!(left.base(), Type::Date | Type::Timestamp);
         // Keys have been made from formulas that did convert these.
         let is_narrow = matches!(left.base(), Type::Float4 | Type::Name) && !self.is_in_formula;
+        self.is_typed_anew |= is_narrow;
         let are_integers = left.base().is_integer() && right.base().is_integer();
         let unconverted = (is_moment || is_narrow || are_integers).then(|| left.clone());
         let equality = self.equality(left, right)?;
@@ -537,26 +551,45 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, items that name no column are given one type if they are several. Any other
-    /// is compared as `=` would compare it.
+    /// is compared as `=` would compare it, but two rows that are spelt out go by their fields even if they are cast.
     fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
+        // A formula must go on meaning what its table's rows were admitted and indexed by.
+        let seeks_row = sought.is_spelt_row() && !self.is_in_formula;
         let (mut sought, mut fixed, mut others) =
             (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
-        for item in list {
-            let (before, item) = (self.references.len(), self.expression(item)?);
-            let item = self.compared_with(&sought, item)?;
+        for expr in list {
+            let (before, item) = (self.references.len(), self.expression(expr)?);
+            let mut item = self.compared_with(&sought, item)?;
+            if let (Type::Unknown, Some(domain)) = (item.base(), self.domain_of_elements(&sought)) {
+                item = self.give_domain(item, sought.base(), domain)?;
+            }
             sought = self.compared_with(&item, sought)?;
+            let are_rows = seeks_row
+                && expr.is_spelt_row()
+                && [&sought, &item].iter().all(|it| matches!(it.operation, Operation::Row(_)));
             let own = self.scopes.last().map(|scope| &scope.names);
             let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
             if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
-                .push(item);
+                .push((item, are_rows));
         }
-        let common = common_type(&[vec![sought.base()], types_of(&fixed)].concat(), "IN");
-        if let (Ok(common), 2..) = (common, fixed.len()) {
-            fixed = fixed.into_iter().map(|it| self.widen(it, common)).collect::<Result<_>>()?;
+        let types = Vec::from_iter(
+            [&sought].into_iter().chain(fixed.iter().map(|it| &it.0)).map(Expression::base),
+        );
+        if let (Ok(common), 2..) = (common_type(&types, "IN"), fixed.len()) {
+            for (item, are_rows) in &mut fixed {
+                *are_rows &= types.contains(&Type::Record);
+                if !*are_rows {
+                    *item = self.widen(take(item), common)?;
+                }
+            }
         }
         // Items that are compared as the same type share a list, which may give a scan its keys.
         let mut tests: Vec<Expression> = Vec::new();
-        for item in fixed.into_iter().chain(others) {
+        for (item, are_rows) in fixed.into_iter().chain(others) {
+            if are_rows {
+                tests.push(self.copy(&sought).and_then(|it| self.equality_of_fields(it, item))?);
+                continue;
+            }
             let compared = self.operator_between("=", [&sought, &item], item.base())?;
             let (is_plain, base) =
                 (compared.function.comparison().is_some(), compared.arguments[1]);
@@ -579,6 +612,16 @@ impl Binder<'_> {
         } else {
             Expression::condition(Operation::Or, tests)
         })
+    }
+
+    /// Unlike a comparison of whole rows, it is null if only nulls keep them from being equal.
+    fn equality_of_fields(&mut self, left: Expression, right: Expression) -> Result<Expression> {
+        if left.operands.len() != right.operands.len() {
+            fail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let pairs = left.operands.into_iter().zip(right.operands);
+        let tests = pairs.map(|(left, right)| self.operator("=", Some(left), right));
+        Ok(Expression::condition(Operation::And, tests.collect::<Result<_>>()?))
     }
 
     /// `<`, `<=`, `>` or `>=` between two rows: the first pair that differs decides. Each field is

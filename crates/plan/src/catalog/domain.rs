@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Context, DeclaredType, Modifier, Result, Value};
+use conclave_value::{Cast, Coercion, Context, DeclaredType, Modifier, Result, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Check, Column, Formula, NEW_OID, Object, Oid};
@@ -64,6 +64,13 @@ impl Domain {
         let mut proven = Self::clone(self);
         proven.checks.retain(|check| !check.is_unproven);
         Arc::new(proven)
+    }
+
+    /// Gives the value the length or scale of what the domain is over, and checks it.
+    pub(crate) fn admit(&self, value: Value, context: &Context) -> Result<Value> {
+        let cast = Cast::find(self.over.base, self.over.without_domain(), Coercion::Assignment);
+        let value = cast.expect("a type converts to itself").apply(value, context)?;
+        self.check(&value, context).map(|()| value)
     }
 
     /// Only its own constraints, not those of a domain that it is over.

@@ -255,6 +255,7 @@ impl Evaluator<'_> {
             | Operation::Row(_)
             | Operation::Field(_)
             | Operation::Check(_)
+            | Operation::CheckElements(_)
             | Operation::CheckFields(_)
             | Operation::DropFields
             | Operation::Quantified(..) => self.compute_with_parts(expression)?,
@@ -276,16 +277,24 @@ impl Evaluator<'_> {
             (Operation::Check(domain), [value]) => {
                 domain.check(value, self.context).map(|()| value.clone())?
             }
-            (Operation::CheckFields(checks), [value]) => {
-                let elements = expression.base().element().and(value.items());
-                let rows = elements.unwrap_or(std::slice::from_ref(value));
-                for fields in rows.iter().filter_map(Value::items) {
-                    for (position, domain) in checks {
-                        domain
-                            .check(fields.get(*position).unwrap_or(&Value::Null), self.context)?;
-                    }
+            (Operation::CheckElements(domains), [array]) => {
+                for item in array.items().unwrap_or_default() {
+                    fuel::burn(1)?;
+                    domains.iter().rev().try_for_each(|it| it.check(item, self.context))?;
                 }
-                value.clone()
+                array.clone()
+            }
+            (Operation::CheckFields(checks), [value]) => {
+                let admit = |row: &Value| {
+                    row.map_items(|position, field| {
+                        let mut own = checks.iter().filter(|it| it.0 == position);
+                        own.try_fold(field.clone(), |field, it| it.1.admit(field, self.context))
+                    })
+                };
+                match expression.base().element() {
+                    Some(_) => value.map_items(|_, row| admit(row))?,
+                    None => admit(value)?,
+                }
             }
             (Operation::DropFields, [value]) => {
                 drop_fields(value, expression.operands[0].base(), expression.base())?

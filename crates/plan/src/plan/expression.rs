@@ -50,7 +50,9 @@ pub enum Operation {
     Field(usize),
     /// Its operand, if that meets the constraints of the domain.
     Check(Arc<Domain>),
-    /// The same for the fields at these positions of a row, or of each in an array of rows.
+    /// The same for each element of an array. Each domain is over the next.
+    CheckElements(Vec<Arc<Domain>>),
+    /// The same for the fields at these positions of a row, or of each in an array of rows. It also rounds them.
     CheckFields(Vec<(usize, Arc<Domain>)>),
     /// Its operand, as a value of a later version of its type that has fewer fields at some depth.
     DropFields,

@@ -33,6 +33,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use conclave_syntax::ast;
+use conclave_types::Level;
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Collation, Type};
 pub use estimate::Sizes;
@@ -87,6 +88,8 @@ pub struct Plan {
     pub locked: Vec<Arc<Table>>,
     /// Another instance would read its literals otherwise.
     pub(crate) is_local: bool,
+    /// Releases before 0.5 may give its results or parameters other types.
+    pub(crate) is_typed_anew: bool,
     pub slot_count: usize,
     pub uses: Uses,
     /// A guess.
@@ -329,6 +332,7 @@ impl Plan {
             fields,
             locked: Vec::new(),
             is_local: false,
+            is_typed_anew: false,
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,
@@ -376,6 +380,11 @@ impl Plan {
     }
 
     /// Whether it can run on an instance that has neither the session nor the client.
+    /// Whether its client could be told types by one release, and be sent the bytes of another.
+    pub fn may_be_misread_at(&self, level: Level) -> bool {
+        self.is_typed_anew && level < Level::V0_5
+    }
+
     pub fn is_forwardable(&self) -> bool {
         match &self.body {
             _ if self.is_local => false,

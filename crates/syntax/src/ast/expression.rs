@@ -158,6 +158,14 @@ impl Expr {
         self.own_name().or_else(|| self.fallback_name()).unwrap_or("?column?")
     }
 
+    /// Whether it is a list of fields, which may be cast.
+    pub fn is_spelt_row(&self) -> bool {
+        match &self.kind {
+            ExprKind::Cast(inner, _) => inner.is_spelt_row(),
+            kind => matches!(kind, ExprKind::Row(_)),
+        }
+    }
+
     /// A name that survives a cast or a `CASE` around the expression.
     fn own_name(&self) -> Option<&str> {
         match &self.kind {

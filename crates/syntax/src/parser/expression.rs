@@ -461,6 +461,10 @@ impl Parser<'_> {
         }
         self.allow_copies(left.size, items.len())?;
         let equalities = items.into_iter().map(|item| {
+            if matches!(item.kind, ExprKind::Cast(..)) && item.is_spelt_row() {
+                let kind = ExprKind::InList(Box::new(left.expr.clone()), vec![item]);
+                return Ok(Expr { kind, position: left.position });
+            }
             self.nested(|parser| parser.apply("=", left.expr.clone(), item, 0, left.position))
         });
         equalities.collect::<Result<_>>().map(ExprKind::Or)

@@ -97,3 +97,12 @@ refused: with recursive q (n, seen) as (select 1, array[]::record[] union all se
 do $$ declare x record; begin select t o, t n, u into x from t, u; assert x.o = x.n; assert x.o is distinct from x.u; end $$
 -- A recursion that compares no rows may change their fields.
 with recursive w (n, p) as (select 1, (0, 0) union all select n + 1, (n, n * 1.5) from w where n < 3) table w
+-- IN goes by the fields of two rows that are spelt out, even if they are cast, unless several items share a named type.
+create type couple as (a int, b int); create table halves (a int, b int); insert into halves values (1, null)
+select (a, b) in (row(1, null::int)::couple), (a, b) not in (row(1, 2)::couple), row(a, b)::couple in ((1, 2), (3, 4)), row(a, b)::couple in (row(1, 2)::couple) from halves
+select (a, b) in (row(1, 2)::couple, row(3, 4)::couple), (a, b) in ((2, 2), row(3, 4)::couple), (a, 2) in (row(1, '2')::couple), ('1', b) in (row(1, 2)::couple) from halves
+select row(a, b)::couple in (row(1, 2)::couple, row(3, 4)::couple), row(a, b)::couple in (row(1, null)::couple, '(3,4)'), row(a, b)::couple in (row(a, 2)::couple, row(3, 4)::couple, row(5, 6)::couple) from halves
+select row(a, b)::couple in (row(1, 2)::couple, (3, 4)), row(a, b)::couple in ((1.5, 2), (1.0, 2)), row(a, b)::couple in (row(1, 2)::couple, null) from halves
+select (a, b) = row(1, null::int)::couple, (a, b) in (row(1, 2)::halves), h in (row(1, 2)::halves), row(a, b)::halves in (h), row(a, b)::text in (row(1, null)::text) from halves h
+select count(*) from halves where (a, b) not in (row(1, 2)::couple)
+select (a, b, 3) in (row(1, 2)::couple) from halves

@@ -1,0 +1,97 @@
+create domain pos as numeric(6,2) check (value > 0); create domain small as pos check (value < 100); create domain nn as int not null; create domain two as varchar(2)
+create table d (id int, p pos, n nn, s small, w two); insert into d values (1, 1, 1, 1, 'a'); create table z (p pos); insert into z values (1)
+-- What is joined to, or compared with, an array of a domain is rounded and checked.
+select (array[p] || '{-1}')::text from d
+select (array[p] || '{1.005}')::text from d
+select (array[n] || '{NULL}')::text from d
+select (array[n] || null)::text from d
+select (array[s] || '{100}')::text from d
+select (array[s] || '{0.001}')::text from d
+select (array[w] || '{abc}')::text from d
+select (array_append('{-1}', p))::text from d
+select (array_prepend(p, '{-1}'))::text from d
+select (array_position('{-1}', p))::text from d
+select (array_agg(p) || '{-1}')::text from d
+select (array(select p from z) || '{-1}')::text from d
+select ((array[p])[1:1] || '{-1}')::text from d
+select (array[p] || p || '{1}' || '{-1}')::text from d
+select (array_remove(array[p], '2') || '{-1}')::text from d
+select (array[p] = '{-1}')::text from d
+select (array[p] @> '{-1}')::text from d
+select (array[p] in ('{-1}', '{1}'))::text from d
+select (array[p] in ('{1.001}', '{2}'))::text from d
+select (array[p] is distinct from '{1.001}')::text from d
+select (nullif(array[p], '{1.001}'))::text from d
+select (case array[p] when '{1.001}' then 1 end)::text from d
+select (coalesce(null, '{-1}', array[p]))::text from d
+select (coalesce('{1.005}', array[p]))::text from d
+select (coalesce(nullif(array[p], array[p]), array[1.005]))::text from d
+select (coalesce(nullif(array[p], array[p]), array[-1]))::text from d
+select (coalesce(array[-1], array[p]))::text from d
+select (coalesce(array_agg(p) filter (where false), '{}'))::text from d
+select (coalesce(array_agg(n) filter (where false), null))::text from d
+select (case when id = 2 then array[p] else '{-1}' end)::text from d
+select (case when id = 1 then array[1.005] else array[p] end)::text from d
+select (greatest(array[p], '{1.005}'))::text from d
+select (lag(array[p], 1, '{-1}') over ())::text from d
+select (lag(array[n]) over ())::text from d
+select a::text from (select array[p] a from d union all select '{1.005}') u order by 1
+select a::text from (select array[p] a from d union select '{-1}') u
+select a::text from (values (array[1::pos]), ('{1.005}')) u (a) order by 1
+create view v as select array[p] a, (array[p])[1] e from d
+select (a || '{-1}')::text from v
+prepare joined as select (array[p] || $1)::text from z
+execute joined('{-1}')
+execute joined('{1.005}')
+do $$ declare x pos := 1; a numeric[]; begin a := array[x] || '{-1}'; end $$
+-- These have no domain.
+select (array[p]::numeric[] || '{-1.005}')::text from d
+select (array_agg(p)::numeric[] || '{-1.005}')::text from d
+select (array(select p from z)::numeric[] || '{-1.005}')::text from d
+select (array[p] || 2.5 || '{-1.005}')::text from d
+select (array[p] || array[2.5] || '{-1.005}')::text from d
+select (array[p] || s || '{-1.005}')::text from d
+select (array[p, s] || '{-1.005}')::text from d
+select (array[p, '1'] || '{-1.005}')::text from d
+select (coalesce(array[-1.005], array[p]) || '{-1.005}')::text from d
+select (case when id = 2 then array[p] else array[-1.005] end || '{-1.005}')::text from d
+select (coalesce(nullif(array[n], array[n]), array[null, 1.5]))::text from d
+select (p = any ('{-1, 1.001}'))::text from d
+select (a || '{-1.005}')::text from (select array_agg(p)::numeric[] a from d) u
+select (a || '{-1.005}')::text from (select array[1.5] a union all select array[p] from d) u order by 1
+do $$ declare x pos := 1; a numeric[] := array[x]; begin a := a || x || '{-1.005}'; assert a[3] = -1.005; end $$
+-- A polymorphic function takes and gives the domain.
+create function second(anyarray, anyarray) returns anyarray language sql immutable as 'select $2'; create function third(anyelement) returns anyelement language sql immutable as 'select $1 / 3'
+create function listed(anyelement) returns anyarray language sql immutable strict as 'select array[$1]'; create function same(anyelement) returns anyelement language sql immutable as 'select $1'
+create function plain(anyelement) returns numeric[] language sql immutable as 'select array[$1]'; create function minus(anyelement) returns anyelement language sql immutable as 'select -$1'
+select (second(array[p], '{-1}'))::text from d
+select (second(array[p], '{1.005}') || '{2.005}')::text from d
+select (third(p))::text from d
+select (third(p::numeric))::text from d
+select (minus(p))::text from d
+select (listed(p) || '{-1}')::text from d
+select (plain(p) || '{-1.005}')::text from d
+select same(n) from z left join d on false
+-- The literal of a row.
+select '(1.005)'::z::text, '{(1.005),NULL}'::z[]::text, null::z is null, '(1,1.005,1,2.005,a)'::d::text
+select sum((r).p) from (values ('(1.005)'::z), ('(1.005)')) u (r)
+select ('(' || id || '.005)')::z::text from d
+select '(0.001)'::z
+select '(1,1,1,0.001,a)'::d
+select '(1,1,1,1,abc)'::d
+select '(1,1,,1,a)'::d
+do $$ declare r z := '(1.005)'::z; begin assert r.p = 1.01, r.p; end $$
+prepare of_row(z) as select ($1).p::text
+execute of_row('(1.005)')
+execute of_row('(-1)')
+-- A new table's columns.
+create table e as select (array[p])[1] a, lag(p) over () b, first_value(s) over () c, lag(n) over () f, lag(p, 1, 0) over () g, lag(p, 1, '2') over () h, (lag(p) over ())::numeric i, sum(p) over () j, third(p) k, e l from d, v
+select attname, format_type(atttypid, null) from pg_attribute where attrelid = 'e'::regclass and attnum > 0 order by attnum
+select e::text from e
+update e set b = -1
+create table f as select unnest(array[p]) a, u from d, unnest(array[s]) u
+insert into f (a) values (-1)
+insert into f (u) values (100)
+refused: create table g as select array_agg(p) from d
+refused: create table g as select a from v
+create table g as select array_agg(p)::numeric[] a, array[max(p)] b from d; insert into g values ('{-1.005}', '{-1.005}'); table g
