@@ -337,6 +337,41 @@ fn no_chain_has_an_argument_that_the_old_release_could_not_decode() {
     });
 }
 
+/// Its origin describes its result, so a hub of the other release would send bytes of other types.
+#[test]
+fn no_statement_leaves_its_origin_whose_types_the_old_release_gives_otherwise() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = Level::V0_4).await;
+        let mut connections =
+            [connect(&cluster, 1).await, connect(&cluster, 2).await].map(Result::unwrap);
+        let create =
+            "CREATE FUNCTION f(anyelement) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+            CREATE FUNCTION f(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
+            CREATE VIEW narrow AS SELECT nullif(2::real, 1) AS r";
+        assert_eq!(ask(&mut connections[0], create).await.error, None);
+        let moves = || world.probe_count("sql: an interactive transaction moved to the hub");
+        let add = "UPDATE counts SET n = n + 1 WHERE id = 1";
+        for level in [Level::V0_4, NEW] {
+            for result in ["n", "f('a'::varchar)", "nullif(n::real, 0)", "(TABLE narrow)", "counts"]
+            {
+                for round in 0..200 {
+                    assert_eq!(ask(&mut connections[round % 2], add).await.error, None);
+                }
+                let before = moves();
+                for connection in &mut connections {
+                    for sql in
+                        [&format!("BEGIN; {add}; {add} AND n < 0 RETURNING {result}"), "ROLLBACK"]
+                    {
+                        assert_eq!(ask(connection, sql).await.error, None);
+                    }
+                }
+                assert_eq!(moves() > before, result == "n" || level == NEW, "{result}");
+            }
+            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+        }
+    });
+}
+
 #[test]
 fn no_session_of_the_maintenance_database_keeps_a_lock_that_later_ones_do_not_see() {
     simulate(0..2, |world| async move {

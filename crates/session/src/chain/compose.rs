@@ -320,7 +320,7 @@ impl Session {
             }
             let used =
                 Used { prepared: prepared.clone(), plan: None, formats: formats.clone(), sent };
-            chain.add_statement(used, around, (!on_trial.is_empty(), role.is_some()))
+            chain.add_statement(used, around, (!on_trial.is_empty(), role.is_some(), *level))
         })?;
         (earlier < STEPS_MAX).then_some(())?;
         if access_sets.len() == chain.call_count {
@@ -441,12 +441,13 @@ impl Chain {
         &mut self,
         mut used: Used,
         Surroundings { engine, catalog, .. }: &Surroundings,
-        (is_on_trial, has_role): (bool, bool),
+        (is_on_trial, has_role, level): (bool, bool, Level),
     ) -> Option<usize> {
         let statement = &used.prepared.statement;
         if !is_on_trial && used.control().is_none() {
             let plan = Interrupts::Nothing.run(|| used.prepared.plain_plan(catalog)).ok()??;
             let may_go = plan.is_forwardable()
+                && !plan.may_be_misread_at(level)
                 // A simple query's literals have been lifted, and the hub could not put them back.
                 && (used.sent == Sent::AsPortal || !plan.uses.needs_literals)
                 && !((has_role || engine.role().is_some()) && plan.is_unpaid())

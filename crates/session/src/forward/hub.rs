@@ -50,31 +50,36 @@ impl ForwardedRequest {
         Self { id: chain.next_call(), version, describes_others: false, chain: Some(chain) }
     }
 
-    /// The origin has decoded the arguments of the `steps`, and described their results, by its own catalog.
+    /// The origin has decoded the arguments of the `steps`, and described their results, by its own catalog
+    /// and its own release.
     #[inline]
     pub fn require_same_plans(
         &self,
         engine: &Engine,
-        catalog: &Catalog,
+        (catalog, level): (&Catalog, Level),
         steps: &[Step],
     ) -> Flow<()> {
         if self.describes_others {
             catalog.note_any_change();
         }
-        if catalog.version == self.version {
+        let plan_of = |step: &Step| match step {
+            Step::Execute(run) if run.prepared.statement.planned().is_some() => {
+                let plan = Interrupts::Nothing.run(|| run.prepared.statement.plan(catalog));
+                Some(plan.ok().and_then(Result::ok))
+            }
+            _ => None,
+        };
+        let mut plans = steps.iter().filter_map(plan_of);
+        if level < Level::V0_5 && plans.clone().flatten().any(|it| it.may_be_misread_at(level)) {
+            return Err(Stop::Retry(Retry::Declined));
+        } else if catalog.version == self.version {
             return Ok(());
         } else if catalog.version < self.version {
             // It has stayed open here since before the origin's version.
             return Err(Stop::Retry(Retry::Conflict));
         }
-        let is_same = |step: &Step| match step {
-            Step::Execute(run) if run.prepared.statement.planned().is_some() => {
-                let plan = Interrupts::Nothing.run(|| run.prepared.statement.plan(catalog));
-                matches!(plan, Ok(Ok(plan)) if plan.is_unchanged_since(self.version, catalog))
-            }
-            _ => true,
-        };
-        let agrees = !self.describes_others && steps.iter().all(is_same);
+        let agrees = !self.describes_others
+            && plans.all(|it| it.is_some_and(|it| it.is_unchanged_since(self.version, catalog)));
         if !agrees && !engine.runtime().planted(Bug::HubTrustsOldPlans) {
             return Err(Stop::Retry(Retry::Declined));
         }

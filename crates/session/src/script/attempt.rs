@@ -39,7 +39,7 @@ impl Script {
             self.work.read_catalog(engine).await?;
             forwarded.require_same_plans(
                 engine,
-                &self.work.attempt.catalog,
+                (&self.work.attempt.catalog, self.work.transaction.level()),
                 &self.steps[start..],
             )?;
         }

@@ -153,6 +153,7 @@ impl Script {
         let (catalog, context, interrupts) =
             (&*work.attempt.catalog, &work.context, Interrupts::Nothing);
         let (around, mut burnt) = (Surroundings { engine, catalog, context, interrupts }, 0);
+        let level = work.transaction.level();
         fuel::take();
         for step in &mut self.steps[start..] {
             // Nothing interrupts this.
@@ -187,8 +188,9 @@ impl Script {
                     if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
                         return false;
                     }
-                    is_forwardable &=
-                        plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
+                    is_forwardable &= plan.is_forwardable()
+                        && !plan.may_be_misread_at(level)
+                        && (takes_all_rows || plan.fields.is_none());
                     (only_reads, scans) =
                         (only_reads && plan.is_plain_query(), scans || plan.uses.scans);
                 }
