@@ -11,7 +11,7 @@
 **Cost.** Rot passes once in 2^31, not 2^32. Nothing can find a write that was lost so.
 
 **Old sums.** While its mirror was away, one of those still admitted a misplaced block of that kind. So the control node now reads all plain files when the upgrade is finalized, and renews each sum on whose block all copies agree.
-The scrub and `check --repair` renew what it leaves, as when it dies or a mirror is away. Test: `old_sums_are_renewed_once_the_upgrade_is_final`.
+The scrub and `check --repair` renew them too. Test: `old_sums_are_renewed_once_the_upgrade_is_final`.
 
 **Tests.** `a_lost_write_is_noticed_although_the_blocks_end_in_their_own_crc` (storage).
-**Open,** as an independent test showed: a new control node does not go on with it, since nothing stores that it is unfinished. That was not tried.
+At first [the renewal ended with its control node](the-renewal-of-sums-ended-at-a-restart.md).

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use conclave_disk::TRANSFER_MAX;
-use conclave_types::{DiskId, Level};
+use conclave_types::DiskId;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -76,26 +76,6 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
         unchecked_disks: node.disks.left_out_since(&outset).await?,
         problems,
     })
-}
-
-/// Gives the plain files of earlier releases the sums of level 5. The scrub does whatever this leaves.
-pub(crate) async fn renew_sums_once_final(node: Arc<Node>) -> Result<(), Error> {
-    node.disks.view_when(|view| view.level >= Level::V0_5).await?;
-    let renew = async |map: Arc<FileMap>| {
-        let file = File::from_id(&node, map.id).await?;
-        for index in 0..map.extents.len() {
-            check_extent(&node, &file, &map, index, true).await?;
-        }
-        Ok::<_, Error>(())
-    };
-    for map in node.list(false).await? {
-        if map.options.kind == Kind::Plain
-            && let Err(error) = renew(map).await
-        {
-            tracing::warn!(%error, "the checksums of a plain file are left for the scrub to renew");
-        }
-    }
-    Ok(())
 }
 
 /// What the copies of one extent of a plain file were found to be.

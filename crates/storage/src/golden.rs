@@ -178,3 +178,14 @@ fn attested_versions_follow_the_rest_of_a_checkpoint() {
     assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "01020309");
     assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
 }
+
+#[test]
+fn the_renewal_of_sums_follows_the_attested_versions() {
+    assert_eq!(hex(&codec::encode(&Record::SumsRenewed)), "12");
+    let mut catalog = Catalog::new(4096, Contents::first(Level::V0_4)).unwrap();
+    assert!(!catalog.contents().has_new_sums && Contents::first(Level::V0_5).has_new_sums);
+    catalog.apply(&Record::SumsRenewed);
+    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode(Level::V0_5));
+    assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "0001");
+    assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
+}

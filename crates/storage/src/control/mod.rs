@@ -12,6 +12,7 @@ mod log;
 mod mend;
 mod moves;
 mod rebalance;
+mod renewal;
 mod reserve;
 mod resync;
 mod seats;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use conclave_cluster::Need;
 use conclave_runtime::{Instant, Watched};
-use conclave_types::{DiskId, Level, Member, codec};
+use conclave_types::{DiskId, Member, codec};
 use tokio::sync::{Mutex, mpsc};
 
 use self::commit::{BATCH_RECORDS, Proposal};
@@ -114,8 +115,8 @@ impl Control {
         control.spawn(control.clone().end_dead_turns());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
-        if view.level < Level::V0_5 {
-            control.spawn(crate::check::renew_sums_once_final(node.clone()));
+        if !control.catalog.read(|it| it.contents().has_new_sums) {
+            control.spawn(control.clone().renew_sums_once_final());
         }
         for file in shrinking {
             node.runtime.probe("storage: a new control node finished a quarantine");

@@ -141,6 +141,8 @@ pub(crate) enum Record {
     },
     /// From level 5 on.
     Attest(FileId, Attestation),
+    /// From level 5 on. See [`Contents::has_new_sums`].
+    SumsRenewed,
 }
 
 impl Record {
@@ -175,16 +177,27 @@ pub(crate) struct Contents {
     /// In a checkpoint it follows the rest, unless it is empty.
     #[serde(skip)]
     pub attested: Attested,
+    /// Whether every block of a plain file has been given the sum of level 5, unless it is lost.
+    /// In a checkpoint it follows `attested`, if it is true.
+    #[serde(skip)]
+    pub has_new_sums: bool,
 }
 
 impl Contents {
+    /// Of a group that is formatted at `level`.
+    pub fn first(level: Level) -> Self {
+        Self { has_new_sums: level >= Level::V0_5, ..Self::default() }
+    }
+
     /// As a checkpoint of a cluster at `level`.
     pub fn encode(&self, level: Level) -> Vec<u8> {
         if level < Level::V0_5 {
             return codec::encode(&self.clone().without_births());
         }
 
-        if self.attested.is_empty() {
+        if self.has_new_sums {
+            codec::encode(&(self, &self.attested, true))
+        } else if self.attested.is_empty() {
             codec::encode(self)
         } else {
             codec::encode(&(self, &self.attested))
@@ -199,10 +212,12 @@ impl Contents {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
-        match codec::decode_prefix(bytes)? {
-            (contents, []) => Ok(contents),
-            (contents, rest) => Ok(Self { attested: codec::decode(rest)?, ..contents }),
+        let (mut contents, mut rest): (Self, _) = codec::decode_prefix(bytes)?;
+        if !rest.is_empty() {
+            (contents.attested, rest) = codec::decode_prefix(rest)?;
         }
+        contents.has_new_sums = !rest.is_empty() && codec::decode(rest)?;
+        Ok(contents)
     }
 
     /// All that is not free, apart from the metadata, with the file whose writes may land there.
@@ -400,6 +415,7 @@ impl Catalog {
             }
             Record::Label { file, blocks } => self.remap(*file).tenure.note_labels(blocks.clone()),
             Record::Attest(file, news) => self.attest(*file, news),
+            Record::SumsRenewed => self.contents.has_new_sums = true,
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),

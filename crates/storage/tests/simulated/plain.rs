@@ -93,18 +93,29 @@ fn an_old_sum_that_fits_two_copies_chooses_neither() {
 
 #[test]
 fn old_sums_are_renewed_once_the_upgrade_is_final() {
-    finalize_with_old_sums(true);
+    finalize_with_old_sums(Mishap::None);
 }
 
 #[test]
-#[should_panic(expected = "a misplaced block is served")]
-fn known_issue_the_renewal_of_old_sums_outlasts_a_restart() {
-    finalize_with_old_sums(false);
+fn the_renewal_of_old_sums_outlasts_a_restart() {
+    finalize_with_old_sums(Mishap::Restart);
 }
 
-/// With an odd seed the control node dies before it has come to them.
-fn finalize_with_old_sums(is_then_repaired: bool) {
+#[test]
+fn the_renewal_of_old_sums_waits_for_a_mirror_that_is_away() {
+    finalize_with_old_sums(Mishap::AbsentMirror);
+}
+
+#[derive(Clone, Copy)]
+enum Mishap {
+    None,
+    Restart,
+    AbsentMirror,
+}
+
+fn finalize_with_old_sums(mishap: Mishap) {
     use conclave_types::Level;
+    const RENEWED: &str = "storage: the sums of plain files were renewed";
     simulate(0..4, |world| async move {
         let mut shape = five_votes();
         shape.settings.first_level = Level::V0_4;
@@ -117,10 +128,15 @@ fn finalize_with_old_sums(is_then_repaired: bool) {
         let instances = cluster.whole().await.members.iter().map(|it| it.node).collect();
         let change = conclave_cluster::Change::RaiseLevel { level: Level::V0_5, instances };
         cluster.next_life(1).await.membership.propose(change).await.unwrap();
-        if world.seed() % 2 == 1 {
-            cluster.stop_everything();
-            world.heal_and_demand(PATIENCE, cluster.whole()).await;
-            assert_eq!(cluster.group(1).await.check(is_then_repaired).await.unwrap().problems, []);
+        match mishap {
+            Mishap::None => {}
+            Mishap::Restart => {
+                cluster.stop_everything();
+                world.heal_and_demand(PATIENCE, cluster.whole()).await;
+            }
+            Mishap::AbsentMirror => {
+                while_away(&cluster, copies[1].disk.0, world.sleep(Duration::from_secs(5))).await;
+            }
         }
         world.sleep(Duration::from_secs(5)).await;
         assert_sound(&cluster).await;
@@ -130,6 +146,13 @@ fn finalize_with_old_sums(is_then_repaired: bool) {
         assert!(first_block(&file).await == Ok(with_trailer(2)));
         cluster.drive(copies[0].disk.0).poke(offset, &with_trailer(1));
         assert!(first_block(&file).await.is_err(), "a misplaced block is served");
+
+        // No later control node reads the files again.
+        assert_eq!(world.probe_count(RENEWED), 1);
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        world.sleep(Duration::from_secs(5)).await;
+        assert_eq!(world.probe_count(RENEWED), 1);
     });
 }
 

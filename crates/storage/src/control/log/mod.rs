@@ -54,8 +54,9 @@ impl Log {
     }
 
     pub async fn format(node: &Arc<Node>, halves: Halves) -> Result<(), Error> {
-        let first = CheckpointId { epoch: node.disks.view()?.epoch, number: 0 };
-        Self::new(node, halves, first).checkpoint(codec::encode(&Contents::default())).await
+        let view = node.disks.view()?;
+        let (first, level) = (CheckpointId { epoch: view.epoch, number: 0 }, view.level);
+        Self::new(node, halves, first).checkpoint(Contents::first(level).encode(level)).await
     }
 
     /// Reads the log, and starts a new one. Every earlier control node was fenced by `in_control_since`.
