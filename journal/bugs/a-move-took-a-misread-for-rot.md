@@ -18,5 +18,5 @@ An independent test of this fix found three more ways.
 
 - **Zeros** in place of junk were not waited for. Beside a mirror's junk they now get those 30 s: `a_move_waits_for_a_last_copy_that_reads_as_zeros`.
 - **A resync** put a mirror's old page over junk. It now keeps the junk unless the mark names that page: `an_old_page_replaces_no_copy_that_reads_as_junk`.
-  **Open,** and not tried: it overwrites zeros, since a blank disk would cost a read of the marks for each page.
+  Zeros were [mended later](a-resync-overwrote-misread-zeros.md).
 - **A later misread** got no time, since that was counted for each disk. It is now counted for the same bytes in the same place, and the test has four misreads.

@@ -69,6 +69,10 @@ impl DataFile {
         &self.group
     }
 
+    pub fn storage(&self) -> &File {
+        &self.file
+    }
+
     pub fn note_loss(&self, page: PageId) {
         self.file.note_loss(page.0);
     }

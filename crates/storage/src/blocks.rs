@@ -20,7 +20,7 @@ pub(crate) const LABEL_BYTES: usize = 24;
 /// Stands in for a block that a disk cannot read. It is sound in no format.
 pub(crate) static UNREADABLE: [u8; BLOCK_SIZE] = [0xdb; BLOCK_SIZE];
 
-/// Takes the place of zeros on a disk that may have missed a write there, where no copy can be read to tell.
+/// What a new copy of a labelled block or a register holds where no copy can be read.
 /// Zeros would testify that the place was never written. It is sound in no format.
 pub static MISSED: [u8; BLOCK_SIZE] = [0xd7; BLOCK_SIZE];
 

@@ -18,13 +18,15 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use crate::file::unstoppable;
 use crate::metadata::map::{FileId, Location, Mirrors};
 use crate::metadata::sums;
-use crate::mirror::{Blocks, ChunkMask, Span, Verifier};
+use crate::mirror::{Blocks, ChunkMask, Misreads, Span, Verifier};
 use crate::node::Node;
 use crate::{BlockFormat, Error, File, FileMap};
 
 /// Before level 5 such files have no format, although they hold what nothing else has. So only their owner can say
 /// that the online copy is whole, and until it does nothing of theirs is overwritten.
 const OPAQUE_SPOOL_PREFIX: &str = "db/stream/spool-";
+/// The owner of such a labelled file opens it soon after the disk group, and can then tell whether a write was dropped.
+const OWNED_PREFIX: &str = "db/";
 /// The owner may itself be waiting for the disk. What is then left unequal is the scrub's to mend.
 const OWNER_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -122,9 +124,43 @@ impl Node {
     /// are about to be overwritten.
     pub async fn resync_patch<F: Future<Output = Result<(), Error>>>(
         &self,
+        target: Target,
+        (file, patch): (&File, Patch),
+        doubts: Doubts<'_>,
+        announce: impl Fn(Blocks) -> F + Copy,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let copy = |misreads| {
+            self.copy_patch(target, (file, patch), (doubts, misreads), announce, priority)
+        };
+        if !file.name().starts_with(OWNED_PREFIX) {
+            return copy(Misreads::KeepJunk).await;
+        }
+        // Writers are holding back, so there is no time to ask. Any zeros are those that earlier attempts have kept.
+        if priority != Priority::Background {
+            return copy(Misreads::KeepBoth).await;
+        }
+        let listed = parking_lot::Mutex::default();
+        let is_done = copy(Misreads::List(&listed)).await?;
+        let places = std::mem::take(&mut *listed.lock());
+        if !is_done || places.is_empty() {
+            return Ok(is_done);
+        }
+        let word = async {
+            self.dropped_writes.wait_for(|all| all.get(&file.id()).cloned()).await(places).await
+        };
+        // Without its word, an old block may be what the redo needs, and must have two copies.
+        match self.runtime.timeout(OWNER_PATIENCE, word).await {
+            Ok(true) => copy(Misreads::KeepBoth).await,
+            Ok(false) | Err(_) => copy(Misreads::KeepJunk).await,
+        }
+    }
+
+    async fn copy_patch<F: Future<Output = Result<(), Error>>>(
+        &self,
         Target { disk, since }: Target,
         (file, patch): (&File, Patch),
-        Doubts { blocks, missed, liar }: Doubts<'_>,
+        (Doubts { blocks, missed, liar }, misreads): (Doubts<'_>, Misreads<'_>),
         announce: impl Fn(Blocks) -> F + Copy,
         priority: Priority,
     ) -> Result<bool, Error> {
@@ -143,7 +179,8 @@ impl Node {
         let liar = liar.filter(|_| sums::is_hidden(&access.map));
         let copy = |bytes: Range<u64>, spares_contents| async move {
             let verifier = file.verifier(access, (patch.index, &bytes), priority).await?;
-            let verifier = Verifier { foreign_from, liar, missed, spares_contents, ..verifier };
+            let verifier =
+                Verifier { foreign_from, liar, missed, spares_contents, misreads, ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             self.disks.copy_to(disk, (&span, &verifier), blocks, announce, priority).await
         };

@@ -39,8 +39,8 @@
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
 //!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
-//!    Only a sound block replaces a damaged one, which may be read aright another time. Beside it, zeros that
-//!    may have missed a write become [`MISSED`].
+//!    Only a sound block replaces a damaged one, which may be read aright another time. Zeros may be a misread too,
+//!    so a resync keeps them if the file's owner finds that their source has dropped a write.
 //!    A disk that has failed loses its copies only by 13, unless it was offline at the operator's order and ever since.
 //! 9. **There is no lone copy of what vouches for the rest.** The metadata and the registers, such as the checksums of
 //!    plain files, have a copy on each vote disk. A write of them ends only once all that are not offline have it, and

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Membership, Need, View};
 use conclave_mesh::Channel;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Runtime, Watched};
 use conclave_types::{Level, Member, codec};
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ const SEAT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
 
 type SeatHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
 type VouchHook = Box<dyn Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send>;
+type DropHook = Arc<dyn Fn(Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// One member's storage manager.
 pub(crate) struct Node {
@@ -49,6 +50,8 @@ pub(crate) struct Node {
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
     pub last_writes: Mutex<BTreeMap<FileId, IsLastWrite>>,
+    /// See [`crate::File::look_for_dropped_writes`].
+    pub dropped_writes: Watched<BTreeMap<FileId, DropHook>>,
     requests: Mutex<Requests>,
 }
 
@@ -94,6 +97,7 @@ impl Drop for Running {
         // They may hold this node.
         self.0.before_a_seat_moves.lock().take();
         self.0.last_writes.lock().clear();
+        self.0.dropped_writes.update(std::mem::take);
         self.0.voucher.lock().take();
     }
 }
@@ -125,6 +129,7 @@ impl Node {
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
             last_writes: Mutex::default(),
+            dropped_writes: Watched::default(),
             voucher: Mutex::default(),
             requests: Mutex::default(),
             settings,

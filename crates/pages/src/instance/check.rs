@@ -10,7 +10,7 @@ use conclave_storage::Priority;
 use conclave_types::NodeId;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::cache::Round;
 use crate::error::Error;
@@ -174,6 +174,37 @@ impl Pages {
             }
         }
         Ok(true)
+    }
+
+    pub(super) fn advise_resyncs(&self) {
+        let pages = self.clone();
+        self.0.file.storage().look_for_dropped_writes(move |places| {
+            let (pages, runtime) = (pages.clone(), pages.runtime());
+            let (sender, answer) = oneshot::channel();
+            // It outlives a resync that tires of waiting, so no repair is cut short.
+            runtime.spawn(async move { drop(sender.send(pages.has_lost_a_write(places).await)) });
+            Box::pin(async { matches!(answer.await, Ok(Ok(true))) })
+        });
+    }
+
+    /// Whether the last write of one of `pages` is on no online disk, and neither a cache nor the redo has it.
+    /// Those that they have are written again.
+    async fn has_lost_a_write(&self, mut pages: Vec<u64>) -> Result<bool, Error> {
+        pages.sort_unstable();
+        let (Some(&first), Some(&last)) = (pages.first(), pages.last()) else { return Ok(false) };
+        let mut suspects =
+            self.survey_all(runs_of(first..last + 1).collect(), false).await?.suspects;
+        suspects.retain(|it| it.flaw == Flaw::Outdated && pages.binary_search(&it.page.0).is_ok());
+        if !suspects.is_empty() {
+            self.0.context.runtime.sleep(WRITE_PATIENCE).await;
+        }
+        for Suspect { page, .. } in self.unchanged(suspects).await? {
+            self.0.context.runtime.probe("pages: a resync met a page that was behind its mark");
+            if !self.repair(page).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Checks some `bytes` of the file that holds `node`'s redo. With `repair`, nothing that is

@@ -174,7 +174,11 @@ impl Pages {
         tokio::select! {
             biased;
             () = membership.evicted() => Err(Error::Evicted),
-            () = instance.recovery.opened(view.duties_since) => Ok(Self(instance.clone())),
+            () = instance.recovery.opened(view.duties_since) => {
+                let pages = Self(instance.clone());
+                pages.advise_resyncs();
+                Ok(pages)
+            }
         }
     }
 

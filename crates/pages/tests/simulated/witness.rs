@@ -504,11 +504,54 @@ fn an_old_page_replaces_no_copy_that_reads_as_junk() {
     resync_a_disk_that_misreads([0xa5; BLOCK_SIZE]);
 }
 
-/// So does a blank disk, in every place.
 #[test]
-#[should_panic(expected = "the last copy is overwritten")]
-fn known_issue_a_resync_spares_a_last_copy_that_reads_as_zeros() {
+fn a_resync_spares_a_last_copy_that_reads_as_zeros() {
     resync_a_disk_that_misreads([0; BLOCK_SIZE]);
+}
+
+/// The mirror has dropped the last write or has rotted, and the resync begins before the pages are open.
+#[test]
+fn so_does_one_at_a_cold_start() {
+    for (misread, is_rotten) in [(0, false), (0, true), (0xa5, false)] {
+        simulate(0..4, |world| async move {
+            let (rig, mirrors) = prepare(&world).await;
+            let [good, bad] = roles(&rig, &mirrors);
+            let (sound, misread) = (good.block(), [misread; BLOCK_SIZE]);
+            stop(&rig, good.disk).await;
+            rig.cluster.nodes().iter().for_each(Process::kill);
+            bad.drive.poke(bad.offset, if is_rotten { &[0xa5; BLOCK_SIZE] } else { &bad.old });
+            good.drive.poke(good.offset, &misread);
+            rig.cluster.disk(good.disk).restart();
+            world.within(PATIENCE, restart_all(&rig)).await;
+            assert!(good.block() == misread[..], "the last copy is overwritten");
+            good.drive.poke(good.offset, &sound);
+            rig.verify_on(1).await;
+        });
+    }
+}
+
+/// Its mirror's page is older than its mark here too, but the redo needs it.
+#[test]
+fn a_resync_leaves_no_zeros_beside_a_page_whose_write_never_came() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([good, bad], (drive, at)) = (roles(&rig, &mirrors), sheets(&rig).remove(0));
+        let (old, sheet) = (good.block(), drive.peek(at, BLOCK_SIZE));
+        let delay = Duration::from_millis(5)..Duration::from_millis(6);
+        let control = rig.cluster.node(rig.life(3).membership.view().control.node.0);
+        world.set_link_quality(&control, &rig.cluster.node(3), LinkQuality { delay, loss: 0.0 });
+        kill_the_writer(&rig, bad, || drive.peek(at, BLOCK_SIZE) != sheet).await;
+        world.repair_network();
+        world.sleep(SECOND).await;
+        assert!(good.block() == old, "the page was written before its mark");
+        rig.cluster.disk(bad.disk).kill();
+        bad.drive.poke(bad.offset, &[0; BLOCK_SIZE]);
+        rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        rig.cluster.members(1..=3).await;
+        resync_in_full(&rig, bad.disk).await;
+        assert!(bad.block() == good.block(), "the disk is online without a copy of the page");
+        rig.verify_on(1).await;
+    });
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub(crate) use self::cache::MapCache;
 pub use self::records::{Flaws, Records, Verdict, room_for_record};
 pub(crate) use self::unstoppable::unstoppable;
 use crate::metadata::map::{FileId, FileMap, Kind};
-use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
+use crate::mirror::{Misreads, Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
@@ -400,6 +400,7 @@ impl File {
             spares_contents: false,
             register: Register::of(&access.map, self.node.root.salt),
             is_last_write: self.node.last_writes.lock().get(&self.id()).cloned(),
+            misreads: Misreads::KeepJunk,
         })
     }
 
@@ -410,6 +411,15 @@ impl File {
         hook: impl Fn(&[u8]) -> futures::future::BoxFuture<'static, bool> + Send + Sync + 'static,
     ) {
         self.node.last_writes.lock().insert(self.id(), Arc::new(hook));
+    }
+
+    /// Before a resync puts sound blocks over zeros or junk, it gives their places to `hook`. That tells whether the online
+    /// copies have dropped a write of one, which only the returning disk may then have. What it can write again, it does.
+    pub fn look_for_dropped_writes(
+        &self,
+        hook: impl Fn(Vec<u64>) -> futures::future::BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        self.node.dropped_writes.update(|all| all.insert(self.id(), Arc::new(hook)));
     }
 
     /// The cached map, unless the file has been deleted.

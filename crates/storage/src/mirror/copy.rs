@@ -12,6 +12,7 @@ use conclave_disk::{Error as DiskError, Priority};
 use conclave_runtime::{Bug, Durability};
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 
 use super::{Blocks, Disks, Payload, Put, Span};
 use crate::blocks::{
@@ -25,6 +26,18 @@ static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// See [`crate::File::recognise_last_writes`].
 pub(crate) type IsLastWrite = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// What a resync does where its disk gives junk or zeros, and a source is sound. The disk may have misread the last write,
+/// and the source may have dropped that.
+#[derive(Clone, Copy)]
+pub(crate) enum Misreads<'a> {
+    /// Both are left alone for now, and their places in the file are listed.
+    List(&'a Mutex<Vec<u64>>),
+    /// Junk is kept, unless the source is known for the last write.
+    KeepJunk,
+    /// So are zeros.
+    KeepBoth,
+}
 
 /// Judges the blocks of one span of a file.
 pub(crate) struct Verifier<'a> {
@@ -47,6 +60,7 @@ pub(crate) struct Verifier<'a> {
     pub spares_contents: bool,
     pub register: Option<Register<'a>>,
     pub is_last_write: Option<IsLastWrite>,
+    pub misreads: Misreads<'a>,
 }
 
 impl Verifier<'_> {
@@ -152,20 +166,29 @@ impl Verifier<'_> {
             && !is_stray(block)
     }
 
-    /// The blocks of `found` that read as junk, and whose sound source is not known for the last write.
-    async fn junk_to_keep(&self, found: &[u8], sources: &Copies) -> Vec<usize> {
-        let Some(is_last_write) = &self.is_last_write else { return Vec::new() };
+    /// The blocks of `found` that their sound sources must not replace, by [`Misreads`].
+    async fn misreads_to_keep(&self, found: &[u8], sources: &Copies) -> Vec<usize> {
+        let heeds_zeros = !matches!(self.misreads, Misreads::KeepJunk);
         let (mut indexes, mut asked) = (Vec::new(), Vec::new());
+        if !self.format.is_labelled() {
+            return indexes;
+        }
         for (index, block) in found.chunks(BLOCK_SIZE).enumerate() {
             if self.first + (index as u64) < self.foreign_from.min(self.end)
                 && sources.of_block(index).any(|it| it != block)
-                && self.may_be_misread(index, block)
+                && (self.may_be_misread(index, block) || heeds_zeros && block == ZEROS)
                 && let (best, Quality::Sound(..)) = self.best(sources, index)
             {
                 indexes.push(index);
-                asked.push(is_last_write(best));
+                asked.push(best);
             }
         }
+        if let Misreads::List(places) = self.misreads {
+            places.lock().extend(indexes.iter().map(|index| self.first + *index as u64));
+            return indexes;
+        }
+        let Some(is_last_write) = &self.is_last_write else { return Vec::new() };
+        let asked = Vec::from_iter(asked.into_iter().map(|best| is_last_write(best)));
         let verdicts = indexes.into_iter().zip(join_all(asked).await);
         verdicts.filter(|(_, is_last)| !is_last).map(|(index, _)| index).collect()
     }
@@ -216,14 +239,6 @@ impl Verifier<'_> {
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
-            (false, _)
-                if (held, offered) == (Quality::Zeros, Quality::Junk)
-                    && is_suspect
-                    && self.format.is_labelled() =>
-            {
-                self.report_if_lost(index, offered, best);
-                MISSED[..].into()
-            }
             // Beyond the file it is what a missed zeroing has left.
             (false, _)
                 if offered == Quality::Zeros
@@ -348,7 +363,7 @@ impl Disks {
         if let Sources::Mirrors(copies) = &mut sources {
             let unless_suspect = |it| found.chunks(BLOCK_SIZE).nth(it).filter(|_| !is_suspect(it));
             verifier.disown_strangers(copies, unless_suspect).await;
-            kept = verifier.junk_to_keep(&found, copies).await;
+            kept = verifier.misreads_to_keep(&found, copies).await;
         }
         let remedy = |(index, found)| {
             let is_suspect = is_suspect(index);

@@ -17,7 +17,7 @@ mod tracker;
 
 pub(crate) use bequests::{Bequest, Bequests, Estate};
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
-pub(crate) use copy::{IsLastWrite, Verifier};
+pub(crate) use copy::{IsLastWrite, Misreads, Verifier};
 pub(crate) use io::{Payload, Put, Skipped, Span};
 pub use omissions::Outset;
 pub(crate) use routes::Disks;
