@@ -65,15 +65,30 @@ impl Locking<'_, '_> {
         [tables, claims].concat().into()
     }
 
-    /// Those that have closed a cycle in spite of the earlier ones come before them.
+    /// The same, before it only tries a row. It would come to wait for those tables in the same request.
+    pub(super) async fn take_contested_tables(&mut self) -> Flow<()> {
+        let tables = self.executor.work.locks.contested_tables.clone();
+        if !tables.is_empty() {
+            Box::pin(self.take(&tables, false)).await?;
+        }
+        Ok(())
+    }
+
+    /// Those that have closed a cycle in spite of the earlier ones come before them. So does a table whose rows have:
+    /// their holders may be waiting for one of the earlier ones.
     pub(super) fn note_contested_tables(&mut self, claims: &[Claim]) {
         let tables = &mut self.executor.work.locks.contested_tables;
-        let is_new = |it: &&Claim| {
-            matches!(it.lock.kind, LockKind::Table | LockKind::Definition)
-                && it.modes.opposes(Modes::real(LockMode::RowExclusive))
-                && !tables.contains(it)
-        };
-        *tables = claims.iter().filter(is_new).chain(&*tables).cloned().collect();
+        let of_tables = claims
+            .iter()
+            .filter(|it| matches!(it.lock.kind, LockKind::Table | LockKind::Definition));
+        let new = of_tables.filter_map(|it| {
+            if it.modes.opposes(Modes::real(LockMode::RowExclusive)) {
+                return Some(it.clone());
+            }
+            (it.modes.opposes(Modes::real(LockMode::Exclusive)) && !tables.is_empty())
+                .then(|| Claim::real(it.lock.clone(), LockMode::Exclusive))
+        });
+        *tables = new.filter(|it| !tables.contains(it)).chain(tables.iter().cloned()).collect();
     }
 
     /// Whether another session has written or locked in the table, and is still open.

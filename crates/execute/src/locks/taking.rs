@@ -89,6 +89,9 @@ impl Locking<'_, '_> {
         let is_new = !self.executor.work.answers.is_replaying();
         if is_new {
             self.make_locks_real().await?;
+            if !waits && lock.is_of_row_or_key() {
+                self.take_contested_tables().await?;
+            }
             taken = self.take(&[Claim::real(lock.clone(), mode)], !waits).await?;
         }
         if taken.is_some() {

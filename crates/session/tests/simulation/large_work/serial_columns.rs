@@ -164,3 +164,54 @@ fn a_migration_that_locks_rows_before_their_table_gets_past_whole_writers() {
         assert_eq!(totals, format!("{}|60", writes.get()));
     });
 }
+
+/// Each payment changes `a` and then `b`. The migration is given the statements that swap each for a copy.
+fn migrate_beside_payments(migration: fn(&str, &str) -> String) {
+    let swap = |t: &str| {
+        format!(
+            "SELECT pg_sleep(0.1); CREATE TABLE fresh AS TABLE {t}; ALTER TABLE fresh ADD PRIMARY KEY (id);
+            DROP TABLE {t}; ALTER TABLE fresh RENAME TO {t}; ALTER INDEX fresh_pkey RENAME TO {t}_pkey"
+        )
+    };
+    simulate(0..6, move |world| async move {
+        let (cluster, is_done, writes) = (start(&world).await, Cell::new(false), Cell::new(0));
+        let mut migrator = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+        let setup = "CREATE TABLE a (id int PRIMARY KEY, amount int, version int);
+            INSERT INTO a SELECT generate_series(1, 20), 0, 0;
+            CREATE TABLE b AS TABLE a; ALTER TABLE b ADD PRIMARY KEY (id)";
+        migrator.run(setup).await;
+        let write = async |number: u16| {
+            let mut writer = connect(&cluster, 1 + number % 2).await;
+            let credit = |t| format!("UPDATE {t} SET amount = amount + 1 WHERE id = {number}");
+            while !is_done.get() {
+                writer.run(&["a", "b"].map(credit).join(";")).await;
+                writes.set(writes.get() + 1);
+                world.sleep(Duration::from_millis(world.random_in(0..40))).await;
+            }
+        };
+        let migrate = async {
+            world.sleep(Duration::from_secs(1)).await;
+            world.within(BOUND, migrator.run(&migration(&swap("a"), &swap("b")))).await;
+            is_done.set(true);
+        };
+        futures::future::join(migrate, join_all([1, 2, 3, 4].map(&write))).await;
+        for table in ["a", "b"] {
+            let totals = format!("SELECT sum(amount), sum(version) FROM {table}");
+            let versions = migration("", "").matches(&format!("UPDATE {table}")).count() * 20;
+            assert_eq!(migrator.run(&totals).await, format!("{}|{versions}", writes.get()));
+        }
+    });
+}
+
+#[test]
+fn a_migration_that_skips_locked_rows_gets_past_whole_writers() {
+    migrate_beside_payments(|a, _| format!("SELECT FROM a FOR UPDATE SKIP LOCKED; {a}"));
+}
+
+#[test]
+fn a_migration_of_two_tables_gets_past_whole_writers_of_the_other_order() {
+    migrate_beside_payments(|a, b| {
+        let update = |t| format!("UPDATE {t} SET version = version + 1; SELECT pg_sleep(0.1)");
+        format!("{}; {}; {b}; {a}", update("b"), update("a"))
+    });
+}
