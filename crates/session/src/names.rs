@@ -37,7 +37,7 @@ pub(super) struct Names {
     portals: Vec<(Bytes, Portal)>,
     portal_count: u64,
     savepoints: Vec<Savepoint>,
-    /// What the transaction control of this batch has done to both.
+    /// What the transaction control of this batch, and its `Close`, have done to both.
     retreats: Vec<Retreat>,
     /// The portals that this batch has dropped before it runs anything.
     pub dropped: Vec<u64>,
@@ -192,13 +192,20 @@ impl Names {
     }
 
     fn drop_portal(&mut self, name: &[u8], steps: &mut Vec<Step>) {
-        let gone = self.portals.extract_if(.., |(own, _)| own == name).next();
-        match gone.filter(|(_, portal)| portal.is_limited) {
-            Some((_, Portal { id, .. })) if steps.iter().all(Step::is_framing) => {
-                self.dropped.push(id)
-            }
-            Some((_, portal)) => steps.push(Step::Drop { portal: portal.id, was_open: false }),
-            None => {}
+        let Some(gone) = self.portals.extract_if(.., |(own, _)| own == name).next() else { return };
+        // An error would have it skipped, and a savepoint lets the portal outlive that.
+        let may_stay = !name.is_empty()
+            && !self.savepoints.is_empty()
+            && !steps.iter().all(|it| matches!(it, Step::Close | Step::Drop { .. }));
+        let (position, Portal { id, is_limited, .. }) = (steps.len(), &gone.1);
+        if *is_limited && !may_stay && steps.iter().all(Step::is_framing) {
+            self.dropped.push(*id);
+        } else if *is_limited {
+            steps.push(Step::Drop { portal: *id, was_open: false });
+        }
+        if may_stay {
+            let (savepoints, kept) = (Vec::new(), self.savepoints.len());
+            self.retreats.push(Retreat { position, savepoints, kept, portals: vec![gone] });
         }
     }
 

@@ -255,8 +255,7 @@ fn a_portal_that_was_bound_after_a_savepoint_goes_with_that() {
 }
 
 #[test]
-#[should_panic(expected = "34000")]
-fn known_issue_a_close_after_an_error_is_skipped() {
+fn a_close_after_an_error_is_skipped() {
     simulate(0..1, async |world| {
         let (_cluster, mut client, _) = pair(&world).await;
         let [parse, Request::Bind(mut bind), ..] = extended("SELECT 1", &[], 0) else {
@@ -273,5 +272,38 @@ fn known_issue_a_close_after_an_error_is_skipped() {
             .send([Request::Execute { portal: "p".into(), row_limit: 0 }, Request::Sync])
             .await
             .unwrap();
+    });
+}
+
+#[test]
+fn what_is_skipped_after_an_error_leaves_a_portal_where_it_was() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(TABLE).await;
+        let close = || Request::Close(Target::Portal("p".into()));
+        let next = || Request::Execute { portal: "p".into(), row_limit: 1 };
+        let bind = |text| {
+            let [parse, Request::Bind(mut bind), ..] = extended(text, &[], 0) else {
+                unreachable!("a statement is bound once it is parsed")
+            };
+            bind.portal = "p".into();
+            [parse, Request::Bind(bind)]
+        };
+        for (mistake, count) in [("SELECT 1 / 0", 4), ("TABLE nowhere", 1)] {
+            for is_skipped in [true, false] {
+                client.run("BEGIN").await;
+                let opening = bind("SELECT generate_series(1, 5)").into_iter();
+                client.send(opening.chain([next(), Request::Sync])).await.unwrap();
+                client.run("SAVEPOINT s").await;
+                let mut batch = Vec::from_iter(extended(mistake, &[], 0).into_iter().take(count));
+                batch.insert(if is_skipped { batch.len() } else { 0 }, close());
+                batch.extend(bind("SELECT 9").into_iter().chain([next(), Request::Sync]));
+                client.send(batch).await.unwrap_err();
+                client.run("ROLLBACK TO s").await;
+                let expected = if is_skipped { Ok(vec!["2".into()]) } else { Err("34000".into()) };
+                assert_eq!(client.send([next(), Request::Sync]).await, expected, "{mistake}");
+                client.run("ROLLBACK").await;
+            }
+        }
     });
 }
