@@ -15,7 +15,13 @@ The same work found that a twin read the latest rows of a table that its transac
 **Failed attempt.** At first `READ COMMITTED` passed over such rows too, and volatile conditions were left out of the list. An independent test showed three faults, none released.
 A job's `claim(id)` was committed though the job was given to nobody; a row whose key had been updated went missing; and a row that had come to fit a volatile condition was given.
 
-**Left,** as known issues: that refusal, and later commits to the tables that it does not lock. Nothing was tried for the second.
+**Its other tables.** The same test showed later commits to tables that it reads without a lock: in a join with `FOR UPDATE OF`, a subquery, a branch of a union or a stable routine. No fetch of such a cursor was compared with its opening.
+Now each is, like that of any cursor without a twin: what its transaction has read of those tables must be as in the snapshot, or it gets 40001. So a join of a table with itself is refused if a row of it changes, which passed before.
+`a_cursor_that_locks_shows_no_later_rows_of_its_other_tables` failed before, with nine queries.
+
+**A growing table.** Once every candidate has been given, a later row cannot be an old one with a new key, and is passed over. `a_cursor_that_locks_passes_over_rows_that_were_added_after_its_last` failed before.
+
+**Left,** as a known issue: the refusal of a row that is added among its own.
 
 **Cost,** not measured. A snapshot for each such cursor that outlasts its request, and a second reading of its rows.
 

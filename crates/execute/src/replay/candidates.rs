@@ -1,8 +1,8 @@
 //! A cursor that locks gives the latest values of its rows, but no row that it would not have found when it was opened.
 //!
 //! Those *candidates* are listed by its query on the snapshot of that opening, without the locks, and only as far as is
-//! needed. Any other row is 40001: it may be an old one with a new key, and its volatile calls have been made. Only
-//! `SKIP LOCKED` may pass over it, if there are none.
+//! needed. Any other row is 40001: it may be an old one with a new key, and its volatile calls have been made. If there
+//! are none, it is passed over by `SKIP LOCKED`, and once every candidate has been given.
 
 use std::sync::Arc;
 
@@ -23,7 +23,8 @@ pub(crate) struct Candidates {
     snapshot: KeptSnapshot,
     /// Absent if its locks lie deep in its query, or it has volatile conditions.
     list: Option<List>,
-    may_pass_over: bool,
+    may_skip: bool,
+    has_effects: bool,
 }
 
 struct List {
@@ -34,6 +35,9 @@ struct List {
     has_ended: bool,
     /// How many more rows with these keys the cursor may give.
     unused: HashMap<Hash, u64>,
+    /// How many it has listed, and how many rows of the cursor have been among those. That has given some before it had a list.
+    listed: u64,
+    used: u64,
     charge: Charge,
 }
 
@@ -56,7 +60,7 @@ impl List {
         loop {
             match self.unused.get_mut(&keys) {
                 Some(count @ 1..) => {
-                    *count -= 1;
+                    (*count, self.used) = (*count - 1, self.used + 1);
                     return Ok(Finding::Candidate);
                 }
                 // A table that it does not lock has gained a partner for them, which may have been given already.
@@ -66,6 +70,7 @@ impl List {
             }
             self.has_ended = !self.cursor.next(&self.query.node, executor, &mut self.frame).await?;
             if !self.has_ended {
+                self.listed += 1;
                 *self.unused.entry(self.keys_in(&self.frame)).or_default() += 1;
                 let bytes = self.unused.capacity() * size_of::<(Hash, u64)>();
                 self.charge.resize(bytes, executor.engine)?;
@@ -75,11 +80,13 @@ impl List {
 }
 
 impl Executor<'_> {
+    /// For a cursor that has `given` so many rows of its opening already.
     pub(super) fn candidates_of(
         &self,
         plan: &Plan,
         frame: &mut Frame,
         opening: &Opening,
+        given: u64,
     ) -> Candidates {
         let has_indexes =
             plan.uses.tables.iter().all(|it| self.work.is_stored_as_in(it, &opening.catalog, true));
@@ -94,17 +101,20 @@ impl Executor<'_> {
                 cursor,
                 has_ended,
                 unused,
+                listed: 0,
+                used: given,
                 charge,
             }
         });
-        let may_pass_over = query_of(plan).may_pass_over_rows();
-        Candidates { snapshot: opening.snapshot.outlasting_deaths(), list, may_pass_over }
+        let (may_skip, has_effects) =
+            (query_of(plan).only_skips_locked_rows(), query_of(plan).acts_for_rows());
+        Candidates { snapshot: opening.snapshot.outlasting_deaths(), list, may_skip, has_effects }
     }
 
     /// For the row in the frame, which its own transaction has left alone. Its `key` is in those slots.
     pub(super) async fn is_candidate(
         &mut self,
-        Candidates { snapshot, list, may_pass_over }: &mut Candidates,
+        Candidates { snapshot, list, may_skip, has_effects }: &mut Candidates,
         (table, key): (&Arc<Table>, &[Expression]),
         frame: &mut Frame,
     ) -> Flow<bool> {
@@ -119,9 +129,10 @@ impl Executor<'_> {
             }
             None => self.look_back(snapshot, (table, key), frame).await,
         };
+        let has_given_all = list.as_ref().is_some_and(|it| it.used == it.listed);
         match finding {
             Ok(Finding::Candidate) => Ok(true),
-            Ok(Finding::Later) if *may_pass_over => Ok(false),
+            Ok(Finding::Later) if !*has_effects && (*may_skip || has_given_all) => Ok(false),
             // A conflict says that the snapshot has been given up.
             Ok(_) | Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => {
                 self.work.transaction.confirm_midway().await?;

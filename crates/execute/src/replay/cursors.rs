@@ -5,7 +5,8 @@
 //! the same query on that snapshot. So no change fails it but one that its client would see. In `READ COMMITTED`, where
 //! its rows need not still stand, the twin simply takes its place.
 //!
-//! One that locks has `candidates` instead. One of a routine lies within a statement, whose reads are of one instant.
+//! One that locks has `candidates` instead, and what it reads without a lock must not have changed. One of a routine lies
+//! within a statement, whose reads are of one instant.
 
 use std::sync::Arc;
 
@@ -41,6 +42,8 @@ pub struct Fidelity {
     /// How many rows it has given.
     given: u64,
     has_begun: bool,
+    /// It must begin again, and pass over those rows.
+    is_rewound: bool,
     twin: Option<Box<Twin>>,
     /// What it has been read ahead under. Its transaction may have changed that since.
     past: Option<Box<Past>>,
@@ -99,6 +102,15 @@ fn hash_row(hasher: &mut Hasher, query: &Query, row: &[Value], frame: &Frame) {
     }
 }
 
+/// Those that it reads without a lock, if only in one of several places.
+fn unlocked_tables(plan: &Plan) -> Vec<Arc<Table>> {
+    let mut tables = plan.uses.tables.clone();
+    for locked in &plan.uses.locked_tables {
+        tables.iter().position(|it| it.oid == locked.oid).map(|at| tables.swap_remove(at));
+    }
+    tables
+}
+
 fn has_one_row_at_most(node: &Node, catalog: &Catalog) -> bool {
     let have_inputs = || node.inputs().into_iter().all(|it| has_one_row_at_most(it, catalog));
     match node {
@@ -113,6 +125,16 @@ fn has_one_row_at_most(node: &Node, catalog: &Catalog) -> bool {
             have_inputs()
         }
         _ => false,
+    }
+}
+
+impl Portal {
+    /// For one that has been interrupted while it was read ahead, and whose functions do not write. A twin takes its place.
+    pub fn rewind(&mut self) {
+        let (snapshot, Twin { frame, cursor, .. }) = (self.frame.snapshot.take(), *Twin::of(self));
+        (self.frame, self.cursor) = (frame, cursor);
+        self.frame.snapshot = snapshot;
+        (self.fidelity.is_rewound, self.fidelity.past) = (true, None);
     }
 }
 
@@ -172,7 +194,7 @@ impl Work {
     fn begin_reading(&self, portal: &mut Portal, is_new: bool) -> Fetch {
         let Fidelity { opening, may_differ, given, .. } = &mut portal.fidelity;
         let mut is_compared = false;
-        if let Some(opening) = opening.as_ref().filter(|_| !portal.plan.uses.locks_rows) {
+        if let Some(opening) = opening {
             let (snapshot, reads) = (self.transaction.keep_snapshot(), portal.stored.is_none());
             let is_elsewhere = reads && snapshot.as_ref() != Some(&opening.snapshot);
             // A held table is read outside the transaction.
@@ -219,12 +241,25 @@ impl Executor<'_> {
         let escort = match &fidelity.opening {
             _ if stored.is_some() || frame.escort.is_some() => None,
             opening if plan.uses.locks_rows => {
-                opening.as_ref().map(|it| Escort::Candidates(self.candidates_of(plan, frame, it)))
+                let candidates = |it| self.candidates_of(plan, frame, it, fidelity.given);
+                opening.as_ref().map(candidates).map(Escort::Candidates)
             }
             _ => (is_first && self.twin_needs_calls(plan)).then(|| Escort::Calls(Calls::default())),
         };
         frame.escort = frame.escort.take().or(escort.map(Box::new));
-        self.work.begin_reading(portal, is_new)
+        let locks_all = plan.uses.locks_rows && self.tables_of(plan, true).is_empty();
+        self.work.begin_reading(portal, is_new && !locks_all)
+    }
+
+    /// Must follow that, and precede its first row.
+    pub async fn regain_place(&mut self, portal: &mut Portal) -> Flow<()> {
+        let Portal { plan, cursor, frame, fidelity, .. } = portal;
+        if std::mem::take(&mut fidelity.is_rewound) {
+            for _ in 0..fidelity.given {
+                Box::pin(cursor.next(&query_of(plan).node, self, frame)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// For a volatile task of a frame with an escort.
@@ -295,9 +330,9 @@ impl Executor<'_> {
             let mut portal = self.work.attempt.portals.remove(position);
             let (statement, catalog) = (portal.statement, portal.catalog.clone());
             if self.work.may_miss_commits() {
-                let tables =
-                    self.tables_of(&portal.plan, true).into_iter().map(|it| it.storage_id());
-                self.work.note_unbounded_reads(tables);
+                let unlocked = self.tables_of(&portal.plan, true);
+                let tables = unlocked.iter().chain(&portal.plan.uses.locked_tables);
+                self.work.note_unbounded_reads(tables.map(|it| it.storage_id()));
             }
             let outcome = self.move_cursor_onto(&mut portal, &snapshot).await;
             portal.fidelity.opening = Some(Opening { statement, snapshot, catalog });
@@ -353,20 +388,19 @@ impl Executor<'_> {
 
     fn may_have_twin(&self, Portal { plan, frame, .. }: &Portal) -> bool {
         let Query { node, outputs } = query_of(plan);
-        outputs.iter().all(|it| it.is_steady() || has_plain_arguments(it))
+        !plan.uses.locks_rows
+            && outputs.iter().all(|it| it.is_steady() || has_plain_arguments(it))
             && (frame.escort.is_some() || self.may_run_twice(plan, node))
     }
 
+    /// Those that it must show as they were when it was opened.
     fn tables_of(&self, plan: &Plan, with_stable_routines: bool) -> Vec<Arc<Table>> {
         let stable = self.reach().stable_routines(&plan.uses);
         let is_of_routine = |it: &&Arc<Table>| self.reach().may_use(&stable, it);
         let others = (with_stable_routines && !stable.is_empty()).then(|| self.catalog().tables());
-        plan.uses
-            .tables
-            .iter()
-            .chain(others.into_iter().flatten().filter(is_of_routine))
-            .cloned()
-            .collect()
+        let mut tables = unlocked_tables(plan);
+        tables.extend(others.into_iter().flatten().filter(is_of_routine).cloned());
+        tables
     }
 
     /// Must follow reading ahead.
@@ -412,7 +446,7 @@ impl Executor<'_> {
         let stable = self.reach().stable_routines(&plan.uses);
         let [is_rewritten, has_new_index] = [false, true].map(|with_indexes| {
             let has_moved = |it: &Table| !self.work.is_stored_as_in(it, &catalog, with_indexes);
-            plan.uses.tables.iter().any(|it| has_moved(it))
+            unlocked_tables(&plan).iter().any(|it| has_moved(it))
                 || (catalog.version != self.catalog().version
                     && self.reach().may_name(&stable, &has_moved))
         });

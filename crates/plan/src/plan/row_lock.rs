@@ -45,17 +45,19 @@ fn is_check(value: &Expression) -> bool {
 }
 
 impl Query {
-    /// Whether all its locks have `SKIP LOCKED`, and a row that it skips has had no effect.
-    pub fn may_pass_over_rows(&self) -> bool {
+    pub fn only_skips_locked_rows(&self) -> bool {
+        self.node.any_scan(&|it| it.skips_locked)
+            && !self.node.any_scan(&|it| it.is_locked && !it.skips_locked)
+    }
+
+    /// Whether a row that it passes over may have had an effect.
+    pub fn acts_for_rows(&self) -> bool {
         let acts = |it: &Expression| !it.is_steady() && !is_check(it) && it.as_row_lock().is_none();
         let has_effects = |node: &Node| {
             matches!(node, Node::Routine { .. } | Node::Spooled { .. })
                 || node.expressions().into_iter().any(acts)
         };
-        self.node.any_scan(&|it| it.skips_locked)
-            && !self.node.any_scan(&|it| it.is_locked && !it.skips_locked)
-            && !self.node.any(&has_effects)
-            && self.outputs.iter().all(Expression::is_steady)
+        self.node.any(&has_effects) || !self.outputs.iter().all(Expression::is_steady)
     }
 
     /// For a cursor's, if all its rows are locked in one place above its joins: a query for the keys of all that could

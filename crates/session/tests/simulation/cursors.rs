@@ -360,7 +360,9 @@ fn a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit() {
             let steps =
                 [GAPS, "UPDATE t SET unread = 1 WHERE id = 20; INSERT INTO t VALUES (21, 1)", ""];
             let is_through = read_beside((&mut serializable, &mut other), cursor, steps).await;
-            assert_eq!(is_through, !query.contains("random"), "{query}");
+            // A join reads that row without a lock too.
+            let is_refused = query.contains("random") || query.contains("JOIN");
+            assert!(is_through != is_refused, "{query}");
         }
         for (query, change) in [
             ("SELECT echo(id) FROM t FOR UPDATE SKIP LOCKED", ARRIVALS[0]),
@@ -399,37 +401,116 @@ fn a_cursor_that_locks_gives_the_latest_values_of_the_rows_that_still_fit() {
     });
 }
 
-fn lock_beside_a_new_row(query: &'static str) {
-    simulate(0..1, move |world| async move {
-        let (cluster, _, mut other) = pair(&world).await;
-        other.run(&format!("{SCHEMA}; {GRANT}; INSERT INTO log VALUES (0)")).await;
-        let (mut client, steps) =
-            (log_in(&cluster, 1).await, ["BEGIN", "INSERT INTO t VALUES (21, 0)", ""]);
-        let is_through =
-            read_beside((&mut client, &mut other), (Kind::Declared, query), steps).await;
-        assert!(is_through, "it is refused");
+fn lock_beside_a_new_row(query: &'static str, id: u8) {
+    simulate(0..2, move |world| async move {
+        let (cluster, serializable, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        for mut client in [log_in(&cluster, 1).await, serializable] {
+            let steps = [GAPS, &format!("INSERT INTO t VALUES ({id}, 0)"), ""];
+            let is_through = read_beside((&mut client, &mut other), (kind, query), steps).await;
+            assert!(is_through, "it is refused: {query}");
+        }
     });
 }
 
-/// Nothing tells a new row from an old one with a new key.
+#[test]
+fn a_cursor_that_locks_passes_over_rows_that_were_added_after_its_last() {
+    lock_beside_a_new_row(LOCKING_QUERIES[0], 21);
+    lock_beside_a_new_row("SELECT id FROM t WHERE n = 0 ORDER BY n, id FOR SHARE", 21);
+}
+
+/// It may be one of those to come, with a new key.
 #[test]
 #[should_panic(expected = "it is refused")]
-fn known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_since() {
-    lock_beside_a_new_row(LOCKING_QUERIES[0]);
+fn known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_among_its_own() {
+    lock_beside_a_new_row(LOCKING_QUERIES[0], 15);
 }
 
 #[test]
-#[should_panic(expected = "FOR SHARE); [INSERT")]
-fn known_issue_a_cursor_that_locks_shows_no_later_rows_of_its_other_tables() {
-    lock_beside_a_new_row(
-        "SELECT id FROM t WHERE EXISTS (SELECT FROM log WHERE log.n = t.n FOR SHARE)",
-    );
+fn a_cursor_that_locks_passes_over_no_row_with_a_new_key_and_locks_no_new_one() {
+    simulate(0..2, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let mut client = log_in(&cluster, 1).await;
+        for query in [
+            "SELECT n FROM t FOR UPDATE",
+            "SELECT n FROM t OFFSET 1 FOR UPDATE",
+            "SELECT generate_series(n, 1) FROM t WHERE id > 17 FOR UPDATE",
+        ] {
+            for id in [18, 19, 20] {
+                let steps = ["BEGIN", &format!("UPDATE t SET id = 30 WHERE id = {id}"), ""];
+                // The first row is locked.
+                if id > 18 || !query.contains("series") {
+                    assert!(!read_beside((&mut client, &mut other), (kind, query), steps).await);
+                }
+            }
+        }
+        other.run(FILL).await;
+        client.run("BEGIN").await;
+        kind.open(&mut client, LOCKING_QUERIES[0]).await;
+        other.run("INSERT INTO t VALUES (21, 0)").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap().len(), 19);
+        other.run("SELECT FROM t WHERE id = 21 FOR UPDATE NOWAIT").await;
+    });
+}
+
+#[test]
+fn a_cursor_that_locks_shows_no_later_rows_of_its_other_tables() {
+    const ROWS: &str = "DELETE FROM log; DELETE FROM jobs;
+        INSERT INTO log VALUES (0); INSERT INTO jobs SELECT generate_series(1, 21)";
+    let queries = [
+        "SELECT id, n FROM t WHERE EXISTS (SELECT FROM log WHERE log.n <= t.n FOR SHARE)",
+        "(SELECT * FROM (SELECT id, 0 FROM jobs WHERE id = 1 FOR UPDATE) j) UNION ALL SELECT id, n FROM t",
+        "SELECT id, n FROM jobs JOIN t USING (id) ORDER BY id FOR UPDATE OF jobs",
+        "SELECT id, n FROM jobs LEFT JOIN t USING (id) ORDER BY id FOR UPDATE OF jobs",
+        "SELECT id, (SELECT n FROM t WHERE t.id = jobs.id) FROM jobs FOR UPDATE",
+        "SELECT id, balance(id) FROM jobs FOR UPDATE SKIP LOCKED",
+        "SELECT id FROM jobs WHERE balance(id) = 0 FOR UPDATE SKIP LOCKED",
+        "SELECT id FROM jobs WHERE (SELECT n FROM t WHERE t.id = jobs.id) = 0 FOR UPDATE SKIP LOCKED",
+        "SELECT a.id, b.n FROM t a JOIN t b ON b.id = a.id + 10 ORDER BY a.id FOR UPDATE OF a",
+    ];
+    simulate(0..18, move |world| async move {
+        let (cluster, serializable, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; CREATE TABLE jobs (id int PRIMARY KEY); {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let cursor = (kind, queries[world.seed() as usize / 2 % queries.len()]);
+        other.run(&format!("{ROWS}; CREATE TABLE unused (n int)")).await;
+        for mut client in [serializable, log_in(&cluster, 1).await] {
+            for between in ["", "INSERT INTO unused VALUES (1)", "LOCK unused"] {
+                let changes =
+                    [CREDIT, "INSERT INTO t VALUES (21, 0)", "DELETE FROM t WHERE id = 20"];
+                for change in changes {
+                    read_beside((&mut client, &mut other), cursor, ["BEGIN", change, between])
+                        .await;
+                }
+            }
+            let steps = ["BEGIN", "INSERT INTO unused VALUES (2)", ""];
+            assert!(read_beside((&mut client, &mut other), cursor, steps).await, "{cursor:?}");
+        }
+    });
+}
+
+#[test]
+fn a_cursor_that_locks_outlasts_changes_to_rows_that_it_does_not_read() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        let jobs =
+            "CREATE TABLE jobs (id int PRIMARY KEY, n int); INSERT INTO jobs VALUES (1, 0), (2, 0)";
+        other.run(&format!("{SCHEMA}; {FILL}; {jobs}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        client.run("BEGIN").await;
+        kind.open(&mut client, "SELECT n, balance(id) FROM jobs FOR UPDATE").await;
+        other.run(&format!("{CREDIT}; UPDATE jobs SET n = 7 WHERE id = 2")).await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["7|0"]);
+        client.run("COMMIT").await;
+    });
 }
 
 /// The cursor is read ahead as a part of that write.
 #[test]
-#[should_panic(expected = "55000")]
-fn known_issue_a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was() {
+fn a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was() {
     simulate(0..1, async |world| {
         world.configure(|settings| settings.buggify = false);
         let (_cluster, mut client, _) = pair(&world).await;
@@ -438,8 +519,12 @@ fn known_issue_a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was() {
         client.run(&format!("BEGIN; {WRITE}; DECLARE c CURSOR FOR {query}")).await;
         client.run("FETCH 2 c; SAVEPOINT s").await;
         let canceller = client.session.canceller().clone();
+        for next in ["3", "4"] {
+            assert_eq!(join(client.refusal(WRITE), async { canceller.cancel() }).await.0, "57014");
+            assert_eq!(client.run("ROLLBACK TO s; FETCH c").await, next);
+        }
         assert_eq!(join(client.refusal(WRITE), async { canceller.cancel() }).await.0, "57014");
-        assert_eq!(client.run("ROLLBACK TO s; FETCH c").await, "3");
-        assert_eq!(client.run(&format!("{WRITE}; FETCH c")).await, "4");
+        assert_eq!(client.run(&format!("ROLLBACK TO s; {WRITE}; FETCH c")).await, "5");
+        assert_eq!(client.run("LOCK log; FETCH ALL c").await, "6 7 8");
     });
 }
