@@ -1,6 +1,9 @@
 //! The limits on slow and greedy clients, in simulated time. The protocol itself is compared with
 //! PostgreSQL's by the compatibility tests.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use base64::Engine as _;
@@ -111,9 +114,16 @@ async fn log_in(runtime: &Runtime) -> Result<Stream, String> {
 }
 
 async fn log_in_as(runtime: &Runtime, user: &str) -> Result<Stream, String> {
+    give_password(greet_as(runtime, user).await?).await
+}
+
+async fn greet_as(runtime: &Runtime, user: &str) -> Result<Stream, String> {
     let mut stream = runtime.connect(ADDRESS).await.unwrap();
     let startup = format!("\0\x03\0\0user\0{user}\0database\0conclave\0\0");
-    ask(&mut stream, &message(b"", startup.as_bytes()), b'R').await?;
+    ask(&mut stream, &message(b"", startup.as_bytes()), b'R').await.map(|_| stream)
+}
+
+async fn give_password(mut stream: Stream) -> Result<Stream, String> {
     let challenge =
         ask(&mut stream, &message(b"p", b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x"), b'R').await?;
     let proof = prove(str::from_utf8(&challenge[4..]).unwrap());
@@ -392,4 +402,26 @@ fn log_in_beside_a_flood(goes_as_far: bool) {
         let closed = runtime.timeout(STALL / 2, expect(&mut client, b'R')).await;
         assert!(closed.is_err(), "the flood has pushed it out");
     });
+}
+
+/// Four callers want three places, and have sent the same bytes. The histories differ only in which will give the password.
+#[test]
+fn no_bounded_lobby_can_keep_a_client_among_strangers_who_send_the_same() {
+    let refusals = (0..4).filter(|&client| {
+        let is_refused = Arc::new(AtomicBool::new(false));
+        let verdict = is_refused.clone();
+        simulate(0..1, move |world| {
+            let verdict = verdict.clone();
+            async move {
+                let (_server, runtime) = start(&world).await;
+                let mut callers = Vec::new();
+                for _ in 0..4 {
+                    callers.push(greet_as(&runtime, "root").await.unwrap());
+                }
+                verdict.store(give_password(callers.swap_remove(client)).await.is_err(), Relaxed);
+            }
+        });
+        is_refused.load(Relaxed)
+    });
+    assert_eq!(refusals.count(), 1, "just one of them has to go");
 }
