@@ -6,6 +6,8 @@
 
 **Fix.** It is made only for the statements that change the schema. It costs nothing.
 
-**Left.** An undone `ALTER` of that very table. Its later statements' answers rest on it, so a replay cannot leave it out.
+That exception proved needless too: a replay can repeat an undone `ALTER` beside the table's holder, since none of it is ever committed.
 
-**Test.** `losses::a_write_that_was_rolled_back_waits_for_no_later_lock`.
+**Left,** as a known issue, with no attempt: a write that a routine's `EXCEPTION` has undone. Only whole statements are known to be undone before they run.
+
+**Tests.** `losses::a_write_that_was_rolled_back_waits_for_no_later_lock`; `an_undone_change_of_a_tables_schema_waits_for_no_later_lock`, which was a known issue; `no_kind_of_undone_change_of_schema_harms_a_table_that_is_locked_since`.

@@ -11,4 +11,8 @@ That brought back [its failing second copy](debezium-never-finished-a-second-cop
 
 **Test.** `debezium_copies_busy_tables_for_a_slot_that_exists`, `debeziums_incremental_snapshot_has_every_row_of_a_busy_table`, `only_debezium_may_signal_after_its_chunk_has_changed`.
 
-**Cost.** A role with `REPLICATION` can get that level by taking Debezium's name.
+**A regression,** never released, which an independent reading found: any role with `REPLICATION` could lose an update by taking that name, against P9.
+Now a transaction there that writes any table but one of the shape of Debezium's signals runs again as a serializable one, and gets 40001 if an answer has changed. Refusing such writes would break `heartbeat.action.query`.
+`debeziums_name_lets_no_other_write_rest_on_a_row_that_has_changed` failed before.
+
+**Left,** as a known issue. Its queries may see different commits, as those of any role do that asks for `READ ONLY` and `READ COMMITTED`. Taking that away brings back the skipped rows.

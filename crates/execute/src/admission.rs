@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
+use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, Table, write_change};
+use conclave_plan::configuration::Configuration;
+use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_runtime::Task;
@@ -25,18 +27,34 @@ pub struct Admission {
 
 /// The name of the connection on which Debezium copies tables.
 const DEBEZIUM: &str = "Debezium General";
+const LEVEL: &str = "default_transaction_isolation";
 
 impl Admission {
-    /// Those of a client with these startup parameters. A later one overrides an earlier.
+    /// That of a client with these startup parameters.
     ///
     /// Debezium reads a chunk of a table and writes its signal in one transaction. It counts on PostgreSQL's default level
     /// for that, and after a 40001 it skips the rest of the table.
-    pub fn defaults_for(&self, options: &[(String, String)]) -> Vec<(String, String)> {
+    pub fn configuration_for(
+        &self,
+        user: &User,
+        options: &[(String, String)],
+    ) -> Result<Configuration, SqlError> {
         let is_debezium = self.may_read_feed
-            && options.iter().any(|(name, value)| name == "application_name" && value == DEBEZIUM);
-        let level = || ("default_transaction_isolation".into(), "read committed".into());
-        is_debezium.then(level).into_iter().chain(self.defaults.iter().cloned()).collect()
+            && options.iter().any(|(name, value)| name == "application_name" && value == DEBEZIUM)
+            && self.defaults.iter().all(|(name, _)| name != LEVEL);
+        let level = is_debezium.then(|| (LEVEL.into(), "read committed".into()));
+        let defaults = Vec::from_iter(level.into_iter().chain(self.defaults.iter().cloned()));
+        let mut configuration = Configuration::at_startup(user, &defaults, options)?;
+        configuration.is_for_maintenance = self.is_for_maintenance;
+        configuration.may_only_signal = is_debezium;
+        Ok(configuration)
     }
+}
+
+/// Debezium's table of signals may have any names, but always has an identifier, a type and data.
+pub(crate) fn may_hold_signals(table: &Table) -> bool {
+    let types = Vec::from_iter(table.live_columns().map(|(_, it)| it.declared.base));
+    matches!(types[..], [_, kind, data] if kind.is_string() && (data.is_string() || data.is_json()))
 }
 
 impl Engine {

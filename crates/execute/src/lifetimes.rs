@@ -1,6 +1,5 @@
 //! The parts of a transaction's [`crate::work::Work`], by how long each lasts.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +46,8 @@ pub struct Strategy {
     pub(crate) is_interpreted: bool,
     /// It has met rows that differ from its anchor's, so each scan asks whether it would show that.
     pub(crate) weighs_changes: bool,
+    /// It had `READ COMMITTED` only to write signals, and has written something else.
+    pub(crate) exceeds_signals: bool,
     /// What its patches have found.
     pub space: Space,
     pub(crate) log_of_deletes: LogOfDeletes,
@@ -56,8 +57,6 @@ pub struct Strategy {
     pub subjects: Vec<Arc<Table>>,
     /// The statements that an answered `ROLLBACK TO` has undone, in order.
     undone: Vec<RangeInclusive<u32>>,
-    /// Those that have changed the schema in some attempt.
-    pub(crate) defining: BTreeSet<u32>,
     /// The latest time that any attempt has read from the clock.
     pub latest_time: i64,
     /// The answers that had left when the anchor was set.
@@ -117,12 +116,12 @@ impl Default for Strategy {
             prefers_loads: false,
             is_interpreted: false,
             weighs_changes: false,
+            exceeds_signals: false,
             space: Space::Ample,
             log_of_deletes: LogOfDeletes::Inline,
             is_replayable: true,
             subjects: Vec::new(),
             undone: Vec::new(),
-            defining: BTreeSet::new(),
             latest_time: i64::MIN,
             given_before_anchor: None,
         }
@@ -138,11 +137,9 @@ impl Strategy {
         }
     }
 
-    /// A change of schema never is: it relies on having its tables to itself, even while it is only replayed.
     pub(crate) fn is_undone(&self, statement: u32) -> bool {
         let at = self.undone.partition_point(|it| *it.end() < statement);
         self.undone.get(at).is_some_and(|it| it.contains(&statement))
-            && !self.defining.contains(&statement)
     }
 }
 

@@ -480,7 +480,6 @@ impl Work {
     }
 
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
-        self.strategy.defining.insert(self.attempt.statement);
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         let (key, old) = (edit.key(), self.attempt.catalog.clone());
         if let Some(Object::Table(table)) = old.object(&key)
@@ -538,6 +537,7 @@ impl Work {
         if !self.answers.is_replaying() {
             self.locks.forget_readings_after(mark.statement);
         }
+        self.draft.iter_mut().for_each(|draft| draft.undo_targets_after(mark.statement));
         self.attempt.effects.order.writes = mark.writes;
         let later = self
             .attempt

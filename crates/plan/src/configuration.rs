@@ -183,6 +183,8 @@ pub struct Configuration {
     pub default_isolation: Isolation,
     /// An administrator has made `READ COMMITTED` the default, so a transaction that asks for it gets it.
     may_read_committed: bool,
+    /// It has that only as Debezium, and so only in a transaction that writes nothing but signals.
+    pub may_only_signal: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -516,6 +518,8 @@ impl Configuration {
             idle_timeout: _,
             keepalive: _,
             blocking_limits: _,
+            // It never changes.
+            may_only_signal: _,
             channels,
         } = self;
         (

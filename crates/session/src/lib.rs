@@ -147,11 +147,8 @@ impl Session {
         admission: &Admission,
         options: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let Admission { database, is_for_maintenance, is_apart, .. } = admission;
-        let defaults = &admission.defaults_for(options);
-        let mut configuration = Configuration::at_startup(&user, defaults, options)?;
-        configuration.is_for_maintenance = *is_for_maintenance;
-        let configuration = Arc::new(configuration);
+        let Admission { database, is_apart, .. } = admission;
+        let configuration = Arc::new(admission.configuration_for(&user, options)?);
         let canceller = Canceller::default();
         let activity = Activity::new(&user, database, &canceller);
         activity.describe_client(configuration.application(), None);

@@ -60,6 +60,10 @@ pub struct Draft {
     pub base: Arc<Catalog>,
     /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
     pub targets: BTreeSet<TreeId>,
+    /// Those of them for which some change has not been rolled back, each with the first such statement.
+    lasting_targets: Vec<(TreeId, u32)>,
+    /// The others, as far as its statements have named them.
+    undone_targets: BTreeSet<TreeId>,
     /// Those that it only reads, and must hold all the same for its last round.
     pub guarded: Vec<TreeId>,
     pub watches: Vec<Watch>,
@@ -122,10 +126,22 @@ impl Draft {
         self.watches.iter().map(bytes).sum()
     }
 
-    /// The tables that its last run changed, if that was lost and writers are still let in.
+    pub(crate) fn add_target(&mut self, tree: TreeId, statement: u32) {
+        if self.targets.insert(tree) | self.undone_targets.remove(&tree) {
+            self.lasting_targets.push((tree, statement));
+        }
+    }
+
+    /// For a rollback to a point within or after this statement.
+    pub(crate) fn undo_targets_after(&mut self, statement: u32) {
+        let undone = self.lasting_targets.extract_if(.., |it| it.1 > statement);
+        self.undone_targets.extend(undone.map(|it| it.0));
+    }
+
+    /// The tables that its last run changed for good, if that was lost and writers are still let in.
     pub(crate) fn contested(&self) -> Vec<TreeId> {
         let is_again = self.attempts.all >= ATTEMPTS_BESIDE_DRAFTS && !self.holds_first;
-        self.targets.iter().copied().filter(|_| is_again).collect()
+        self.targets.difference(&self.undone_targets).copied().filter(|_| is_again).collect()
     }
 }
 

@@ -155,11 +155,8 @@ impl Executor<'_> {
         if self.has_access_at_once(table)? {
             return Ok(());
         }
-        let work = &*self.work;
-        // A replay commits only if it answers the same `ROLLBACK TO` again, so nobody will see this write.
-        if work.answers.is_replaying()
-            && work.strategy.is_undone(work.attempt.statement)
-            && (!work.is_draft() || self.others_hold_on(table).is_some())
+        if self.work.repeats_undone_statement()
+            && (!self.work.is_draft() || self.others_hold_on(table).is_some())
         {
             return Ok(());
         }
@@ -171,7 +168,8 @@ impl Executor<'_> {
                 if self.work.is_fresh(table.storage_id()) {
                     return Ok(());
                 }
-                self.work.draft().targets.insert(table.storage_id());
+                let statement = self.work.attempt.statement;
+                self.work.draft().add_target(table.storage_id(), statement);
                 let must_hold = self.work.draft().holds_first && !self.is_held(table);
                 if must_hold {
                     Box::pin(self.holding().hold_and_restart(&[table.storage_id()])).await

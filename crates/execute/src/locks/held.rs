@@ -204,3 +204,17 @@ impl TransactionLocks {
         std::mem::take(&mut self.released)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As on a hub, which hands its choices to the origin.
+    #[test]
+    fn readings_are_forgotten_where_no_reader_is_listed() {
+        let mut locks = TransactionLocks::default();
+        locks.choices.read = vec![(1, TreeId::ROOT), (2, TreeId::REGISTRY)];
+        locks.forget_readings_after(1);
+        assert_eq!(locks.choices.read, [(1, TreeId::ROOT)]);
+    }
+}

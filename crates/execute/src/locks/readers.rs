@@ -127,6 +127,11 @@ impl Readers {
 }
 
 impl Work {
+    /// A replay commits only if it answers the same `ROLLBACK TO` again, so nothing will rest on what this one does.
+    pub(super) fn repeats_undone_statement(&self) -> bool {
+        self.answers.is_replaying() && self.strategy.is_undone(self.attempt.statement)
+    }
+
     /// Must precede each answer of a transaction that stays open.
     pub(super) fn share_definitions(&mut self) {
         let notes = self.transaction.notes_mut();
@@ -143,6 +148,9 @@ impl Locking<'_, '_> {
         let Some(tree) = work.tree_to_lock(table) else { return };
         if work.is_read_committed() {
             work.transaction.expect_to_forget_reads_of(tree);
+        }
+        if work.repeats_undone_statement() {
+            return;
         }
         // It is listed before it looks, so that it sees every notice that has not seen it.
         let is_new = work.locks.choices.read.iter().all(|it| it.1 != tree);

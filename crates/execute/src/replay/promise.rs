@@ -10,7 +10,9 @@ use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::TreeId;
 
 use crate::Engine;
+use crate::admission::may_hold_signals;
 use crate::executor::Executor;
+use crate::lifetimes::Attempt;
 use crate::work::Work;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +51,10 @@ impl Work {
             } else {
                 Promise::Serial
             }
-        } else if attempt.began_read_only || configuration.gives_read_committed(attempt.isolation) {
+        } else if attempt.began_read_only
+            || (configuration.gives_read_committed(attempt.isolation)
+                && !self.strategy.exceeds_signals)
+        {
             Promise::Fresh
         } else {
             Promise::SerialAndFresh
@@ -71,6 +76,15 @@ impl Work {
         if self.promise() == Promise::Snapshot {
             return self.keep_to_first_query(engine, stays).await;
         }
+        if self.attempt.configuration.may_only_signal
+            && !self.strategy.exceeds_signals
+            && self.is_read_committed()
+            && self.writes_more_than_signals()
+        {
+            // The next run forgets no reads, and must give the same answers.
+            self.strategy.exceeds_signals = true;
+            return Err(Stop::Retry(Retry::Again));
+        }
         // It has been read-only only within a savepoint.
         self.transaction.forget_anchor();
         match self.attempt.effects.old_reads.as_mut().filter(|it| it.has_statement) {
@@ -81,6 +95,15 @@ impl Work {
             }
             None => Ok(()),
         }
+    }
+
+    #[cold]
+    fn writes_more_than_signals(&self) -> bool {
+        let Attempt { catalog, written, .. } = &self.attempt;
+        let is_of_signals = |&tree: &TreeId| {
+            catalog.tables().any(|it| it.storage_id() == tree && may_hold_signals(it))
+        };
+        self.is_draft() || catalog.is_private || !written.iter().all(is_of_signals)
     }
 
     /// Its snapshot, if it has one, is older than all the requests to come.

@@ -139,6 +139,7 @@ impl Work {
         // One that was being read to its end is lost.
         let portals = self.attempt.portals.iter().filter(|it| it.statement <= start.statement);
         let may_retry = (start.is_empty || (is_of_rows && start.tries < TRIES_WITH_WRITES))
+            && self.is_read_committed()
             && portals.count() == start.portals
             && self.tape.has_only_draws_and_identifier()
             && !self.attempt.catalog.is_private

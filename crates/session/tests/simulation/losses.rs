@@ -273,8 +273,10 @@ fn a_commit_that_fails_beside_a_savepoint_has_ended_without_effect() {
     });
 }
 
-/// A replay has to wait for a table that it alters, even if that is undone.
-const UNDONE_WRITE: &str = "SAVEPOINT w; UPDATE accounts SET n = 1 WHERE id = 2; ALTER TABLE accounts ADD undone int; ROLLBACK TO w; RELEASE w";
+/// A replay has to wait for a table that it writes, since it cannot know that the routine will undo that again.
+const UNDONE_WRITE: &str = "DO $$ BEGIN
+    UPDATE accounts SET n = 1 WHERE id = 2; RAISE 'undone'; EXCEPTION WHEN raise_exception THEN
+END $$";
 
 #[test]
 fn an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint() {
@@ -286,7 +288,7 @@ fn an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint() {
         for (texts, hold_millis) in cases {
             client.run(&format!("BEGIN; {UNDONE_WRITE}; SAVEPOINT s")).await;
             client.run("INSERT INTO payments VALUES (1)").await;
-            other.run("BEGIN; LOCK accounts").await;
+            other.run("BEGIN; LOCK accounts IN EXCLUSIVE MODE").await;
             let release = async {
                 world.sleep(Duration::from_millis(hold_millis)).await;
                 other.run("COMMIT").await
@@ -301,12 +303,12 @@ fn an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint() {
     });
 }
 
-fn pay_beside_a_lock_after(undone: &'static str) {
+fn pay_beside_a_lock_after(undone: &'static str, mode: &'static str) {
     simulate(0..1, move |world| async move {
         let (_cluster, mut client, mut other) = pair(&world).await;
         client.run(SCHEMA).await;
         client.run(&format!("BEGIN; SET lock_timeout = 500; {undone}")).await;
-        other.run("BEGIN; LOCK accounts").await;
+        other.run(&format!("BEGIN; LOCK accounts IN {mode} MODE")).await;
         assert!(client.query(SECOND).await.is_ok(), "it waits for a table that it has let go of");
         assert!(client.query("LOCK payments").await.is_ok(), "it does so as large work");
         assert_eq!(client.refusal("UPDATE accounts SET n = 1 WHERE id = 2").await, "55P03");
@@ -321,14 +323,21 @@ fn a_write_that_was_rolled_back_waits_for_no_later_lock() {
         "LOCK payments; SAVEPOINT s; UPDATE accounts SET n = 1 WHERE id = 2; ROLLBACK TO s",
         "CREATE TABLE new (); SAVEPOINT s; INSERT INTO accounts VALUES (3, 0); ROLLBACK TO s",
     ] {
-        pay_beside_a_lock_after(undone);
+        pay_beside_a_lock_after(undone, "ACCESS EXCLUSIVE");
     }
 }
 
 #[test]
+fn an_undone_change_of_a_tables_schema_waits_for_no_later_lock() {
+    let undone = "SAVEPOINT w; UPDATE accounts SET n = 1 WHERE id = 2;
+        ALTER TABLE accounts ADD undone int; ROLLBACK TO w; RELEASE w";
+    pay_beside_a_lock_after(undone, "ACCESS EXCLUSIVE");
+}
+
+#[test]
 #[should_panic(expected = "it waits for a table that it has let go of")]
-fn known_issue_an_undone_change_of_a_tables_schema_waits_for_no_later_lock() {
-    pay_beside_a_lock_after(UNDONE_WRITE);
+fn known_issue_a_write_that_a_routine_has_undone_waits_for_no_later_lock() {
+    pay_beside_a_lock_after(UNDONE_WRITE, "EXCLUSIVE");
 }
 
 #[test]
@@ -429,4 +438,82 @@ fn an_instance_that_is_cut_off_prepares_and_describes_nothing() {
         assert_eq!(client.send([parse, describe, Request::Sync]).await, Err("57P03".into()));
     })
     .assert_reached(&[crate::remote_sessions::MOVED]);
+}
+
+#[test]
+fn what_was_rolled_back_holds_up_no_lock_after_a_replay() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client.run(SCHEMA).await;
+        for undone in [
+            "LOCK accounts",
+            "LOCK accounts; UPDATE accounts SET n = 0 WHERE id = 2",
+            "SELECT FROM accounts",
+            "DELETE FROM accounts WHERE id = 2",
+            "ALTER TABLE accounts ADD undone int",
+        ] {
+            client.run(&format!("BEGIN; SAVEPOINT w; {undone}; ROLLBACK TO w")).await;
+            // It has the transaction run again.
+            client.run("LOCK payments").await;
+            let outcome = other.query("BEGIN; SET LOCAL lock_timeout = 3000; LOCK accounts").await;
+            assert_eq!(outcome.err(), None, "{undone}");
+            other.run("UPDATE accounts SET n = n + 1 WHERE id = 1").await;
+            let outcome = world.within(Duration::from_secs(3), client.query(SECOND)).await;
+            assert_eq!(outcome.err(), None, "{undone}");
+            other.run("COMMIT").await;
+            client.run("SELECT FROM accounts WHERE id = 2; SAVEPOINT v; ROLLBACK TO v").await;
+            client.run("CREATE TABLE new (); LOCK new; DROP TABLE new").await;
+            assert_eq!(other.refusal("BEGIN; LOCK accounts NOWAIT").await, "55P03", "{undone}");
+            other.run("ROLLBACK").await;
+            client.run("COMMIT; DELETE FROM payments").await;
+        }
+    });
+}
+
+#[test]
+fn no_kind_of_undone_change_of_schema_harms_a_table_that_is_locked_since() {
+    simulate(0..2, async |world| {
+        let cluster = crate::large_work::start(&world).await;
+        let (mut client, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        let rows = [3, 5000][world.seed() as usize % 2];
+        client.run(&format!("{SCHEMA}; SET lock_timeout = 2000")).await;
+        client.run(&format!("INSERT INTO accounts SELECT generate_series(3, {rows}), 0")).await;
+        let mut refused = Vec::new();
+        for change in [
+            "ALTER TABLE accounts ALTER n TYPE text",
+            "ALTER TABLE accounts ADD serial serial",
+            "ALTER TABLE accounts ADD CHECK (n >= 0)",
+            "ALTER TABLE payments ADD FOREIGN KEY (id) REFERENCES accounts",
+            "CREATE INDEX ON accounts (n)",
+            "TRUNCATE accounts",
+            "DROP TABLE accounts",
+            "ALTER TABLE accounts ADD UNIQUE (id, n); ALTER TABLE accounts DROP n",
+            "ALTER TABLE accounts RENAME TO old; DELETE FROM old WHERE id = 2",
+            "TRUNCATE accounts; INSERT INTO accounts SELECT generate_series(1, 5000), 0",
+        ] {
+            client.run(&format!("BEGIN; SAVEPOINT s; {change}; ROLLBACK TO s")).await;
+            other.run("BEGIN; LOCK accounts; UPDATE accounts SET n = n + 1 WHERE id = 1").await;
+            refused.extend(client.query(SECOND).await.err().map(|it| (change, it)));
+            other.run("COMMIT").await;
+            client.run("COMMIT; DELETE FROM payments").await;
+        }
+        assert_eq!(other.run("SELECT count(*), sum(n) FROM accounts").await, format!("{rows}|10"));
+        crate::assert_sound(&cluster, 2).await;
+        assert_eq!(refused, []);
+    });
+}
+
+/// After four runs it holds whatever it changes, and a replay cannot leave that change out.
+#[test]
+#[should_panic(expected = "55P03")]
+fn known_issue_large_work_that_keeps_running_again_lets_go_of_a_table_that_it_has_undone() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        client
+            .run(&format!("{SCHEMA}; CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c ()"))
+            .await;
+        client.run("BEGIN; LOCK a; LOCK b; LOCK c; LOCK payments").await;
+        client.run("SAVEPOINT s; UPDATE accounts SET n = 1; ROLLBACK TO s").await;
+        other.run("SET lock_timeout = 2000; UPDATE accounts SET n = 2").await;
+    });
 }

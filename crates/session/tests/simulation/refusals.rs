@@ -127,6 +127,9 @@ fn known_issue_large_work_with_triggers_is_refused_as_soon_as_it_is_too_large() 
     });
 }
 
+const SIGNALS: &str =
+    "CREATE TABLE signals (id varchar(42) PRIMARY KEY, type varchar(32), data varchar(2048))";
+
 /// As Debezium's incremental snapshot does. It skips the rest of its table after an error.
 fn read_a_chunk_and_then_signal(
     grant: &'static str,
@@ -135,11 +138,11 @@ fn read_a_chunk_and_then_signal(
 ) {
     simulate(0..1, move |world| async move {
         let (cluster, _, mut other) = pair(&world).await;
-        other.run(&format!("{TABLE}; CREATE TABLE signals (id int PRIMARY KEY); {grant}")).await;
+        other.run(&format!("{TABLE}; {SIGNALS}; {grant}")).await;
         let mut reader = crate::read_committed::log_in_as(&cluster, 1, application).await;
         reader.run("BEGIN; SELECT * FROM t ORDER BY id LIMIT 10").await;
         other.run("UPDATE t SET n = 1 WHERE id = 1").await;
-        let signal = reader.query("INSERT INTO signals VALUES (1)").await;
+        let signal = reader.query("INSERT INTO signals VALUES ('1', 'close', NULL)").await;
         assert_eq!(signal.and(reader.query("COMMIT").await).err().as_deref(), error);
     });
 }
@@ -155,6 +158,51 @@ fn only_debezium_may_signal_after_its_chunk_has_changed() {
     read_a_chunk_and_then_signal("", "payments", Some("40001"));
     let stored = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'";
     read_a_chunk_and_then_signal(stored, "Debezium General", Some("40001"));
+}
+
+#[test]
+fn debeziums_name_lets_no_other_write_rest_on_a_row_that_has_changed() {
+    simulate(0..1, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLE}; {SIGNALS}; CREATE TABLE beats (n int)")).await;
+        let mut client = crate::read_committed::log_in_as(&cluster, 1, "Debezium General").await;
+        let signal = "INSERT INTO signals VALUES ('1')";
+        let spend = "UPDATE t SET n = 5 WHERE id = 1";
+        for (before, after) in [
+            ("", spend),
+            (signal, spend),
+            ("SAVEPOINT s", "INSERT INTO beats VALUES (1)"),
+            ("INSERT INTO beats VALUES (1)", signal),
+            ("", "CREATE TABLE copy AS SELECT 1"),
+            ("", "TRUNCATE beats"),
+        ] {
+            for is_changed in [true, false] {
+                client.run(&format!("BEGIN; {before}")).await;
+                client.run("SELECT n FROM t WHERE id = 1").await;
+                other
+                    .run(&format!("UPDATE t SET n = n + {} WHERE id = 1", u8::from(is_changed)))
+                    .await;
+                let outcome = client.query(&format!("SELECT 1; {after}; COMMIT")).await;
+                assert_eq!(outcome.err(), is_changed.then(|| "40001".into()), "{before}; {after}");
+                client.run("ROLLBACK; DELETE FROM signals").await;
+            }
+        }
+    });
+}
+
+/// Its copy needs that: the query of a chunk must not fail for the one before it.
+#[test]
+#[should_panic(expected = "half of a transfer")]
+fn known_issue_a_connection_with_debeziums_name_reads_one_instant() {
+    simulate(0..1, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        let mut client = crate::read_committed::log_in_as(&cluster, 1, "Debezium General").await;
+        client.run("BEGIN; SELECT n FROM t WHERE id = 1").await;
+        other.run("UPDATE t SET n = n + id - 2 WHERE id IN (1, 3)").await;
+        let second = client.query("SELECT n FROM t WHERE id = 3").await;
+        assert_ne!(second, Ok(vec!["1".into()]), "it is shown half of a transfer");
+    });
 }
 
 /// It reads a snapshot of its own, for which no log is asked.

@@ -190,9 +190,9 @@ fn a_timeout_limits_a_replay_that_the_same_message_causes() {
             simulate(0..1, move |world| async move {
                 let (_cluster, mut a, mut b) = pair(&world).await;
                 a.run(SETUP).await;
-                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); ALTER TABLE small ADD undone int; ROLLBACK TO w; RELEASE w")
+                a.run("BEGIN; DO 'BEGIN INSERT INTO small VALUES (1); PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END'")
                     .await;
-                b.run("BEGIN; LOCK small").await;
+                b.run("BEGIN; LOCK small IN EXCLUSIVE MODE").await;
                 let text = format!("{before} SET {timeout} = 200; TABLE rate");
                 let limit = std::time::Duration::from_secs(2);
                 tokio::select! {

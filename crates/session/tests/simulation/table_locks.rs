@@ -104,6 +104,7 @@ fn a_reader_keeps_no_lock_out_once_it_has_ended_or_gone_back() {
     });
 }
 
+/// Its savepoint brings it back to its origin.
 #[test]
 fn nor_does_one_that_has_gone_back_on_a_hub() {
     simulate(0..4, |world| async move {
@@ -124,7 +125,7 @@ fn nor_does_one_that_has_gone_back_on_a_hub() {
             std::mem::swap(&mut a, &mut b);
         }
     })
-    .assert_reached(&[MOVED]);
+    .assert_reached(&[MOVED, "sql: a transaction came back from the hub"]);
 }
 
 /// The open writer has the lower key, and would be missed for good by a migration that goes on from the highest.

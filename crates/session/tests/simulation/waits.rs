@@ -14,7 +14,7 @@ const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id in
 
 /// It leaves no lock, but a replay of it waits for whoever holds the table.
 const UNDONE_INSERT: &str =
-    "SAVEPOINT w; INSERT INTO t VALUES (1); ALTER TABLE t ADD undone int; ROLLBACK TO w; RELEASE w";
+    "DO 'BEGIN INSERT INTO t VALUES (1); PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END'";
 
 async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
     world.sleep(Duration::from_millis(millis)).await;
@@ -154,7 +154,7 @@ fn a_replay_is_not_held_to_the_timeouts_of_its_statements() {
         a.run("BEGIN; SET LOCAL statement_timeout = 300; SET LOCAL lock_timeout = 300").await;
         a.run(UNDONE_INSERT).await;
         a.run("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0").await;
-        b.run("BEGIN; LOCK t").await;
+        b.run("BEGIN; LOCK t IN EXCLUSIVE MODE").await;
         join(a.run("COMMIT"), later(&world, 1000, &mut b, "COMMIT")).await.1.unwrap();
     });
 }
@@ -165,7 +165,7 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(TABLES).await;
         a.run(&format!("BEGIN; {UNDONE_INSERT}; INSERT INTO rows VALUES (2); SAVEPOINT s")).await;
-        b.run("BEGIN; LOCK t").await;
+        b.run("BEGIN; LOCK t IN EXCLUSIVE MODE").await;
         let canceller = a.session.canceller().clone();
         let cancel = async {
             world.sleep(Duration::from_millis(500)).await;
