@@ -8,13 +8,13 @@ use conclave_runtime::Bug;
 use conclave_types::{ClusterId, Level};
 use parking_lot::Mutex;
 use ring::hmac;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, ServerConnection};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Offer, Outdated};
@@ -176,8 +176,11 @@ impl Tls {
         let now = DefaultTimeProvider.current_time().expect("the machine has a clock");
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        unless_untimely(of_servers.verify_server_cert(own, issuers, &Self::peer_name(), &[], now))?;
-        unless_untimely(verifier.verify_client_cert(own, issuers, now))?;
+        verify_in_its_day(chain.len(), now, |time| {
+            of_servers.verify_server_cert(own, issuers, &Self::peer_name(), &[], time)?;
+            verifier.verify_client_cert(own, issuers, time).map(drop)
+        })
+        .map_err(TlsError::Untrusted)?;
         let server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
@@ -197,21 +200,36 @@ impl Tls {
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
 
+    /// TLS itself checks only the name of the end that is called, and the authority may have signed much else.
+    pub(crate) fn require_peer_name(connection: &ServerConnection) -> Result<(), rustls::Error> {
+        let shown = connection.peer_certificates().and_then(<[_]>::first);
+        let shown = shown.ok_or(rustls::Error::NoCertificatesPresented)?;
+        verify_server_name(&shown.try_into()?, &Self::peer_name())
+    }
+
     pub(crate) fn peer_name() -> ServerName<'static> {
         ServerName::try_from(Self::PEER_NAME).expect("the peer name is a valid DNS name")
     }
 }
 
 /// A wrong clock must not keep a process from starting, and [an expired certificate serves on](Tls::outlasting).
-fn unless_untimely<T>(verdict: Result<T, rustls::Error>) -> Result<(), TlsError> {
+/// But a wrong date hides every other flaw, so a chain of this `length` is verified at the nearest time that suits all of it.
+fn verify_in_its_day(
+    length: usize,
+    mut time: UnixTime,
+    verify: impl Fn(UnixTime) -> Result<(), rustls::Error>,
+) -> Result<(), rustls::Error> {
     use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
-    match verdict {
-        Ok(_)
-        | Err(rustls::Error::InvalidCertificate(
-            ExpiredContext { .. } | NotValidYetContext { .. },
-        )) => Ok(()),
-        Err(error) => Err(TlsError::Untrusted(error)),
+    for _ in 0..length {
+        time = match verify(time) {
+            Err(rustls::Error::InvalidCertificate(
+                ExpiredContext { not_after: nearest, .. }
+                | NotValidYetContext { not_before: nearest, .. },
+            )) => nearest,
+            verdict => return verdict,
+        };
     }
+    verify(time)
 }
 
 /// The time of day, up to an instant that it never passes.
@@ -221,5 +239,96 @@ struct StoppingClock(UnixTime);
 impl TimeProvider for StoppingClock {
     fn current_time(&self) -> Option<UnixTime> {
         DefaultTimeProvider.current_time().map(|now| now.min(self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_runtime::Runtime;
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+    use super::*;
+    use crate::{Purpose, accept, connect};
+
+    type Issuer = CertifiedIssuer<'static, KeyPair>;
+
+    fn dated(names: &[&str], years: [i32; 2]) -> CertificateParams {
+        let names = Vec::from_iter(names.iter().map(|&it| it.to_owned()));
+        let mut parameters = CertificateParams::new(names).unwrap();
+        [parameters.not_before, parameters.not_after] =
+            years.map(|year| rcgen::date_time_ymd(year, 1, 1));
+        parameters
+    }
+
+    fn authority(name: &str, years: [i32; 2], issuer: Option<&Issuer>) -> Issuer {
+        let (mut parameters, key) = (dated(&[], years), KeyPair::generate().unwrap());
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        match issuer {
+            Some(issuer) => CertifiedIssuer::signed_by(parameters, key, issuer).unwrap(),
+            None => CertifiedIssuer::self_signed(parameters, key).unwrap(),
+        }
+    }
+
+    fn load(root: &Issuer, issuer: &Issuer, leaf: CertificateParams) -> Result<Tls, TlsError> {
+        let key = KeyPair::generate().unwrap();
+        let chain = leaf.signed_by(&key, issuer).unwrap().pem() + &issuer.pem();
+        Tls::from_pem(root.pem().as_ref(), chain.as_ref(), key.serialize_pem().as_ref())
+    }
+
+    const ALWAYS: [i32; 2] = [1980, 4000];
+
+    #[test]
+    fn the_dates_of_a_certificate_hide_none_of_its_other_flaws() {
+        let [ours, theirs] = [(); 2].map(|()| authority("root", ALWAYS, None));
+        for years in [ALWAYS, [1990, 2000], [3000, 3010]] {
+            let peer = || dated(&[Tls::PEER_NAME], years);
+            let middle = authority("middle", [years[0] + 1, years[1] - 1], Some(&ours));
+            assert!(load(&ours, &ours, peer()).is_ok() && load(&ours, &middle, peer()).is_ok());
+            let mut one_sided = peer();
+            one_sided.extended_key_usages = vec![rcgen::ExtendedKeyUsagePurpose::ServerAuth];
+            for (issuer, leaf) in [
+                (&theirs, peer()),
+                (&authority("middle", years, Some(&theirs)), peer()),
+                (&authority("middle", [1971, 1972], Some(&ours)), peer()),
+                (&ours, dated(&["localhost"], years)),
+                (&ours, one_sided),
+            ] {
+                assert!(matches!(load(&ours, issuer, leaf), Err(TlsError::Untrusted(_))));
+            }
+        }
+    }
+
+    /// Such as the one that SQL clients are shown. Earlier releases load it without a word.
+    #[test]
+    fn a_caller_is_refused_with_the_authoritys_certificate_for_another_name() {
+        let root = authority("root", ALWAYS, None);
+        let member = load(&root, &root, dated(&[Tls::PEER_NAME], ALWAYS)).unwrap();
+        let is_let_in = |name| {
+            let (key, mut roots) = (KeyPair::generate().unwrap(), RootCertStore::empty());
+            let leaf = dated(&[name], ALWAYS).signed_by(&key, &root).unwrap();
+            roots.add(root.der().clone()).unwrap();
+            let provider = member.connector.config().crypto_provider().clone();
+            let client = ClientConfig::builder_with_provider(provider)
+                .with_protocol_versions(&[&rustls::version::TLS13])
+                .unwrap()
+                .with_root_certificates(roots)
+                .with_client_auth_cert(vec![leaf.into()], key.serialize_der().try_into().unwrap());
+            let caller = Tls { connector: Arc::new(client.unwrap()).into(), ..member.clone() };
+            let [caller, callee] = [caller, member.clone()]
+                .map(|tls| Credentials::new(ClusterId(1), [1; 32]).with_tls(tls));
+            let meet = async move |runtime: Runtime| {
+                let listener = runtime.listen("127.0.0.1:0").unwrap();
+                let calling = connect(&runtime, &caller, listener.address(), Purpose::Mesh);
+                let accepting = async {
+                    let (stream, _) = listener.accept().await.unwrap();
+                    accept(&runtime, &callee, stream, Purpose::Mesh).await
+                };
+                let (called, accepted) = tokio::join!(biased; calling, accepting);
+                [called.is_ok(), accepted.is_ok()]
+            };
+            Runtime::run(1, meet).unwrap()
+        };
+        assert_eq!([Tls::PEER_NAME, "localhost"].map(is_let_in), [[true; 2], [false; 2]]);
     }
 }

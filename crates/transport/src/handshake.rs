@@ -218,6 +218,7 @@ impl Incoming {
                 }
                 Some(tls) => {
                     let stream = tls.acceptor.accept(stream).await?;
+                    Tls::require_peer_name(stream.get_ref().1).map_err(std::io::Error::other)?;
                     prove_as_callee(stream.into(), credentials, &transcript)
                         .await
                         .map(Connection::encrypted)
