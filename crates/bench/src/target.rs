@@ -184,8 +184,7 @@ impl Dialer {
         if !cached.contains_key(recipe) {
             let (salt, rounds) = recipe.strip_prefix("s=")?.split_once(",i=")?;
             let (salt, rounds): (_, NonZeroU32) = (BASE64.decode(salt).ok()?, rounds.parse().ok()?);
-            let password = &self.target.password;
-            let password = stringprep::saslprep(password).unwrap_or(password.into());
+            let password = conclave_value::prepare_password(&self.target.password);
             let (mut key, password) = (Key::default(), password.as_bytes());
             pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, &salt, password, &mut key);
             cached.insert(recipe.into(), key);

@@ -30,6 +30,7 @@ pub mod key;
 pub mod keywords;
 mod lsn;
 mod numeric;
+mod password;
 mod record;
 mod resolve;
 pub mod row;
@@ -52,6 +53,7 @@ pub use functions::{
 pub use inet::Inet;
 pub use lsn::Lsn;
 pub use numeric::Numeric;
+pub use password::prepare_password;
 pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};
 pub use state::SqlState;

@@ -58,7 +58,7 @@ impl Verifier {
     }
 
     fn salted(password: &str, salt: Vec<u8>) -> Self {
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        let password = conclave_value::prepare_password(password);
         let mut salted = Key::default();
         pbkdf2::derive(
             pbkdf2::PBKDF2_HMAC_SHA256,

@@ -178,6 +178,43 @@ fn the_administrators_password_is_normalized_as_clients_do() {
     cluster.succeed(["bench", "--accounts=100", "--steps=load"]);
 }
 
+/// libpq judges a password before it normalizes it, and by the tables of Unicode 3.2.
+#[test]
+fn passwords_with_rare_characters_let_libpq_in() {
+    let cluster = start_cluster(false);
+    let gets_in = |user: &str, password: &str| {
+        let mut psql = cluster.client("psql", 1);
+        psql.env("PGPASSWORD", password).args(["-U", user, "-Xc", "select"]);
+        psql.output().unwrap().status.success()
+    };
+    let passwords = [
+        "\u{ad}",
+        "\u{1d2c}x",
+        "\u{340}a",
+        "\u{1f130}x",
+        "\u{2135}x",
+        "\u{fb1d}",
+        "\u{5d0}\u{a0}\u{2800}\u{5d0}",
+        "\u{5d0}\u{a0}\u{1885}\u{5d0}",
+        "\u{5d0}\u{a0}1",
+        "\u{200b}\u{2168}\u{ad}",
+    ];
+    let (mut administrator, mut refused) = (Peer::log_in(&cluster, 1), Vec::new());
+    for (number, password) in passwords.into_iter().enumerate() {
+        succeed(&mut administrator, &format!("CREATE USER u{number} PASSWORD '{password}'"));
+        refused.extend((!gets_in(&format!("u{number}"), password)).then_some(password));
+    }
+    assert_eq!(refused, [""; 0]);
+    let password = passwords[1];
+    assert!(cluster.run(["secrets", "password", "--stdin"], password.as_bytes()).status.success());
+    let has_noticed = |it| cluster.log(it).contains("took up new secrets");
+    cluster.await_until("it is taken up", || {
+        cluster.instances().into_iter().all(has_noticed).then_some(())
+    });
+    assert!(gets_in(&variable(&cluster, "PGUSER"), password));
+    cluster.succeed(["bench", "--accounts=100", "--steps=load"]);
+}
+
 #[test]
 fn every_secret_can_be_changed_while_the_cluster_serves() {
     let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });

@@ -156,7 +156,7 @@ fn scram_verifier(password: &str, salt: &[u8]) -> Result<String> {
     if password.strip_prefix("md5").is_some_and(is_hash) {
         unsupported!("an MD5 password");
     }
-    let prepared = stringprep::saslprep(password).unwrap_or(password.into());
+    let prepared = conclave_value::prepare_password(password);
     let mut salted = [0; 32];
     pbkdf2::derive(
         pbkdf2::PBKDF2_HMAC_SHA256,
