@@ -13,8 +13,12 @@ use crate::pair::{ask, insist};
 use crate::service::{BUSY, Command, Errand};
 use crate::{Error, Pair, Peer, Progress, Result, Settings, Standing, look, refused};
 
-/// Writes are stopped only once catching up has taken no longer than this.
+/// Writes are stopped only once catching up has taken no longer than this,
 const LAG_MAX: Duration = Duration::from_secs(1);
+/// beyond so many round trips to each cluster, which it takes however little there is to carry.
+const ROUND_TRIPS: u32 = 4;
+/// A longer one is a stall, and not the distance.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 impl Pair {
     /// Makes the standby the primary, and the primary its standby. It may be dropped at any point, and called
@@ -73,25 +77,40 @@ impl Pair {
         self.catch_up(followed).await.map(|()| self.runtime.now() - began)
     }
 
+    /// The sum of those to both clusters. Each is the shortest of three.
+    async fn time_round_trips(&self) -> Result<Duration> {
+        let mut shortest = [ROUND_TRIP_MAX; 2];
+        for side in [0, 1].repeat(3) {
+            let (began, peer) = (self.runtime.now(), [&self.primary, &self.standby][side]);
+            self.insist(|| look(&**peer, &self.settings)).await?;
+            shortest[side] = shortest[side].min(self.runtime.now() - began);
+        }
+        Ok(shortest.into_iter().sum())
+    }
+
     /// What commits during the last round is applied while nobody can write, so nothing large may.
     async fn close_in(&self, followed: u64) -> Result<()> {
         let (runtime, mut best, mut deadline) = (&self.runtime, Duration::MAX, None);
+        let mut lag_max = LAG_MAX;
         loop {
             let mut lag = self.time_catching_up(followed).await?;
-            if lag <= LAG_MAX {
+            if lag <= lag_max {
                 let holding = ask::<()>(
                     &*self.primary,
                     Command::HoldLargeCommits,
                     self.settings.request_patience,
                 );
                 lag = match holding.await {
-                    Err(Error::ForNow(why)) if why == BUSY => 2 * LAG_MAX,
+                    Err(Error::ForNow(why)) if why == BUSY => 2 * lag_max,
                     _ => self.time_catching_up(followed).await?,
                 };
             }
-            if lag <= LAG_MAX {
+            if lag <= lag_max {
                 return Ok(());
-            } else if lag < best {
+            } else if deadline.is_none() {
+                lag_max += ROUND_TRIPS * self.time_round_trips().await?;
+            }
+            if lag < best {
                 (best, deadline) = (lag, Some(runtime.now() + self.settings.patience));
             } else if Some(runtime.now()) > deadline {
                 return Err(refused(format_args!(

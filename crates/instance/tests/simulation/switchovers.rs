@@ -259,6 +259,49 @@ fn a_switchover_goes_on_after_any_fault_at_any_step() {
     });
 }
 
+#[test]
+fn a_fault_amid_the_trial_of_the_standbys_room_leaves_no_file_and_blocks_no_switchover() {
+    simulate(0..3, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let victim = sites.until("switchover: room was found", sites.pair().switch_over()).await;
+        match world.seed() % 3 {
+            0 => victim.kill(),
+            1 => [second.nodes(), second.disks()].concat().iter().for_each(Process::cut_power),
+            _ => {}
+        }
+        world.sleep(5 * SECOND).await;
+        world.heal();
+        switch_over(first, second).await;
+        let list = |it: conclave_instance::Stack| async move { it.group.names("db/").await };
+        let names = crate::files::inside(second.stack(1).unwrap(), list).await.unwrap().unwrap();
+        assert!(names.iter().all(|it| !it.contains("trial")), "{names:?}");
+        switch_over(second, first).await;
+    });
+}
+
+#[test]
+fn a_command_that_is_far_from_either_cluster_or_both_switches_them_over() {
+    simulate(0..6, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let (command, case) = (world.process("command"), world.seed() as usize % 6);
+        let delay = [300, 1000][case % 2] * MILLISECOND;
+        let far = [first.nodes(), second.nodes(), [first.nodes(), second.nodes()].concat()];
+        for node in &far[case / 2] {
+            let delay = delay..delay + MILLISECOND;
+            let quality = conclave_simulator::LinkQuality { delay, loss: 0.0 };
+            world.set_link_quality(&command, node, quality.clone());
+            world.set_link_quality(node, &command, quality);
+        }
+        let (clients, pair) = (Clients::start(sites), pair_of(&command.boot(), first, second));
+        let switching = command.runtime().spawn_owned(async move { pair.switch_over().await });
+        world.within(10 * PATIENCE, switching).await.unwrap().unwrap();
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, first.whole()).await;
+        clients.finish(second).await;
+        demand_equality(second, first).await;
+    });
+}
+
 async fn commit_after_the_demotion(world: World) {
     let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
     let mut late = connect(first, 2).await.unwrap();

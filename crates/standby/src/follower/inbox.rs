@@ -184,7 +184,11 @@ impl Inbox {
         let (group, name) = (self.group.for_purpose(Purpose::Tidying), format!("{PREFIX}-trial"));
         let options = group.options_for_records().map_err(for_now)?;
         match group.create(&name, 2 * group.extent_size(), options).await {
-            Ok(_) => group.delete(&name).await.map_err(for_now),
+            Ok(_) => {
+                // If this follower ends here, the next clears the file away with the rest of the inbox.
+                group.runtime().probe("switchover: room was found");
+                group.delete(&name).await.map_err(for_now)
+            }
             Err(error @ Error::NoSpace { .. }) => Err(refused(format_args!(
                 "the standby has no room to keep its commits for the other cluster ({error}), so nothing was changed; add a disk"
             ))),
