@@ -14,6 +14,8 @@ use crate::Engine;
 use crate::executor::Executor;
 use crate::work::Work;
 
+const DEBEZIUM: &str = "Debezium General";
+
 /// An engine's part.
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -76,7 +78,7 @@ pub(crate) async fn call(
     function: FeedFunction,
     arguments: &[Value],
 ) -> Flow<Value> {
-    let (engine, _) = (executor.engine, executor.identity()?);
+    let (engine, identity) = (executor.engine, executor.identity()?);
     match function {
         FeedFunction::TransactionId => {
             if let Some(id) = executor.work.tape.feed_calls.transaction_id {
@@ -89,7 +91,13 @@ pub(crate) async fn call(
         FeedFunction::CurrentLsn => {
             executor.work.transaction.confirm_midway().await?;
             executor.work.tape.feed_calls.has_asked_for_position = true;
-            Ok(executor.work.sight(engine.slots()?.current_lsn().await?.value()))
+            // When its first copy has failed, Debezium copies again and reads on from this answer. Its consumers would
+            // never hear of the deletion of rows that the first attempt has given them.
+            let position = match identity.startup.application() == DEBEZIUM {
+                true => engine.slots()?.earliest_unread_lsn(),
+                false => engine.slots()?.current_lsn(),
+            };
+            Ok(executor.work.sight(position.await?.value()))
         }
         _ => change_slot_once(executor, function, arguments).await,
     }
@@ -125,7 +133,7 @@ async fn change_slot_once(
         match (function, arguments) {
             (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
                 require_plugin(plugin)?;
-                slots.create(name, pid, false).await.map(|new| row(new.start))
+                slots.create(name, pid, false, false).await.map(|new| row(new.start))
             }
             (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
                 slots.advance(name, pid, Lsn::of(target)).await.map(row)

@@ -10,7 +10,7 @@ use conclave_plan::catalog::{Catalog, read_version};
 use conclave_plan::replication::{NewSlot, Relation};
 use conclave_plan::stop::{Flow, Retry, Stop, error, not_serving};
 use conclave_runtime::Bug;
-use conclave_stream::{Break, Kind, Link, Order, Reach, Start};
+use conclave_stream::{Break, Kind, Link, Order, Reach, Start, Time};
 use conclave_transaction::ExportedSnapshot;
 use conclave_value::{Lsn, Result};
 
@@ -23,12 +23,12 @@ const ATTEMPTS_MAX: usize = 32;
 
 pub(crate) async fn create(
     feed: &Feed,
-    name: &str,
-    pid: i32,
+    (name, pid): (&str, i32),
     is_temporary: bool,
+    is_exported: bool,
 ) -> Result<NewSlot> {
     let tenure = Arc::new(Tenure::reserve(feed, name, pid).await?);
-    let outcome = finish(tenure.clone(), pid, is_temporary).await;
+    let outcome = finish(tenure.clone(), pid, is_temporary, is_exported).await;
     // The client may look at the slots at once. Where the cluster does not serve, dropping the tenure will see to it.
     if outcome.as_ref().is_err_and(|error| error.state != not_serving().state) {
         drop(tenure.release().await);
@@ -36,11 +36,21 @@ pub(crate) async fn create(
     outcome
 }
 
-async fn finish(tenure: Arc<Tenure>, pid: i32, is_temporary: bool) -> Result<NewSlot> {
+async fn finish(
+    tenure: Arc<Tenure>,
+    pid: i32,
+    is_temporary: bool,
+    is_exported: bool,
+) -> Result<NewSlot> {
     let (feed, name) = (&tenure.feed, &tenure.name[..]);
     let least = feed.least_position().await?;
-    let start = Start::at_position(least);
-    feed.order::<Link>(name, Order::Subscribe { reader: Kind::Slot.reader(name), start }).await?;
+    let (reader, start) = (Kind::Slot.reader(name), Start::at_position(least));
+    let link: Link = feed.order(name, Order::Subscribe { reader: reader.clone(), start }).await?;
+    if !is_temporary && !is_exported {
+        // No copy is awaited. Otherwise the first reading of the slot tells that it has been made.
+        let has_base = Order::Confirm { reader, link, through: Time(0), has_base: true };
+        feed.order::<()>(name, has_base).await?;
+    }
     if least > 0 && feed.survey(Reach::AsItIs).await?.offset < least {
         let refusal = error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -172,6 +172,20 @@ impl Slots for Feed {
         Box::pin(async { Ok(Lsn(self.survey(Reach::Acknowledged).await?.offset)) })
     }
 
+    fn earliest_unread_lsn(&self) -> BoxFuture<'_, Result<Lsn>> {
+        Box::pin(async {
+            let (slots, survey) =
+                (self.all_slots().await?, self.survey(Reach::Acknowledged).await?);
+            let is_unread = |name: &str| {
+                let reader = survey.status.readers.get(&Kind::Slot.reader(name));
+                reader.is_some_and(|it| !it.has_base && !it.is_broken)
+            };
+            let unread = slots.iter().filter(|(name, slot)| slot.is_lasting && is_unread(name));
+            let starts = unread.filter_map(|(_, slot)| Some(slot.progress?.confirmed));
+            Ok(starts.fold(Lsn(survey.offset), Lsn::min))
+        })
+    }
+
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>> {
         Box::pin(self.new_identifier())
     }
@@ -181,8 +195,9 @@ impl Slots for Feed {
         name: &'a str,
         pid: i32,
         is_temporary: bool,
+        is_exported: bool,
     ) -> BoxFuture<'a, Result<NewSlot>> {
-        Box::pin(create::create(self, name, pid, is_temporary))
+        Box::pin(create::create(self, (name, pid), is_temporary, is_exported))
     }
 
     fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>> {

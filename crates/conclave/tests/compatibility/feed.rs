@@ -350,6 +350,60 @@ fn debezium_copies_busy_tables_for_a_slot_that_exists() {
     assert!(copying.join().unwrap().is_some(), "its copy has failed");
 }
 
+/// The copy stands still while its output is not read. The other slot is older, and is never read either.
+#[test]
+fn debezium_hears_of_rows_that_were_deleted_between_two_attempts_at_its_first_copy() {
+    for has_other_slot in [false, true] {
+        let cluster = &start_cluster(false);
+        ask(
+            cluster,
+            "CREATE TABLE a (id int PRIMARY KEY, pad text); CREATE TABLE b (LIKE a INCLUDING ALL);
+            INSERT INTO a SELECT generate_series(1, 15000); INSERT INTO b VALUES (0);
+            CREATE PUBLICATION dbz_publication FOR TABLE a, b",
+        );
+        if has_other_slot {
+            assert!(!replicate(cluster).query(&create_slot("other", "export")).is_error());
+            ask(cluster, "INSERT INTO b VALUES (-1)");
+        }
+        let mut java = cluster.client("java", 1);
+        java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
+        let mut running = Running::start(java.args(["retriable.restart.connector.wait.ms", "100"]));
+        let mut lines = running.1.by_ref().lines().map(Result::unwrap);
+        assert!(lines.any(|it| it.contains(r#""id":200,"#)));
+        ask(cluster, "DELETE FROM a WHERE id <= 100");
+        ask(cluster, "INSERT INTO b SELECT n, repeat('x', 200) FROM generate_series(1, 40000) n");
+        assert!(lines.any(|it| it.contains(r#""table":"b""#)));
+        ask(cluster, "UPDATE b SET pad = 'the end' WHERE id = 0");
+        let is_last = |it: &str| it.contains("the end") && it.contains(r#""op":"u""#);
+        let deletes = lines.take_while(|it| !is_last(it)).filter(|it| it.contains(r#""op":"d""#));
+        assert_eq!(deletes.count(), 100);
+    }
+}
+
+#[test]
+fn only_debezium_is_sent_back_and_only_to_a_slot_that_awaits_its_first_copy() {
+    let cluster = &start_cluster(false);
+    ask(cluster, "CREATE TABLE t (id text); CREATE PUBLICATION p FOR TABLE t");
+    let is_sent_back = |application| {
+        ask(cluster, "INSERT INTO t VALUES (9)");
+        let (now, mut psql) =
+            (ask(cluster, "SELECT pg_current_wal_lsn()"), cluster.client("psql", 1));
+        psql.env("PGAPPNAME", application);
+        run(psql, &format!("SELECT pg_current_wal_lsn() < '{now}'")) == "t"
+    };
+    ask(cluster, "SELECT pg_create_logical_replication_slot('by_sql', 'pgoutput')");
+    assert!(!replicate(cluster).query(&create_slot("bare", "nothing")).is_error());
+    assert!(!is_sent_back("Debezium General"));
+    assert!(!replicate(cluster).query(&create_slot("s", "export")).is_error());
+    assert!(is_sent_back("Debezium General") && !is_sent_back("psql"));
+    let _reader = start_reading(cluster, "s", "p");
+    cluster.await_until("it has been read", || (!is_sent_back("Debezium General")).then_some(()));
+}
+
+fn create_slot(name: &str, snapshot: &str) -> String {
+    format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput (SNAPSHOT '{snapshot}')")
+}
+
 /// The changes of the next transaction, without positions, times and oids of tables.
 fn next_transaction(peer: &mut Peer) -> Vec<String> {
     let mut lines = Vec::new();
@@ -379,7 +433,7 @@ fn the_messages_are_in_the_clients_encoding() {
     compare_messages(true, "WIN1252");
 }
 
-fn start_reading(cluster: &Testbed, slot: &str, publication: &str) -> Peer {
+fn replicate(cluster: &Testbed) -> Peer {
     let [user, database, password] =
         ["PGUSER", "PGDATABASE", "PGPASSWORD"].map(|name| variable(cluster, name));
     let mut reader = connect(cluster, 2);
@@ -388,6 +442,11 @@ fn start_reading(cluster: &Testbed, slot: &str, publication: &str) -> Peer {
         &(database + "\0replication\0database\0client_encoding\0LATIN1"),
         &password,
     );
+    reader
+}
+
+fn start_reading(cluster: &Testbed, slot: &str, publication: &str) -> Peer {
+    let mut reader = replicate(cluster);
     reader.send(&query(&format!(
         "START_REPLICATION SLOT {slot} LOGICAL 0/0 (proto_version '1', publication_names '{publication}')"
     )));

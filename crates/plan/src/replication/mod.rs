@@ -29,6 +29,9 @@ pub trait Slots: Send + Sync {
     /// It is past all commits that were acknowledged before the call.
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
 
+    /// The start of the earliest slot that has exported its snapshot and has never been read, or else the current position.
+    fn earliest_unread_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
+
     /// It is like no other, and above all that were given before the call.
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>>;
 
@@ -37,6 +40,7 @@ pub trait Slots: Send + Sync {
         name: &'a str,
         pid: i32,
         is_temporary: bool,
+        is_exported: bool,
     ) -> BoxFuture<'a, Result<NewSlot>>;
 
     fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>>;

@@ -164,8 +164,9 @@ impl Connection {
             }
         }
         let (slots, pid) = (engine.slots()?, self.session.list_in(engine).0);
-        let NewSlot { start, snapshot, tenure } =
-            self.unless_interrupted(engine, slots.create(name, pid, is_temporary)).await?;
+        let is_exported = usage == SnapshotUse::Export;
+        let creating = slots.create(name, pid, is_temporary, is_exported);
+        let NewSlot { start, snapshot, tenure } = self.unless_interrupted(engine, creating).await?;
         let snapshot_name = snapshot.name();
         if usage == SnapshotUse::Use {
             let (text, mut errors) =
@@ -181,7 +182,6 @@ impl Connection {
                     .and(Err(error));
             }
         }
-        let is_exported = usage == SnapshotUse::Export;
         self.replication().exported = is_exported.then(|| Box::new(snapshot) as _);
         self.replication().temporary_slots.extend(tenure.map(|it| (name.to_owned(), it)));
         self.send_row([
