@@ -70,6 +70,7 @@ mod switchovers;
 mod takeovers;
 mod tenants;
 mod tickets;
+mod unfinalized;
 mod upkeep;
 mod votes;
 mod wrong_clocks;

@@ -89,6 +89,47 @@ fn a_position_from_before_the_disks_were_put_back_is_refused() {
     );
 }
 
+/// One history of disks that were put back, which has paid this `amount` and then some more. All draw the same leap, as two
+/// do by coincidence. Returns where its client stood after that payment, and whether one who has `kept` a position may start.
+fn history_that_pays(amount: i64, kept: Option<u64>) -> (u64, bool) {
+    let outcome = parking_lot::Mutex::new((0, false));
+    simulate(0..1, async |world: World| {
+        let (cluster, mut client) = super::changes::start(&world, 1).await;
+        client.confirms = false;
+        cold_start(&cluster, || ()).await;
+        run(&cluster, 1, &format!("UPDATE counts SET n = {amount} WHERE id = 1")).await;
+        compare(&cluster, &mut client).await;
+        let own = client.replica.as_ref().unwrap().position;
+        run(&cluster, 1, &increment(2)).await;
+        let (from, mut connection) = (kept.unwrap_or(own), client.connect(1).await.unwrap());
+        let start = format!(
+            "START_REPLICATION SLOT f LOGICAL {:X}/{:X} (proto_version '1', publication_names 'f')",
+            from >> 32,
+            from as u32
+        );
+        let asking = conclave_follower::query(&mut connection, &start);
+        let answer = world.runtime().timeout(10 * SECOND, asking).await;
+        assert!(!matches!(&answer, Ok(Err(it)) if !it.is("22023")), "{answer:?}");
+        *outcome.lock() = (own, answer.is_err());
+    });
+    outcome.into_inner()
+}
+
+/// A client tells nothing but its position. So whatever refused the one would refuse the other, who has every right to go on.
+#[test]
+fn clients_of_two_histories_that_have_leapt_alike_ask_with_the_very_same_bytes() {
+    let [one, other] = [1, 2].map(|amount| history_that_pays(amount, None));
+    assert!(one == other && one.1, "{one:?} {other:?}");
+    assert!(!history_that_pays(2, Some(one.0 - (1 << 30))).1, "only a coincidence passes");
+}
+
+#[test]
+#[should_panic(expected = "it passes over a payment")]
+fn known_issue_a_position_of_a_history_that_has_leapt_alike_is_refused() {
+    let (kept, _) = history_that_pays(1, None);
+    assert!(!history_that_pays(2, Some(kept)).1, "it passes over a payment that it never got");
+}
+
 #[test]
 fn a_client_goes_on_through_cold_starts() {
     simulate(0..2, async |world: World| {
