@@ -26,7 +26,7 @@ pub struct Admission {
 }
 
 /// The name of the connection on which Debezium copies tables.
-const DEBEZIUM: &str = "Debezium General";
+pub(crate) const DEBEZIUM: &str = "Debezium General";
 const LEVEL: &str = "default_transaction_isolation";
 
 impl Admission {

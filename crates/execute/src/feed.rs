@@ -11,10 +11,9 @@ use conclave_plan::system::{Rows, add};
 use conclave_value::{Lsn, Result, SqlError, Value};
 
 use crate::Engine;
+use crate::admission::DEBEZIUM;
 use crate::executor::Executor;
 use crate::work::Work;
-
-const DEBEZIUM: &str = "Debezium General";
 
 /// An engine's part.
 #[derive(Default)]
