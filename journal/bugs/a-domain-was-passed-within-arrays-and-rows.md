@@ -10,6 +10,7 @@
 | `coalesce`, `CASE`, `UNION`, `VALUES`, `IN` or `nullif` of `ARRAY[p]` and `'{1.005}'` | 1.005 | 1.01 |
 | `'(1.005)'::t`, or a parameter of that row type | 1.005, also in a sum | 1.01 |
 | a polymorphic function that divides `p` by 3 | 0.333… | 0.33 |
+| `lag` or a polymorphic function, with a domain over an array | an array that its check forbids | 23514 |
 | `array_agg(p)::numeric[] \|\| '{1.005}'` | 1.01 | 1.005 |
 | `CREATE TABLE AS` of `lag(p)`, `unnest` or `array_agg(p)` | a column that took -1 | one that does not |
 

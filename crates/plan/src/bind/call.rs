@@ -631,7 +631,7 @@ impl Binder<'_> {
                 given.iter_mut().zip(candidate.declared_types()).filter(|it| it.1.is_polymorphic());
             let (mut values, types): (Vec<_>, Vec<_>) =
                 shared.map(|(it, base)| (it, base.instantiated(candidate.element))).unzip();
-            self.share_domain(&mut values, &types)?;
+            self.share_domain(&mut values, &types, routine.sharing())?;
             let mut arguments = Vec::from_iter(
                 candidate.positions.iter().zip(self.convert_all(given, &candidate.types())?),
             );

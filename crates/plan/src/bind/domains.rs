@@ -13,6 +13,20 @@ pub(super) fn makes_an_array(name: &str) -> bool {
     ["array_cat", "array_append", "array_prepend", "array_remove", "array_replace"].contains(&name)
 }
 
+/// What the values of a call have in common. An array that is taken apart loses a domain that is over it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sharing {
+    Whole,
+    Elements,
+}
+
+impl Routine {
+    pub(super) fn sharing(&self) -> Sharing {
+        let takes_array = self.parameters.iter().any(|it| it.base == Type::AnyArray);
+        if takes_array { Sharing::Elements } else { Sharing::Whole }
+    }
+}
+
 impl Binder<'_> {
     /// The domain that all of them have, or their elements.
     pub(super) fn domain_within<'e>(
@@ -62,9 +76,11 @@ impl Binder<'_> {
         base: Type,
         domain: DeclaredType,
     ) -> Result<Expression> {
-        if value.base() == base && self.own_domain(&value) == Some(domain) {
+        if value.base() == base
+            && [self.own_domain(&value), Some(value.declared)].contains(&Some(domain))
+        {
             return Ok(value);
-        } else if base.element().is_none() {
+        } else if base == domain.base {
             return self.convert(value, domain, Coercion::Assignment);
         }
         let target = DeclaredType { base, ..self.catalog.underlying(domain) };
@@ -99,10 +115,22 @@ impl Binder<'_> {
         routine: &Routine,
         arguments: &[Expression],
     ) -> Option<DeclaredType> {
+        routine.returns.filter(|it| it.is_polymorphic())?;
         let shared =
             arguments.iter().zip(&routine.parameters).filter(|it| it.1.base.is_polymorphic());
-        routine.returns.filter(|it| it.is_polymorphic())?;
-        self.domain_within(shared.map(|it| it.0))
+        self.shared_domain(shared.map(|it| it.0), routine.sharing())
+    }
+
+    fn shared_domain<'e>(
+        &self,
+        values: impl Iterator<Item = &'e Expression> + Clone,
+        sharing: Sharing,
+    ) -> Option<DeclaredType> {
+        let mut types = values.clone().map(|it| it.declared).filter(|it| it.base != Type::Unknown);
+        let whole = types.next().filter(|first| {
+            sharing == Sharing::Whole && first.domain().is_some() && types.all(|it| it == *first)
+        });
+        whole.or_else(|| self.domain_within(values))
     }
 
     /// `types` are those that the `values` are to have: one, or arrays of it.
@@ -110,12 +138,15 @@ impl Binder<'_> {
         &mut self,
         values: &mut [&mut Expression],
         types: &[Type],
+        sharing: Sharing,
     ) -> Result<()> {
         // A formula must go on meaning what its table's rows were admitted and indexed by.
         if self.is_in_formula || values.iter().all(|it| it.base() != Type::Unknown) {
             return Ok(());
         }
-        let Some(domain) = self.domain_within(values.iter().map(|it| &**it)) else { return Ok(()) };
+        let Some(domain) = self.shared_domain(values.iter().map(|it| &**it), sharing) else {
+            return Ok(());
+        };
         for (value, &base) in values.iter_mut().zip(types).filter(|it| it.0.base() == Type::Unknown)
         {
             **value = self.give_domain(std::mem::take(*value), base, domain)?;

@@ -6,6 +6,7 @@ use conclave_value::{DeclaredType, Result, Type, Value, is_aggregate, resolve_ag
 
 use super::Binder;
 use super::call::refuse_named_arguments;
+use super::domains::Sharing;
 use super::query::limit_list;
 use super::scalar::types_of;
 use super::scope::{BoundWindow, Names, Scope};
@@ -219,7 +220,7 @@ impl Binder<'_> {
             ("lag" | "lead", 1..=3) => {
                 if let [value, _, default] = &mut arguments[..] {
                     let types = [value.base(); 2];
-                    self.share_domain(&mut [value, default], &types)?;
+                    self.share_domain(&mut [value, default], &types, Sharing::Whole)?;
                 }
                 let default = arguments.get(2).cloned().unwrap_or_default();
                 let one = || Expression::constant(Value::Int(1), Type::Int4);

@@ -12,7 +12,7 @@ use conclave_value::{
 
 use super::Binder;
 use super::comparison::searches_an_array;
-use super::domains::makes_an_array;
+use super::domains::{Sharing, makes_an_array};
 use super::parts::{field, row};
 use crate::catalog::Domain;
 use crate::plan::{
@@ -450,7 +450,11 @@ impl Binder<'_> {
         if (joins || searches_an_array(&resolved) || resolved.function.comparison().is_some())
             && resolved.arguments.iter().any(|it| it.element().is_some())
         {
-            self.share_domain(&mut Vec::from_iter(&mut arguments), &resolved.arguments)?;
+            self.share_domain(
+                &mut Vec::from_iter(&mut arguments),
+                &resolved.arguments,
+                Sharing::Elements,
+            )?;
         }
         resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
         let mut arguments = self.convert_all(arguments, &resolved.arguments)?;
@@ -487,7 +491,7 @@ impl Binder<'_> {
         let resolved = self.operator_between("=", [&left, &right], right.base())?;
         let mut sides = self.compared([left, right])?;
         if resolved.arguments.iter().all(|it| it.element().is_some()) {
-            self.share_domain(&mut sides.each_mut(), &resolved.arguments)?;
+            self.share_domain(&mut sides.each_mut(), &resolved.arguments, Sharing::Elements)?;
         }
         let sides = self.convert_all(sides.into(), &resolved.arguments)?;
         Ok(Expression::condition(Operation::Function(resolved.function), sides))

@@ -95,3 +95,10 @@ insert into f (u) values (100)
 refused: create table g as select array_agg(p) from d
 refused: create table g as select a from v
 create table g as select array_agg(p)::numeric[] a, array[max(p)] b from d; insert into g values ('{-1.005}', '{-1.005}'); table g
+-- A domain over an array holds where that is not taken apart.
+create domain short as int[] check (cardinality(value) < 3); create table l (a short); insert into l values ('{1}')
+create function thrice(anyelement) returns anyelement language sql immutable as 'select $1 || $1 || $1'; create function other(anyelement, anyelement) returns int language sql immutable as 'select cardinality($2)'
+select lag(a, 1, '{1,2,3}') over ()::text from l
+select thrice(a)::text from l
+select other(a, '{1,2,3}') from l
+select lag(a, 1, '{1,2}') over ()::text, same(a)::text, thrice(a::int[])::text, second(a, '{1,2,3}')::text, (a || '{1,2,3}')::text, a = '{1,2,3}', coalesce('{1,2,3}', a)::text from l
