@@ -43,3 +43,15 @@ No rule can follow that. Refusing every such literal would break the many statem
 **Fix.** Each prepared statement is replaced by one that is unread. The steps before keep the old one, so a transaction that runs again stores the same.
 
 **Test.** `written::discarded_plans`.
+
+## Following `ANALYZE`: tried, and undone
+
+A session's `ANALYZE` or `VACUUM` was made to do what `DISCARD PLANS` does, for its statements that use those tables. After a table's first `ANALYZE`, the next run then had PostgreSQL's value.
+But two answers that had been PostgreSQL's no longer were:
+
+| history | PostgreSQL | the attempt |
+|---|---|---|
+| A second `ANALYZE` of a table that has not changed | keeps the value | reads it anew |
+| `ANALYZE` and a run in one transaction, and then a run in the first zone | reads it once more after the commit | keeps that of the transaction |
+
+So its answer rests on whether its statistics have changed, which we do not keep, and which its automatic `ANALYZE` decides unseen. The attempt only moved the difference.

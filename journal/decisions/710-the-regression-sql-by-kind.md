@@ -20,7 +20,7 @@ A call that is "only made once less" beside a set also [gave other values](../bu
 | `xid8`, a few types in `pg_catalog`, and rare columns that `SELECT *` of `information_schema` lacks | **PostgreSQL promises these.** The values are the same, but for undocumented spellings of an `xid8`, such as octal. Our manual gives it as a `bigint`, and drivers would begin to hand out texts, which programs compare otherwise in silence. Not attempted. |
 
 **A literal time in a prepared statement** keeps its first value, and one in a function in SQL is read at each call. PostgreSQL gives either, as it last planned, and an automatic `ANALYZE` makes it plan again.
-So two histories that look alike to the client have different answers (`a_literal_time_has_a_value_that_it_may_have_in_postgresql`). Following an explicit `ANALYZE` was not attempted.
+So two histories that look alike to the client have different answers (`a_literal_time_has_a_value_that_it_may_have_in_postgresql`). Following an explicit `ANALYZE` [was tried, and only moved the difference](../bugs/a-literal-time-moved-with-the-zone.md).
 
 **Errors.** Four mistakes still get another error or none (`known_issue_some_mistakes_get_another_error_than_in_postgresql`): a refusal, a held cursor that keeps its rows, lost notices, and a
 `SET CONSTRAINTS` that PostgreSQL forgets to undo. None was attempted. `FOREACH` over rows without a named type is a refusal that the manual lists.

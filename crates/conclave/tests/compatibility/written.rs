@@ -413,15 +413,18 @@ fn known_issue_some_of_postgresqls_regression_sql_differs() {
 fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
-        "SET timezone = 'UTC';
+        "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
+        PREPARE analyzed AS SELECT '2020-01-01'::timestamptz FROM one;
         CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql STABLE
             AS 'SELECT ''2020-01-01''::timestamptz';
         CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
             AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END';
         PREPARE inlining AS SELECT inlined()",
     );
-    comparison.statement("SELECT start(); EXECUTE inlining; SET timezone = 'Asia/Tokyo'");
-    let statements = ["SELECT start()", "EXECUTE inlining"];
+    comparison.statement(
+        "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
+    );
+    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
