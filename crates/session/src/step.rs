@@ -253,10 +253,13 @@ impl Step {
     /// Whether PostgreSQL takes a snapshot for it.
     pub fn is_query(&self) -> bool {
         let Self::Execute(run) = self else { return false };
-        run.prepared
-            .statement
-            .planned()
-            .is_some_and(|it| !matches!(it, ast::Statement::Lock { .. }))
+        run.prepared.statement.planned().is_some_and(|it| {
+            use ast::Statement::{Listen, Lock, Notify, SetConstraints, Unlisten};
+            !matches!(
+                it,
+                Lock { .. } | SetConstraints { .. } | Listen(_) | Unlisten(_) | Notify { .. }
+            )
+        })
     }
 
     pub fn fetches_from(&self, portal: &Portal) -> bool {

@@ -218,3 +218,23 @@ fn known_issue_a_report_outlasts_an_idle_instances_death() {
         client.run("SELECT sum(n) FROM t").await;
     });
 }
+
+#[test]
+fn what_needs_no_snapshot_is_not_the_first_query_of_a_repeatable_read() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        for first in ["SET CONSTRAINTS ALL DEFERRED", "LISTEN news", "UNLISTEN *", "NOTIFY news"] {
+            for (mode, lock) in [("", ""), ("", "LOCK t IN SHARE MODE"), ("READ ONLY", "")] {
+                if mode.is_empty() || !first.starts_with("NOTIFY") {
+                    client.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ {mode}")).await;
+                    client.run(first).await;
+                    let latest = other.run("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n").await;
+                    let query = format!("{lock}; SELECT n FROM t WHERE id = 1");
+                    assert_eq!(client.run(&query).await, latest, "{first}; {mode}{lock}");
+                    client.run("ROLLBACK").await;
+                }
+            }
+        }
+    });
+}
