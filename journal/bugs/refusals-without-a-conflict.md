@@ -12,4 +12,4 @@
 
 **Limits,** which the manual has. A scan judges only by its own plain conditions, and not rows with long values. The old value of a row that a dead instance has changed is gone.
 
-**Left.** An independent test found that a transaction which reads a snapshot of its own is still lost with any instance. Asking the log there would delay every report in a failover, and was not tried.
+**Left.** An independent test found that a transaction which reads a snapshot of its own is still lost with any instance. Asking the log there would delay every report in a failover, and [is not in this release](../decisions/721-attempts-on-refusals.md).

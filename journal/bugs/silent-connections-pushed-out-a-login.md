@@ -14,3 +14,4 @@ Keeping the old ones moves the refusal to the door. Accepting nobody meanwhile f
 **Cost.** A flood that does follow the protocol needs a third of the places within one round trip, where it needed all within three.
 
 **Tests.** `a_flood_from_a_clients_own_host_does_not_keep_it_out` (wire), and a known issue beside it for the flood that follows the protocol.
+`no_bounded_lobby_can_keep_a_client_among_strangers_who_send_the_same` has the histories that look alike.
