@@ -427,6 +427,11 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// Keeps the open portals from seeing what is about to change. One is run to its end, unless that
     /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
     pub async fn drain_portals(&mut self) -> Flow<()> {
+        // Going onto a cursor's snapshot validates what has been read. A conflict there must spoil no cursor.
+        let is_elsewhere = |it: &Portal| it.stored.is_none() && it.frame.snapshot.is_some();
+        if self.executor.work.attempt.portals.iter().any(is_elsewhere) {
+            Box::pin(self.executor.work.transaction.confirm_midway()).await?;
+        }
         // One at a time, so that the others are left if it is interrupted.
         for position in (0..self.executor.work.attempt.portals.len()).rev() {
             let mut portal = self.executor.work.attempt.portals.swap_remove(position);

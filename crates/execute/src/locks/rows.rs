@@ -203,6 +203,11 @@ impl Locking<'_, '_> {
                 table.name
             );
         }
+        if *wait == LockWait::NoWait {
+            // It may have been read long before. What makes a noted lock real also sees that its row is the latest.
+            let notes = self.executor.work.transaction.notes_mut();
+            notes.real = notes.real.min(noted);
+        }
         // One that has changed since the scan was locked by another at that time.
         if *wait == LockWait::SkipLocked
             && !(is_free && self.is_as_found(table, &lock.key, &row, frame).await?)

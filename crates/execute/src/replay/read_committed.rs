@@ -30,6 +30,7 @@ pub struct StatementStart {
     statement: u32,
     /// Nothing in the transaction below has to be kept.
     is_empty: bool,
+    /// Those that have not failed.
     portals: usize,
     held_cursors: Option<HeldCursors>,
     tries: u32,
@@ -108,8 +109,10 @@ impl Work {
     fn statement_start(&mut self, is_empty: bool, tries: u32) -> StatementStart {
         let (before, answers, statement) =
             (self.before_step(), self.answers.mark(), self.attempt.statement);
-        let (portals, held_cursors) =
-            (self.attempt.portals.len(), self.attempt.held_cursors.clone());
+        let (portals, held_cursors) = (
+            self.attempt.portals.iter().filter(|it| it.failure.is_none()).count(),
+            self.attempt.held_cursors.clone(),
+        );
         StatementStart {
             mark: self.mark(),
             before,
@@ -138,6 +141,7 @@ impl Work {
         };
         // One that was being read to its end is lost.
         let portals = self.attempt.portals.iter().filter(|it| it.statement <= start.statement);
+        let portals = portals.filter(|it| it.failure.is_none());
         let may_retry = (start.is_empty || (is_of_rows && start.tries < TRIES_WITH_WRITES))
             && self.is_read_committed()
             && portals.count() == start.portals

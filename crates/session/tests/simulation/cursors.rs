@@ -58,14 +58,18 @@ impl Kind {
         client.send([parse, Request::Bind(bind), first, Request::Sync]).await.unwrap();
     }
 
+    async fn fetch(self, client: &mut Connection, row_limit: u32) -> Outcome {
+        let execute = Request::Execute { portal: "p".into(), row_limit };
+        match self {
+            Self::Portal => client.send([execute, Request::Sync]).await,
+            _ => client.query(&format!("FETCH {row_limit} c")).await,
+        }
+    }
+
     async fn rest(self, client: &mut Connection) -> Outcome {
         let mut rows = Vec::new();
         for _ in 0..3 {
-            let execute = Request::Execute { portal: "p".into(), row_limit: 10 };
-            rows.extend(match self {
-                Self::Portal => client.send([execute, Request::Sync]).await?,
-                _ => client.query("FETCH 10 c").await?,
-            });
+            rows.extend(self.fetch(client, 10).await?);
         }
         Ok(rows)
     }
@@ -526,5 +530,54 @@ fn a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was() {
         assert_eq!(join(client.refusal(WRITE), async { canceller.cancel() }).await.0, "57014");
         assert_eq!(client.run(&format!("ROLLBACK TO s; {WRITE}; FETCH c")).await, "5");
         assert_eq!(client.run("LOCK log; FETCH ALL c").await, "6 7 8");
+    });
+}
+
+#[test]
+fn a_cursor_that_would_not_wait_gives_no_old_row_as_locked() {
+    simulate(0..4, async |world| {
+        let (cluster, serializable, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let first = ["", "LOCK log"][world.seed() as usize / 2 % 2];
+        for mut client in [serializable, log_in(&cluster, 1).await] {
+            for (change, next) in [("UPDATE t SET n = 1", "3|1"), ("DELETE FROM t", "4|0")] {
+                other.run("DELETE FROM t; INSERT INTO t SELECT generate_series(1, 8), 0").await;
+                client.run(&format!("BEGIN; {first}")).await;
+                kind.open(&mut client, "SELECT id, n FROM t ORDER BY id FOR UPDATE NOWAIT").await;
+                assert_eq!(kind.fetch(&mut client, 1).await.unwrap(), ["2|0"]);
+                other.run(&format!("{change} WHERE id = 3")).await;
+                assert_eq!(kind.fetch(&mut client, 1).await.unwrap(), [next], "{change}");
+                client.run("COMMIT").await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_cursor_of_read_committed_outlasts_the_conflict_of_a_write_that_reads_it_ahead() {
+    simulate(0..2, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let mut client = log_in(&cluster, 1).await;
+        for first in ["", WRITE] {
+            client.run(&format!("BEGIN; {first}; SELECT n FROM t WHERE id = 20")).await;
+            kind.open(&mut client, "SELECT id FROM t WHERE id < 4").await;
+            let change = async {
+                world.sleep(Duration::from_millis(500)).await;
+                other.run("UPDATE t SET n = n + 1 WHERE id = 20").await
+            };
+            let write = format!("SELECT n FROM t WHERE id = 20; SELECT pg_sleep(1); {WRITE}");
+            join(client.run(&write), change).await;
+            assert_eq!(kind.rest(&mut client).await.unwrap(), ["2", "3"]);
+            client.run("COMMIT").await;
+        }
+        client.run("BEGIN").await;
+        kind.open(&mut client, "SELECT id FROM t WHERE id < 4").await;
+        cluster.node(2).kill();
+        world.sleep(Duration::from_secs(3)).await;
+        world.within(Duration::from_secs(5), client.run(WRITE)).await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["2", "3"]);
     });
 }
