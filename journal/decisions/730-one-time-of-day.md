@@ -20,4 +20,16 @@ An independent test also showed a wrong clock taking over as soon as the right o
 **What no design can do.** Two clocks that have differed since the start look the same whichever is right. Going by one would keep the order under a lock, and half the time put a wrong date into every row. Each keeps to its own.
 Of two that drift apart, both follow one, and the other's log says so only when it next steps or joins.
 
+**A newcomer beside one other** follows that, although its own clock may be the right one. The other rule was built too: each of two keeps its own clock unless they agree to within 2 ms.
+This is the error that the right instance showed, on real processes with one clock 0.8 s off:
+
+| the wrong clock | follow the other: idle | under a lock | each its own: idle | under a lock |
+|---|---|---|---|---|
+| is the first's, and fast | 0.8 s | 0.8 s | 0 | 0.8 s |
+| is the first's, and slow | 0.8 s | 0.8 s | 0 | 0 |
+| is the newcomer's, and fast | 0 | 0 | 0 | 0.8 s |
+
+The last two rows look the same to both instances. Stamps keep the order under a lock only by showing the faster clock, so the other rule moves the fault to a history that is now right, and there the wrong instance also shows its own time.
+Two machines that differ by a few milliseconds would also never count as agreed, so that neither could overrule a later step of the other. It was undone.
+
 **Cost,** not measured. A transaction reads the clocks three more times, and its commit twice more while the stream has a reader. Each member calls each other every 2 s. After a step, work waits for a round trip, and at most 1 s.

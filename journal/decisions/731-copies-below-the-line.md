@@ -16,4 +16,14 @@ A clock that is behind what the copy has inherited is plainly wrong, and takes t
 In the first case it must stay below a restore that follows ten seconds later, and 63 bits have no year's worth of room in every ten seconds. It now takes its clock to be right there.
 
 **What it cost.** An independent test found that the band is no longer a rising function of the clock. If the original began with a fast clock, an early restore takes the margin, and a later one does not.
-That stays: it needs a wrong clock, and the bug that it replaces needed none. No other rule was built.
+That stays: it needs a wrong clock, and the bug that it replaces needed none.
+
+Two other rules were built later, and run against the tests of `counter.rs`. Both put those restores in order.
+
+| rule | what it broke |
+|---|---|
+| Always take the margin | With right clocks, a later restore begins below one that it has never heard of. |
+| Never take it after a copy, but begin just above what the original's stored age allows | With a wrong clock, a restore repeats identifiers that its original gave after the backup. |
+
+No third can do better. The early restore looks like one whose clock is a year slow, so it must lie above a year of its original. The later one looks like a restore among right clocks, so it must lie below a restore of the first database ten seconds on.
+`no_rule_puts_those_two_restores_in_order` shows that the first bound is above the second.

@@ -341,6 +341,14 @@ mod tests {
         assert!(restores.is_sorted(), "the identifiers fall");
     }
 
+    /// The first of those two looks like one whose clock is a year slow, and the second like one in a history of right clocks.
+    #[test]
+    fn no_rule_puts_those_two_restores_in_order() {
+        let least_for_the_first = given_by(copy_at(ORIGINAL, 30), 365 * DAY, 365 * DAY);
+        let most_for_the_second = copy_at(ORIGINAL, 70).0.limit;
+        assert!(least_for_the_first > most_for_the_second);
+    }
+
     #[test]
     fn fuzz_counters() {
         conclave_simulator::fuzz_codec!(Counter, Age, Call);
