@@ -128,20 +128,20 @@ async fn change_slot_once(
     let (slots, pid) = (executor.engine.slots()?, executor.identity()?.pid().0);
     let name = arguments[0].as_str().unwrap_or_default();
     let row = |lsn: Lsn| Value::list([Value::list([Value::text(name), lsn.value()])]);
-    let change = async {
-        match (function, arguments) {
-            (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
-                require_plugin(plugin)?;
-                slots.create(name, pid, false, false).await.map(|new| row(new.start))
-            }
-            (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
-                slots.advance(name, pid, Lsn::of(target)).await.map(row)
-            }
-            (FeedFunction::DropSlot, _) => slots.remove(name, pid).await.map(|()| Value::text("")),
-            _ => Err(error!(INTERNAL_ERROR, "the arguments of {function:?} have other types")),
+    let result = match (function, arguments) {
+        (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
+            require_plugin(plugin)?;
+            row(executor.await_workers(slots.create(name, pid, false, false)).await??.await?.start)
         }
+        (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
+            row(executor.await_workers(slots.advance(name, pid, Lsn::of(target))).await??.await?)
+        }
+        (FeedFunction::DropSlot, _) => {
+            executor.await_workers(slots.remove(name, pid)).await??.await?;
+            Value::text("")
+        }
+        _ => fail!(INTERNAL_ERROR, "the arguments of {function:?} have other types"),
     };
-    let result = executor.await_workers(change).await??;
     let (results, given) = executor.work.tape.feed_calls.made.entry(key).or_default();
     results.push(result.clone());
     *given += 1;

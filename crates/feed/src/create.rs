@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, read_version};
-use conclave_plan::replication::{NewSlot, Relation};
+use conclave_plan::replication::{Decision, NewSlot, Relation};
 use conclave_plan::stop::{Flow, Retry, Stop, error, not_serving};
 use conclave_runtime::Bug;
 use conclave_stream::{Break, Kind, Link, Order, Reach, Start, Time};
@@ -21,33 +21,48 @@ use crate::{Feed, RETRY_PAUSE, lost};
 
 const ATTEMPTS_MAX: usize = 32;
 
-pub(crate) async fn create(
+pub(crate) async fn create<'a>(
     feed: &Feed,
     (name, pid): (&str, i32),
     is_temporary: bool,
     is_exported: bool,
-) -> Result<NewSlot> {
+) -> Result<Decision<'a, NewSlot>> {
     let tenure = Arc::new(Tenure::reserve(feed, name, pid).await?);
-    let outcome = finish(tenure.clone(), pid, is_temporary, is_exported).await;
+    let outcome = prepare(&tenure, is_temporary || is_exported).await;
     // The client may look at the slots at once. Where the cluster does not serve, dropping the tenure will see to it.
     if outcome.as_ref().is_err_and(|error| error.state != not_serving().state) {
         drop(tenure.release().await);
     }
-    outcome
+    let (snapshot, progress, relations) = outcome?;
+    Ok(Box::pin(async move {
+        let finish = move |slot: Slot| Slot {
+            user: slot.user.filter(|_| is_temporary),
+            is_lasting: !is_temporary,
+            progress: Some(progress),
+            ..slot
+        };
+        tenure.change(Some(&relations), finish).await?;
+        tracing::info!(target: "audit", slot = tenure.name, pid, start = %progress.restart, "created a replication slot");
+        if is_temporary {
+            let mut known = tenure.feed.temporary_slots.lock();
+            known.retain(|_, it| it.strong_count() > 0);
+            known.insert(tenure.name.clone(), Arc::downgrade(&tenure));
+        }
+        let tenure = is_temporary.then(|| Box::new(tenure) as _);
+        Ok(NewSlot { start: progress.restart, snapshot, tenure })
+    }))
 }
 
-async fn finish(
-    tenure: Arc<Tenure>,
-    pid: i32,
-    is_temporary: bool,
-    is_exported: bool,
-) -> Result<NewSlot> {
+async fn prepare(
+    tenure: &Tenure,
+    awaits_copy: bool,
+) -> Result<(ExportedSnapshot, Progress, Relations)> {
     let (feed, name) = (&tenure.feed, &tenure.name[..]);
     let least = feed.least_position().await?;
     let (reader, start) = (Kind::Slot.reader(name), Start::at_position(least));
     let link: Link = feed.order(name, Order::Subscribe { reader: reader.clone(), start }).await?;
-    if !is_temporary && !is_exported {
-        // No copy is awaited. Otherwise the first reading of the slot tells that it has been made.
+    if !awaits_copy {
+        // Otherwise the first reading of the slot tells that its copy has been made.
         let has_base = Order::Confirm { reader, link, through: Time(0), has_base: true };
         feed.order::<()>(name, has_base).await?;
     }
@@ -60,30 +75,13 @@ async fn finish(
     }
     feed.runtime().probe("feed: a slot is half made");
     for _ in 0..ATTEMPTS_MAX {
-        let (snapshot, progress, relations) = match find_start(&tenure).await {
+        match find_start(tenure).await {
             Err(Stop::Retry(Retry::Conflict)) => {
                 feed.runtime().probe("feed: a slot needed another snapshot");
                 feed.runtime().sleep(RETRY_PAUSE).await;
-                continue;
             }
-            found => found.map_err(Stop::into_error)?,
-        };
-        let finish =
-            move |slot| Slot { is_lasting: !is_temporary, progress: Some(progress), ..slot };
-        tenure.change(Some(&relations), finish).await?;
-        tracing::info!(target: "audit", slot = name, pid, start = %progress.restart, "created a replication slot");
-        if is_temporary {
-            let mut known = feed.temporary_slots.lock();
-            known.retain(|_, it| it.strong_count() > 0);
-            known.insert(name.to_owned(), Arc::downgrade(&tenure));
-        } else {
-            tenure.release().await?;
+            found => return found.map_err(Stop::into_error),
         }
-        return Ok(NewSlot {
-            start: progress.restart,
-            snapshot,
-            tenure: is_temporary.then(|| Box::new(tenure) as _),
-        });
     }
     Err(not_serving())
 }

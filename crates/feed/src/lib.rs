@@ -28,6 +28,7 @@
 //! 7. **A copy's slots begin above the positions of the database that it was copied from,** whatever the clocks say. (`positions`)
 //!    No commit is passed over for a position that lies beyond the end, or that the stream has leapt over. (`send`)
 //! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`, `counter`)
+//! 9. **One commit makes or drops a slot, and the client is told the outcome of that,** whatever befalls the other steps. (`create`, `tenure`)
 
 #![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
 
@@ -48,13 +49,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_plan::replication::{FeedOptions, NewSlot, SlotReport, Slots, Transmission};
+use conclave_plan::replication::{
+    FeedOptions, NewSlot, Preparing, SlotReport, Slots, Transmission,
+};
 use conclave_plan::stop::{error, not_serving};
 use conclave_runtime::Runtime;
 use conclave_stream::{Error, Kind, Order, Reach, Request, Stream, Survey};
 use conclave_transaction::Database;
 use conclave_types::{Epoch, codec};
 use conclave_value::{Lsn, Result, SqlError};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -196,15 +200,18 @@ impl Slots for Feed {
         pid: i32,
         is_temporary: bool,
         is_exported: bool,
-    ) -> BoxFuture<'a, Result<NewSlot>> {
+    ) -> Preparing<'a, NewSlot> {
         Box::pin(create::create(self, (name, pid), is_temporary, is_exported))
     }
 
-    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move { Tenure::take(self, name, pid).await?.remove().await })
+    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> Preparing<'a, ()> {
+        Box::pin(async move {
+            let tenure = Tenure::take(self, name, pid).await?;
+            Ok(async move { tenure.remove().await }.boxed())
+        })
     }
 
-    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> BoxFuture<'a, Result<Lsn>> {
+    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> Preparing<'a, Lsn> {
         Box::pin(send::advance(self, name, pid, target))
     }
 

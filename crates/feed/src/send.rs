@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::replication::{Chunk, FeedOptions, Transmission};
-use conclave_plan::stop::{error, not_serving};
+use conclave_plan::replication::{Chunk, Decision, FeedOptions, Transmission, in_doubt};
+use conclave_plan::stop::{blames_a_failure, error, not_serving};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_stream::{Break, Kind, Order, Reach, Time};
 use conclave_value::{Lsn, Result, SqlError};
@@ -116,7 +116,12 @@ pub(crate) async fn start(
 }
 
 /// The stream is read, since it may change the definitions that the slot has to store.
-pub(crate) async fn advance(feed: &Feed, name: &str, pid: i32, target: Lsn) -> Result<Lsn> {
+pub(crate) async fn advance<'a>(
+    feed: &Feed,
+    name: &str,
+    pid: i32,
+    target: Lsn,
+) -> Result<Decision<'a, Lsn>> {
     let mut transmission = start(feed, (name, pid), FeedOptions::default(), Some(target)).await?;
     let minimum = transmission.confirmed.get();
     if target < minimum {
@@ -127,8 +132,14 @@ pub(crate) async fn advance(feed: &Feed, name: &str, pid: i32, target: Lsn) -> R
     }
     let target = target.min(Lsn(feed.survey(Reach::Acknowledged).await?.offset));
     while transmission.chunks.next().await.ok_or_else(not_serving)??.through < target {}
-    transmission.confirmed.set(target);
-    transmission.finish().await
+    Ok(Box::pin(async move {
+        transmission.confirmed.set(target);
+        // The slot's row is stored first, and the stream is told after that.
+        transmission
+            .finish()
+            .await
+            .map_err(|it| if blames_a_failure(&it) { in_doubt(it) } else { it })
+    }))
 }
 
 impl Sender {

@@ -16,6 +16,8 @@ use crate::{Feed, RETRY_PAUSE};
 
 /// A client that connects again at once may come before its last session's end has been noticed.
 const IN_USE_PATIENCE: Duration = Duration::from_secs(3);
+/// For how long the answer to a drop waits until the slot's name is free again.
+const TIDYING_PATIENCE: Duration = Duration::from_secs(8);
 const SWEEP_PERIOD: Duration = Duration::from_secs(2);
 
 /// Dropping it frees the slot.
@@ -231,7 +233,9 @@ impl Tenure {
         self.change(None, |slot| Slot { is_lasting: false, progress: None, ..slot }).await?;
         self.feed.temporary_slots.lock().remove(&self.name);
         tracing::info!(target: "audit", slot = self.name, pid = self.user.pid, "dropped a replication slot");
-        self.release().await
+        // The slot is gone. What is left of it goes with this tenure at the latest, or else in a sweep.
+        _ = self.feed.runtime().timeout(TIDYING_PATIENCE, self.release()).await;
+        Ok(())
     }
 
     /// Does at once what dropping it would. A slot that is not lasting ends.

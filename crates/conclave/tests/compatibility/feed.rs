@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Buf;
 use conclave_follower::{Replica, Row};
@@ -398,6 +399,59 @@ fn only_debezium_is_sent_back_and_only_to_a_slot_that_awaits_its_first_copy() {
     assert!(is_sent_back("Debezium General") && !is_sent_back("psql"));
     let _reader = start_reading(cluster, "s", "p");
     cluster.await_until("it has been read", || (!is_sent_back("Debezium General")).then_some(()));
+}
+
+/// A subscriber whose drop of a slot has failed goes on with that slot.
+#[test]
+fn a_slot_is_as_its_client_was_told_after_a_drain_or_a_pause() {
+    let (cluster, victim) = (&start_cluster(false), Process::Instance(2));
+    for round in 0..4 {
+        let is_over = &AtomicBool::new(false);
+        // Returns whether the slot exists, if that is known.
+        let churn = |number| {
+            let (name, mut peer) = (format!("s{round}_{number}"), replicate(cluster));
+            let commands = match number % 2 {
+                0 => [create_slot(&name, "export"), format!("DROP_REPLICATION_SLOT {name} WAIT")],
+                _ => [
+                    format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')"),
+                    format!("SELECT pg_drop_replication_slot('{name}')"),
+                ],
+            };
+            move || {
+                for (exists, command) in [false, true].into_iter().zip(commands).cycle() {
+                    let answer = peer.query(&command);
+                    if answer.is_error() || answer.has("closed") || is_over.load(Relaxed) {
+                        let is_refused = answer.has("ERROR 57P03") || answer.has("FATAL 57P01");
+                        let is_done = !answer.is_error() && !answer.has("closed");
+                        return (is_refused != is_done).then_some((name, exists != is_done));
+                    }
+                }
+                unreachable!("it is a cycle")
+            }
+        };
+        let told = std::thread::scope(|scope| {
+            let clients = Vec::from_iter((0..6).map(churn).map(|it| scope.spawn(it)));
+            let mark = format!("slot=\"s{round}_0\"");
+            let has_begun = || cluster.log(victim).matches(&mark).count() > 2;
+            cluster.await_until("slots come and go", || has_begun().then_some(()));
+            if round < 3 {
+                cluster.terminate(victim);
+                cluster.launch(victim);
+            } else {
+                cluster.pause(victim);
+                cluster.await_serving(&[1]);
+                cluster.resume(victim);
+            }
+            is_over.store(true, Relaxed);
+            Vec::from_iter(clients.into_iter().filter_map(|it| it.join().unwrap()))
+        });
+        cluster.await_all_serving();
+        for (name, exists) in told {
+            let found =
+                format!("SELECT count(*) FROM pg_replication_slots WHERE slot_name = '{name}'");
+            assert_eq!(ask(cluster, &found) == "1", exists, "{name}");
+        }
+    }
 }
 
 fn create_slot(name: &str, snapshot: &str) -> String {

@@ -4,12 +4,12 @@ mod record;
 
 use conclave_runtime::Watched;
 use conclave_transaction::ExportedSnapshot;
-use conclave_value::{Context, Lsn, Result};
+use conclave_value::{Context, Lsn, Result, SqlError};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
 pub use self::record::{Action, Attribute, Record, Relation};
-use crate::stop::unsupported;
+use crate::stop::{error, unsupported};
 
 /// The only output plugin.
 pub const PLUGIN: &str = "pgoutput";
@@ -22,7 +22,7 @@ pub fn require_plugin(name: &str) -> Result<()> {
 }
 
 /// The replication slots of the cluster. The caller checks rights, and gives the `pid` of its session.
-/// Each future may be dropped at any point.
+/// Each future may be dropped at any point. Those that change a slot only prepare that, and give a [`Decision`].
 pub trait Slots: Send + Sync {
     fn list(&self) -> BoxFuture<'_, Result<Vec<SlotReport>>>;
 
@@ -41,12 +41,12 @@ pub trait Slots: Send + Sync {
         pid: i32,
         is_temporary: bool,
         is_exported: bool,
-    ) -> BoxFuture<'a, Result<NewSlot>>;
+    ) -> Preparing<'a, NewSlot>;
 
-    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> BoxFuture<'a, Result<()>>;
+    fn remove<'a>(&'a self, name: &'a str, pid: i32) -> Preparing<'a, ()>;
 
     /// Returns how far it has then been confirmed.
-    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> BoxFuture<'a, Result<Lsn>>;
+    fn advance<'a>(&'a self, name: &'a str, pid: i32, target: Lsn) -> Preparing<'a, Lsn>;
 
     fn start<'a>(
         &'a self,
@@ -54,6 +54,20 @@ pub trait Slots: Send + Sync {
         pid: i32,
         options: FeedOptions,
     ) -> BoxFuture<'a, Result<Transmission>>;
+}
+
+/// The step by which a change of a slot takes effect. Like a commit it ends by itself, and is not to be interrupted,
+/// since only it can tell the outcome. Any error but 08007 means that the slot is as it was.
+pub type Decision<'a, T> = BoxFuture<'a, Result<T>>;
+
+/// It has no effect on the slot, whether it ends, fails or is dropped.
+pub type Preparing<'a, T> = BoxFuture<'a, Result<Decision<'a, T>>>;
+
+/// For an `error` that has come when a slot may have changed already.
+pub fn in_doubt(error: SqlError) -> SqlError {
+    error!(TRANSACTION_RESOLUTION_UNKNOWN, "the replication slot may have been changed")
+        .with_detail(error.to_string())
+        .with_hint("Look at pg_replication_slots.")
 }
 
 /// A row of `pg_replication_slots`.

@@ -6,7 +6,7 @@ mod transmit;
 use std::collections::BTreeMap;
 
 use bytes::BufMut;
-use conclave_session::replication::{NewSlot, PLUGIN};
+use conclave_session::replication::{NewSlot, PLUGIN, in_doubt};
 use conclave_session::{
     Admission, Client, CopyInput, Disconnected, Engine, Field, Request, Response, TransactionStatus,
 };
@@ -166,7 +166,8 @@ impl Connection {
         let (slots, pid) = (engine.slots()?, self.session.list_in(engine).0);
         let is_exported = usage == SnapshotUse::Export;
         let creating = slots.create(name, pid, is_temporary, is_exported);
-        let NewSlot { start, snapshot, tenure } = self.unless_interrupted(engine, creating).await?;
+        let NewSlot { start, snapshot, tenure } =
+            self.unless_interrupted(engine, creating).await?.await?;
         let snapshot_name = snapshot.name();
         if usage == SnapshotUse::Use {
             let (text, mut errors) =
@@ -176,10 +177,7 @@ impl Connection {
                 .run(Some(engine), &mut vec![Request::Query(text.into())], &mut errors)
                 .await;
             if let Some(error) = errors.0 {
-                return self
-                    .unless_interrupted(engine, slots.remove(name, pid))
-                    .await
-                    .and(Err(error));
+                return self.drop_slot(engine, name, false).await.map_err(in_doubt).and(Err(error));
             }
         }
         self.replication().exported = is_exported.then(|| Box::new(snapshot) as _);
@@ -203,7 +201,7 @@ impl Connection {
                 }
             }
         };
-        self.unless_interrupted(engine, removal).await?;
+        self.unless_interrupted(engine, removal).await?.await?;
         self.replication().temporary_slots.remove(name);
         Ok(())
     }
