@@ -20,3 +20,10 @@ An independent test of this fix found three more ways.
 - **A resync** put a mirror's old page over junk. It now keeps the junk unless the mark names that page: `an_old_page_replaces_no_copy_that_reads_as_junk`.
   Zeros were [mended later](a-resync-overwrote-misread-zeros.md).
 - **A later misread** got no time, since that was counted for each disk. It is now counted for the same bytes in the same place, and the test has four misreads.
+
+**Zeros on a disk that is to leave** were given up after those 30 s, although its junk was waited for. Now both are: `a_disk_that_is_to_leave_may_read_zeros_for_minutes` failed before.
+If the block is really lost, the removal waits and names the disk, until the operator stops it and repeats the order.
+
+**A second attempt at the longer misread.** The extent stayed for good, but only while no disk was leaving or absent, which is what the first attempt had stopped. The known issue's test passed.
+But with blocks that had rotted on both copies, adding a disk never ended: `blocks_that_have_rotted_on_both_copies_keep_no_new_disk_waiting` has the same disks, and failed. It also left the loss in every replacement. It was undone.
+A fix would have to keep the old copies beside the new ones, and let the scrub try them again. No map can list those.

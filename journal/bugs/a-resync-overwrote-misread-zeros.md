@@ -15,4 +15,5 @@ That would trade two lying disks for a crash and one dead disk. For the same rea
 
 **Cost.** Pages that were first written without the disk, in extents that it already had, are read three times instead of once.
 
-**Tests** (pages). `a_resync_spares_a_last_copy_that_reads_as_zeros` and `so_does_one_at_a_cold_start` failed before. `a_resync_leaves_no_zeros_beside_a_page_whose_write_never_came` guards the fix.
+**Tests** (pages). `a_resync_spares_a_last_copy_that_reads_as_zeros` and `so_does_one_at_a_cold_start` failed before. `a_resync_leaves_no_zeros_in_place_of_a_page_that_a_cache_has` fails with the mark alone.
+A test with a writer that dies after its mark passed either way, and was dropped: that danger is reasoned, and was not seen.

@@ -37,6 +37,10 @@ The second, a thirty-thousandth, offered a rate that could be kept. Space and re
   A plain `WHERE booked_at >=` in the middle of the second run's kept rows gave 15 such accounts. The 23 themselves could no longer be examined. The script now requires every entry after the first that is 5 s clear of the horizon.
   That held in a trial of 17 MiB with this release, whose ten runs took up to 1.18 times the kept rows. [A review](review-of-recovery-and-homes-0.4.1.md) confirmed the cause, and made the check stricter.
 
+**The second run was repeated before 0.5.0,** with the same command, at a load of 40 to 210. Its figures were within the script's limits: at most 1.078, 1.083 and 1.095 times the kept rows;
+0.111, 0.109 and 0.110 reads; 134, 139 and 152 µs. All 10,565,838 payments were booked through six kills, and `check` was sound. Compaction wrote 2,212 to 2,311 bytes for each, against 1,051 in the first span,
+so **the design's 1.1 times is still missed.** The first run, which had missed the limit on space, was not repeated.
+
 ## The design's cases
 
 | | 20d960c | now | limit |

@@ -172,6 +172,28 @@ async fn commit_without_site_2(cluster: &SimulatedCluster) {
     run(cluster, 1, &increment(1)).await;
 }
 
+/// So whoever opens that site cannot be told whether a commit is lost. To wait for it would let one site stop the others.
+#[test]
+fn a_site_that_is_cut_off_looks_the_same_with_and_without_a_later_commit() {
+    simulate(0..2, |world| async move {
+        world.heal();
+        let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+        world.partition(&all_but_site_2(&cluster), &site(&cluster, 2));
+        cluster.node(2).kill();
+        world.sleep(10 * SECOND).await;
+        let look = || {
+            let blocks = [2, 4, 6].map(|disk| cluster.drive(disk)).into_iter().flat_map(|drive| {
+                drive.used_blocks().into_iter().map(move |at| (at, drive.peek(at, 4096)))
+            });
+            Vec::from_iter(blocks)
+        };
+        let without_it = look();
+        run(&cluster, 1, &increment(1)).await;
+        world.sleep(10 * SECOND).await;
+        assert!(!without_it.is_empty() && look() == without_it);
+    });
+}
+
 async fn stop_the_instances_and_open_site_2(cluster: &SimulatedCluster) {
     let (world, config) = (&cluster.world, cluster.deployment.cluster_config(&Default::default()));
     cluster.nodes().iter().for_each(Process::kill);

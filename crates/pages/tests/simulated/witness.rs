@@ -530,32 +530,38 @@ fn so_does_one_at_a_cold_start() {
     }
 }
 
-/// Its mirror's page is older than its mark here too, but the redo needs it.
+/// Its mirror's page is older than its mark here too, but the last write can be made again.
 #[test]
-fn a_resync_leaves_no_zeros_beside_a_page_whose_write_never_came() {
-    simulate(0..4, |world| async move {
+fn a_resync_leaves_no_zeros_in_place_of_a_page_that_a_cache_has() {
+    let coverage = simulate(0..4, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
-        let ([good, bad], (drive, at)) = (roles(&rig, &mirrors), sheets(&rig).remove(0));
-        let (old, sheet) = (good.block(), drive.peek(at, BLOCK_SIZE));
-        let delay = Duration::from_millis(5)..Duration::from_millis(6);
-        let control = rig.cluster.node(rig.life(3).membership.view().control.node.0);
-        world.set_link_quality(&control, &rig.cluster.node(3), LinkQuality { delay, loss: 0.0 });
-        kill_the_writer(&rig, bad, || drive.peek(at, BLOCK_SIZE) != sheet).await;
-        world.repair_network();
-        world.sleep(SECOND).await;
-        assert!(good.block() == old, "the page was written before its mark");
-        rig.cluster.disk(bad.disk).kill();
-        bad.drive.poke(bad.offset, &[0; BLOCK_SIZE]);
-        rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
-        rig.cluster.members(1..=3).await;
-        resync_in_full(&rig, bad.disk).await;
-        assert!(bad.block() == good.block(), "the disk is online without a copy of the page");
+        let [online, away] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        away.drive.poke(away.offset, &[0; BLOCK_SIZE]);
+        change(&rig, 3, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        let sound = online.block();
+        online.drive.poke(online.offset, &online.old);
+        rig.cluster.disk(away.disk).restart();
+        world.within(PATIENCE, rig.cluster.whole()).await;
+        assert!(away.block() == sound, "the disk is online without a copy of the page");
+        restart_all(&rig).await;
         rig.verify_on(1).await;
     });
+    coverage.assert_reached(&["pages: a resync met a page that was behind its mark"]);
 }
 
 #[test]
 fn a_move_waits_for_a_last_copy_that_reads_as_zeros() {
+    remove_a_disk_that_reads_zeros_for(15 * SECOND);
+}
+
+#[test]
+fn a_disk_that_is_to_leave_may_read_zeros_for_minutes() {
+    remove_a_disk_that_reads_zeros_for(120 * SECOND);
+}
+
+fn remove_a_disk_that_reads_zeros_for(length: Duration) {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [good, bad] = roles(&rig, &mirrors);
@@ -563,7 +569,7 @@ fn a_move_waits_for_a_last_copy_that_reads_as_zeros() {
         bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
         good.drive.poke(good.offset, &[0; BLOCK_SIZE]);
         crate::one_bad_disk::begin_move(&rig, &[disk]).await;
-        world.sleep(15 * SECOND).await;
+        world.sleep(length).await;
         good.drive.poke(good.offset, &sound);
         world.until(PATIENCE, || !rig.life(1).membership.view().disks.contains_key(&disk)).await;
         assert!(change(&rig, 1, PAGE).await.is_ok(), "the move has freed the last copy");

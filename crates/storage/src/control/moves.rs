@@ -53,7 +53,7 @@ const HOLES_AT_ONCE: usize = 64;
 /// An error that comes and goes can let the owner read a block that the move cannot, but hardly so often in a row.
 const FAILED_READS_MAX: u32 = 8;
 
-/// Junk on a disk that stays in the cluster is taken for rot after so long, and so are zeros on any.
+/// Junk or zeros on a disk that stays in the cluster are taken for rot after so long.
 /// Otherwise a lost block would stop a rebalancing for ever.
 const JUNK_PATIENCE: Duration = Duration::from_secs(30);
 /// The same junk is given that time again after this.
@@ -414,13 +414,12 @@ impl Mover<'_> {
 
     /// Whether `disk`, which gave the first of `sources`, may have the only good copy of a block that it did not read aright.
     fn may_need(&self, disk: DiskId, verifier: &Verifier, sources: &Copies) -> bool {
-        let has_junk = verifier.may_need_the_first(sources, true);
-        if !self.view.is_online(disk) || !has_junk && !verifier.has_zeros_beside_junk(sources) {
+        let is_in_doubt =
+            verifier.may_need_the_first(sources, true) || verifier.has_zeros_beside_junk(sources);
+        if !self.view.is_online(disk) || !is_in_doubt {
             return false;
         }
-        if verifier.may_need_the_first(sources, false)
-            || has_junk && self.control.leaving().contains(&disk)
-        {
+        if verifier.may_need_the_first(sources, false) || self.control.leaving().contains(&disk) {
             return true;
         }
         let (now, mut junk_since) =

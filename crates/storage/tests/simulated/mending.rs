@@ -315,6 +315,28 @@ fn known_issue_a_move_outlasts_a_disk_that_misreads_for_minutes() {
     add_disks_while_others_misread_for(120 * SECOND);
 }
 
+/// The same disks as there, but the blocks never come back. No wait is long enough for one history and short enough for the other.
+#[test]
+fn blocks_that_have_rotted_on_both_copies_keep_no_new_disk_waiting() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 24 * group.extent_size(), Options::plain()).await.unwrap();
+        for index in 0..24 {
+            write_block(&file, index * group.extent_size() / BLOCK, 7).await;
+        }
+        for copies in map_of(&group, "file").await.unwrap().extents() {
+            for (copy, junk) in copies.iter().zip([&b"rot"[..], &[11; 9]]) {
+                cluster.drive(copy.disk.0).poke(device_offset(&group, *copy), junk);
+            }
+        }
+        cluster.start_disk(11);
+        group.reshape(crate::reshape::add(11)).await.unwrap();
+        world.sleep(120 * SECOND + PATIENCE).await;
+        assert_eq!(group.status().await.unwrap().rebalancing, None);
+    });
+}
+
 fn add_disks_while_others_misread_for(length: Duration) {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
@@ -451,6 +473,44 @@ fn a_disk_without_a_mirror_loses_power_under_writers_and_nobody_is_evicted() {
         verify(&cluster, &histories).await;
     });
     coverage.assert_reached(&["storage: a disk without a mirror gave a receipt"]);
+}
+
+/// So nothing on the disks tells whether one that restarts as its mirror dies still has that write, and it takes the logs to make sure.
+#[test]
+fn a_write_to_a_whole_pair_leaves_no_trace_beside_its_block() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let settings = Settings { stamp_interval: 3600 * SECOND, ..testing::settings() };
+        let cluster = Cluster::start(&world, five_votes(), settings).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", BLOCK, Options::database()).await.unwrap();
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let ([last, mirror], offset) =
+            ([copies[0].disk.0, copies[1].disk.0], device_offset(&group, copies[0]));
+        world.sleep(3 * SECOND).await;
+        let others = || {
+            let disks = (1..=cluster.shape.disks).filter(|disk| *disk != mirror);
+            let places = disks.flat_map(|disk| {
+                cluster.drive(disk).used_blocks().into_iter().map(move |at| (disk, at))
+            });
+            // The count in the pulse means nothing to the next run of the server.
+            let pulse = 512 << 10..(512 << 10) + 2 * BLOCK;
+            let places =
+                places.filter(|place| *place != (last, offset) && !pulse.contains(&place.1));
+            Vec::from_iter(places.map(|(disk, at)| (at, cluster.drive(disk).peek(at, BLOCK_SIZE))))
+        };
+        let (before, without_it) = (cluster.whole().await, others());
+        write_block(&file, 0, 7).await;
+        [last, mirror].into_iter().for_each(|disk| cluster.disk(disk).kill());
+        assert!(others() == without_it);
+        if world.seed() % 2 == 1 {
+            cluster.drive(last).poke(offset, &[0; BLOCK_SIZE]);
+        }
+        cluster.disk(last).revive();
+        let boot = |view: &View| view.disks[&DiskId(last)].boot;
+        let after = view_where(&cluster, PATIENCE, |view| boot(view) != boot(&before)).await;
+        assert!(after.founded > before.founded, "no log is replayed onto the disk");
+    });
 }
 
 async fn go_back_without_a_mirror(world: World) {
