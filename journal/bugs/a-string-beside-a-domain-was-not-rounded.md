@@ -11,4 +11,6 @@
 
 The elements of an array's literal were [checked only later](a-domain-was-passed-within-arrays-and-rows.md).
 
+An independent test of upgrades found that `ON CONFLICT ((nullif(r, 0)))` then missed its own index, with 42P10. Its target is now read as a formula.
+
 **Test.** `written::shared_types`.

@@ -520,7 +520,11 @@ fn arbiters(table: &Table, alias: &str, target: &ConflictTarget) -> Result<Vec<P
         }
         ConflictTarget::Index(parts, filter) => {
             let catalog = crate::catalog::Catalog::of_columns(&table.columns);
-            let bind = |expr| Binder::of_row_as(&catalog, table, alias).value_of_row(expr);
+            // They repeat an index's formulas, and so must be read as those are.
+            let bind = |expr| {
+                Binder { is_in_formula: true, ..Binder::of_row_as(&catalog, table, alias) }
+                    .value_of_row(expr)
+            };
             let parts: Vec<_> = parts.iter().map(bind).collect::<Result<_>>()?;
             let known = filter
                 .as_ref()
