@@ -72,6 +72,7 @@ impl Control {
         absent.retain(|&disk| is_offline(&view, disk) && !named.contains(&Some(disk)));
         let (leaving, geometry) =
             request.outcome(&view, extent_size, before.as_ref(), copies.into(), &absent)?;
+        self.require_room_for_a_vote(&view, &request)?;
         let pairs = geometry.pairs.clone();
         // A second copy that nobody has asked for must not take the room that clients are about to need.
         let spare_bytes = match overdue.is_empty() {
@@ -114,6 +115,34 @@ impl Control {
         self.commit_for(asker, Record::Aim(Some(goal))).await?;
         *self.obstacle.lock() = None;
         Ok(to_move * extent_size)
+    }
+
+    /// What the metadata and the other files of a vote disk take on each.
+    fn extents_of_a_seat(&self) -> u64 {
+        self.catalog.read(|catalog| {
+            let files = catalog.contents().files.values();
+            let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
+            files.map(|file| file.extents.len()).sum::<u64>() + catalog.metadata().len()
+        })
+    }
+
+    /// Refuses a new disk that is meant for a vote, and could never hold one.
+    fn require_room_for_a_vote(&self, view: &View, request: &Reshape) -> Result<(), Error> {
+        let votes = |disk: DiskId| view.disks.get(&disk).is_some_and(|it| it.vote);
+        let needed = self.extents_of_a_seat() * self.node.root.extent_size;
+        match &request.add {
+            Some(new)
+                if new.capacity_bytes < needed
+                    && (!new.holds_data || request.remove.is_some_and(votes)) =>
+            {
+                Err(Error::Refused(format!(
+                    "disk {} is too small for a vote, whose logs and other files take {} MiB; use a larger disk",
+                    new.id,
+                    needed.div_ceil(1 << 20)
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether `disk` is offline, or goes so without serving another read: the operator may have seen it die
@@ -265,7 +294,10 @@ impl Control {
         }
         let mut staying = self.geometry()?;
         staying.disks.retain(|disk, shape| !goal.leaving.contains(disk) && shape.extents > 0);
-        let online = view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
+        // A vote that waited for a disk which can never hold it would keep all data from moving.
+        let needed = self.extents_of_a_seat() * self.node.root.extent_size;
+        let able = view.disks.iter().filter(|(_, disk)| disk.vote || disk.capacity >= needed);
+        let online = able.map(|(id, _)| *id).filter(|it| view.is_online(*it)).collect();
         let votes = votes_after(&view, &staying, &online);
         if self.move_seats(&view, votes.ok_or(Obstacle::Other(Mistake::Votes.to_string()))?).await?
         {

@@ -254,6 +254,44 @@ fn an_extent_that_needs_a_dead_disk_keeps_no_other_there() {
 }
 
 #[test]
+fn a_disk_that_is_too_small_for_a_vote_is_refused_one() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let group = cluster.group(1).await;
+        let mut order = match world.seed() % 2 {
+            0 => crate::reshape::add(11),
+            _ => crate::reshape::replace(1, 11),
+        };
+        let new = order.add.as_mut().unwrap();
+        (new.capacity_bytes, new.holds_data) = (group.extent_size(), world.seed() == 1);
+        order.dry_run = world.seed() < 2;
+        let refusal = group.reshape(order).await.expect_err("it is accepted").to_string();
+        assert!(refusal.contains("disk 11 is too small for a vote"), "{refusal}");
+        assert_eq!(group.status().await.unwrap().rebalancing, None);
+    });
+}
+
+/// It is smaller than its order has said.
+#[test]
+fn a_disk_that_is_too_small_for_a_vote_holds_up_no_mending() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        let group = cluster.group(1).await;
+        let extent_size = group.extent_size();
+        let file = group.create("file", 24 * extent_size, Options::plain()).await.unwrap();
+        write_block(&file, 0, 7).await;
+        Shape { disk_capacity: extent_size, ..cluster.shape.clone() }.start_disk(&world, 11);
+        let mut order = crate::reshape::add(11);
+        order.add.as_mut().unwrap().holds_data = false;
+        group.reshape(order).await.unwrap();
+        assert_ne!(extents_on(&cluster, "file", &[6]).await, [0; 0]);
+        cluster.disk(6).kill();
+        world.sleep(3 * COPY_PATIENCE).await;
+        assert_eq!(extents_on(&cluster, "file", &[6]).await, [0; 0]);
+    });
+}
+
+#[test]
 fn a_bad_sector_beside_a_sound_copy_of_a_run_holds_up_no_move() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
