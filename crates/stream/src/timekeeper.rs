@@ -158,7 +158,8 @@ impl Timekeeper {
             tracing::warn!(?error, "this machine's clock is off; the instance goes by the others'");
         }
         self.last.set(Some(choice));
-        (view.members.len() > 1).then_some(choice.origin)
+        // One that is alone goes with every step of its clock, unless the others have just overruled that.
+        (view.members.len() > 1 || choice.origin != own).then_some(choice.origin)
     }
 
     /// The origin of that member's clock, as this one's monotonic clock has it. After a suspend, this also brings the steady time into step.

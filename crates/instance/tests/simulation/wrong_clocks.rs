@@ -407,3 +407,31 @@ fn a_wrong_clock_stays_overruled_while_the_right_one_restarts() {
         assert!(times.is_sorted(), "the clock has run back: {times:?}");
     });
 }
+
+#[test]
+fn a_wrong_clock_stays_overruled_while_its_instance_is_alone() {
+    simulate(0..6, async |world: World| {
+        let count = 2 + world.seed() as u16 % 2;
+        let cluster = &start(&world, count, |it| it.routing.forwarding = false).await;
+        let (stamp, step) = (format!("{} RETURNING {CLOCK}", increment(1)), [-3600, 3600, -1]);
+        let archive = Archive::begin(cluster).await;
+        cluster.node(1).jump_wall_clock(step[world.seed() as usize / 2 % 3]);
+        let mut times = query(cluster, 1, &stamp).await;
+        cluster.nodes()[1..].iter().for_each(|node| node.kill());
+        for _ in 0..10 {
+            world.sleep(5 * SECOND).await;
+            times.extend(query(cluster, 1, &stamp).await);
+            let now = Time::from(world.runtime().wall_clock());
+            assert!(now.0.abs_diff(times[times.len() - 1] as u64) < 1_500_000, "it is wrong");
+        }
+        let goal = Goal::At(world.runtime().wall_clock().into());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        world.sleep(2 * SECOND).await;
+        times.extend(query(cluster, 1, &stamp).await);
+        assert!(times.is_sorted(), "the clock has run back: {times:?}");
+        archive.catch_up().await;
+        if Route::plan(&*archive.files, None, goal).await.is_ok() {
+            assert_eq!(answer_at(&world, &archive, goal, SUM).await, [11]);
+        }
+    });
+}
