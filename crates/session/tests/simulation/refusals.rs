@@ -238,3 +238,16 @@ fn what_needs_no_snapshot_is_not_the_first_query_of_a_repeatable_read() {
         }
     });
 }
+
+/// It must also see what the lock's last holder has committed, and nothing says who that was.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_report_keeps_its_snapshot_under_an_advisory_lock() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(TABLE).await;
+        client.run("BEGIN READ ONLY; SELECT n FROM t WHERE id = 1").await;
+        other.run("UPDATE t SET n = 1").await;
+        client.run("SELECT pg_advisory_xact_lock(1); SELECT n FROM t WHERE id = 2").await;
+    });
+}

@@ -327,3 +327,45 @@ fn a_draft_whose_rounds_only_grow_holds_its_table_and_commits() {
         assert_eq!(own.run("SELECT count(*) FROM t WHERE n IS NULL").await, "0");
     });
 }
+
+/// It changes rows that payments change too, and can commit only by keeping those out for a whole run.
+#[test]
+#[should_panic(expected = "55P03")]
+fn known_issue_a_whole_change_of_many_rows_stops_no_payment() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut job, mut payer) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        job.run("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id serial, n int)")
+            .await;
+        job.run(&fill("t", "g, 0", 1, 200)).await;
+        payer.run("SET lock_timeout = 1000").await;
+        // Computing takes no time otherwise.
+        let text = "UPDATE t SET n = n + 1 WHERE id <= 80; INSERT INTO log (n) VALUES (1); SELECT pg_sleep(3)";
+        let pay = async {
+            loop {
+                payer.run("UPDATE t SET n = n + 1 WHERE id = 5").await;
+                world.sleep(Duration::from_millis(50)).await;
+            }
+        };
+        select(pin!(job.run(text)), pin!(pay)).await;
+    });
+}
+
+/// It writes its table anew, which rests on its hold, so it cannot let go of that.
+#[test]
+#[should_panic(expected = "40P01")]
+fn known_issue_a_whole_update_of_all_rows_gives_way_to_an_open_payment() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut job, mut payer) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        job.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text)").await;
+        job.run(&fill("t", "g, 0, repeat('x', 300)", 1, 500)).await;
+        payer.run("BEGIN; UPDATE t SET n = n - 1 WHERE id = 2").await;
+        let pay = async {
+            world.sleep(Duration::from_secs(2)).await;
+            payer.run("UPDATE t SET n = n + 1 WHERE id = 77").await;
+            payer.run("COMMIT").await
+        };
+        futures::future::join(job.run("UPDATE t SET n = n + 1"), pay).await;
+    });
+}
