@@ -27,3 +27,4 @@ The worst 30 s of the calls were not traced.
 | Instances rejoin into a backlog | the hub and another killed, and back after 4 s, at 8,000 a second | 0.67 s at the kill, and 0.13 s at the rejoin. At a rate that it could not carry, the longest gap was 0.8 s. |
 | A machine with a home and a disk loses power | both paused, at that rate | 2.1 s. |
 | All disks are slow | links of 15 Mbit/s, caches of 32 MiB, pipelines of random keys | **It repeats.** The rate fell from about 600 a second to under 120 for 12 s, and came back by itself. The door lets in 2,000 a second whatever happens, as is promised, so it cannot act there. |
+| A write in a transaction with an open cursor stood still on `disk_read`, in the simulator | the same scene with lags of 0 to 5 ms | It is slow, and does not hang: 11 s with no lag, and 21 s at 0.3 ms; from 1 ms on it gets 57P03. By reading, the cursor is read ahead a block at a time, and a simulated read is slow. A timeout of 20 ms took 5 s. |
