@@ -49,6 +49,13 @@ impl Budget {
         self.trees.get(&tree).is_some_and(is_queue)
     }
 
+    /// None, unless they have had enough rows for the retired ones to matter.
+    pub fn queues_if_large(&self, settings: &Settings) -> Vec<TreeId> {
+        let queues = || self.trees.iter().filter(|it| is_queue(it.1));
+        let is_large = queues().map(|it| it.1.added).sum::<u64>() >= settings.delta_bytes / 2;
+        queues().filter(|_| is_large).map(|it| *it.0).collect()
+    }
+
     /// What it has counted of the trees that have gone to other homes.
     pub fn take_gone(&mut self, has_gone: impl Fn(TreeId) -> bool) -> Vec<(TreeId, Growth)> {
         self.searched.retain(|&tree| !has_gone(tree));

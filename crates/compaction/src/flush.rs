@@ -9,7 +9,7 @@ use conclave_pages::Mode;
 use conclave_runs::{Levels, NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
-    Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, Rows, TreeId,
+    Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, RowAge, Rows, TreeId,
     unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf, Side, Step, Want};
@@ -53,6 +53,8 @@ enum Take {
     /// All, as they lie beneath a patch.
     ForDraft(Purpose),
     Tombstones,
+    /// The rows before a settled horizon, which become tombstones, and those.
+    Retired(RowAge),
 }
 
 impl Take {
@@ -60,8 +62,18 @@ impl Take {
         match self {
             Self::All | Self::AllAndLeaves => Purpose::Tidying,
             Self::ForDraft(purpose) => purpose,
-            Self::Tombstones => Purpose::FlushingDeletes,
+            Self::Tombstones | Self::Retired(_) => Purpose::FlushingDeletes,
         }
+    }
+
+    fn takes_live_rows(self) -> bool {
+        !matches!(self, Self::Tombstones | Self::Retired(_))
+    }
+
+    /// What the run gets for a leaf's value.
+    fn value_of(self, stored: &[u8]) -> Option<&[u8]> {
+        unless_tombstone(stored)
+            .filter(|_| !matches!(self, Self::Retired(horizon) if horizon.retires(stored)))
     }
 }
 
@@ -99,6 +111,7 @@ impl Compactor {
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_crowding(agenda.clone()));
+        self.runtime().spawn(self.clone().keep_watching_remains(agenda.clone()));
         let paces = Paces([Pace::UNLIMITED; 2].map(Pace::new));
         let (mut admission, mut reporter) = (Admission::default(), Reporter::default());
         let mut lineup = Lineup::default();
@@ -175,7 +188,7 @@ impl Compactor {
 
     fn next_flush(
         &self,
-        Agenda { budget, usage, .. }: &mut Agenda,
+        Agenda { budget, usage, remains, .. }: &mut Agenda,
         may: impl Fn(TreeId) -> bool,
         is_idle: bool,
     ) -> Option<(TreeId, Take)> {
@@ -189,14 +202,23 @@ impl Compactor {
         // Tight disks put off all other flushes, so deletes would free nothing until they were full. These runs
         // take space that the database may still grow into, so each waits until the last has been buried.
         let is_buried = |levels: &Arc<Levels>| levels.burials().next().is_none();
-        if self.room.get().is_tight
+        let room = self.room.get();
+        let is_their_turn = room.is_tight
             && is_idle
-            && self.database().known_manifests().values().all(|it| is_buried(&it.levels))
+            && self.database().known_manifests().values().all(|it| is_buried(&it.levels));
+        if is_their_turn
             && let Some(tree) =
                 budget.take_deleting(|it| may(it) && self.database().has_runs_of(it))
         {
             self.runtime().probe("flush: tombstones were taken before the disks were full");
             return Some((tree, Take::Tombstones));
+        }
+        let least_bytes = if room.is_tight { 1 } else { self.settings.delta_bytes / 2 };
+        if (is_their_turn || room.is_full || !room.is_tight)
+            && let Some((tree, horizon)) = remains.take_due(least_bytes, &may)
+        {
+            self.runtime().probe("flush: retired rows were taken from the leaves");
+            return Some((tree, Take::Retired(horizon)));
         }
         let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
         let oversized = usage.take_oversized(|tree| is_wanted && may(tree));
@@ -220,7 +242,7 @@ impl Compactor {
             own = tokio::select! {
                 biased;
                 outcome = self.flush_in_turn((tree, ranges), take, pace.clone()) => break outcome,
-                left = self.loss_of_ranges(tree, &own), if take != Take::Tombstones => left,
+                left = self.loss_of_ranges(tree, &own), if take.takes_live_rows() => left,
             };
             self.runtime().probe("flush: its keys went to another home");
             if own.is_empty() {
@@ -240,6 +262,7 @@ impl Compactor {
                 // It may have tombstones, which full disks must not forget.
                 let growth = Growth { tombstones: 1, ..Growth::default() };
                 agenda.lock().budget.add([(tree, growth)], &self.settings);
+                agenda.lock().remains.forget(tree);
             }
         }
     }
@@ -429,9 +452,9 @@ impl Compactor {
                 }
                 let high =
                     Some(&within.high[..]).filter(|&it| it < leaf.high().unwrap_or(KeyRange::END));
-                let rest = leaf.range(low, high).filter(|&(_, value)| {
-                    take != Take::Tombstones || unless_tombstone(value).is_none()
-                });
+                let rest = leaf.range(low, high);
+                let rest =
+                    rest.filter(|it| take.takes_live_rows() || take.value_of(it.1).is_none());
                 rest.for_each(|(key, value)| entries.push_parts(key.prefix, key.suffix, value));
             };
             walk.step = forest.mark_copied((tree, &key), mark, copy).await?;
@@ -462,7 +485,7 @@ impl Compactor {
             self.runtime().probe("flush: only tombstones were taken");
         }
         for (index, (key, stored)) in slice.entries.iter().enumerate() {
-            writer.push(key, unless_tombstone(stored));
+            writer.push(key, slice.take.value_of(stored));
             if index % ROWS_PER_TURN == 0 {
                 writer.drain().await?;
                 slice.job.advance(1);
@@ -513,7 +536,7 @@ impl Compactor {
             slice.job.advance(1);
             self.runtime().probe("flush: a leaf was trimmed");
             self.counters.passed_leaves.fetch_add(1, Relaxed);
-            if slice.take == Take::AllAndLeaves {
+            if matches!(slice.take, Take::AllAndLeaves | Take::Retired(_)) {
                 forest.offer_if_small(slice.tree, &key);
             }
         }

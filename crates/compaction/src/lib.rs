@@ -10,6 +10,7 @@
 //! | `crowding` | the same | which tree gives up its leaves before all of them outgrow the cache |
 //! | `admission` | the same | how much new work to let in, so that the flushes keep up |
 //! | `scatter` | the same | which trees cost checkpoints a leaf for every few writes |
+//! | `remains` | the same | which trees have retired rows in leaves that no ordinary flush comes to |
 //! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
 //! | `pacing` | the same | merges follow the growth of their tree, and hurry when it is deep |
@@ -34,7 +35,7 @@
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
 //!    While flushes are behind, large commits are slowed. Where the cache is about to overflow, all new work is held to their pace, and
 //!    they go first in a full one.
-//! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
+//! 6. **Full disks can be emptied.** Tombstones and retired rows alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
 #![recursion_limit = "256"] // Proving that a flush is `Send` goes through every layer below.
@@ -48,6 +49,7 @@ mod flush;
 mod memory;
 mod pacing;
 mod readers;
+mod remains;
 mod report;
 mod retire;
 mod retrieve;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::budget::Budget;
 use crate::crowding::Census;
 use crate::memory::Memories;
+use crate::remains::Remains;
 use crate::retrieve::Retrievals;
 use crate::usage::Usage;
 use crate::{Compactor, Settings};
@@ -58,6 +59,7 @@ pub(crate) struct Agenda {
     pub budget: Budget,
     pub retrievals: Retrievals,
     pub usage: Usage,
+    pub remains: Remains,
     /// There is none while the cache is far from full.
     pub census: Option<Census>,
     memories: Memories,

@@ -40,7 +40,7 @@ impl Retirement {
 
     pub fn expiry(&self, tree: TreeId) -> Option<Expiry> {
         let horizon = *self.horizons.get(&tree)?;
-        Some(Arc::new(move |stored| RowAge::split(stored).is_some_and(|(_, age)| age < horizon)))
+        Some(Arc::new(move |stored| horizon.retires(stored)))
     }
 
     fn expired_bytes(&self, tree: TreeId, run: &Run) -> u64 {

@@ -20,6 +20,9 @@ const CAPACITY_PER_WASTED_BYTE: u64 = 2 * 16;
 /// Runs that are being written, or wait to be deleted, are seldom so many for each that is listed.
 const FILES_PER_LISTED_RUN: u64 = 4;
 
+/// Leaves alone can fill small disks.
+const ROUNDS_PER_LOOK_WITHOUT_RUNS: u64 = 10;
+
 /// As it was a moment ago.
 #[derive(Clone, Copy)]
 pub(crate) struct Room {
@@ -92,9 +95,12 @@ impl Compactor {
 
     pub(crate) async fn keep_measuring_room(self) {
         self.measure_room().await;
-        loop {
+        for round in 1u64.. {
             self.runtime().sleep(self.settings.retry_pause).await;
-            if self.room.get().is_tight || !self.database().known_manifests().is_empty() {
+            if self.room.get().is_tight
+                || !self.database().known_manifests().is_empty()
+                || round.is_multiple_of(ROUNDS_PER_LOOK_WITHOUT_RUNS)
+            {
                 self.measure_room().await;
             }
         }

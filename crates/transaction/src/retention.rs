@@ -63,6 +63,11 @@ impl RowAge {
     pub fn split(stored: &[u8]) -> Option<(&[u8], Self)> {
         stored.split_last_chunk().map(|(value, age)| (value, Self(i64::from_le_bytes(*age))))
     }
+
+    /// Whether an aged tree's stored value lies before this horizon.
+    pub fn retires(self, stored: &[u8]) -> bool {
+        Self::split(stored).is_some_and(|(_, age)| age < self)
+    }
 }
 
 /// A stored value without its age, unless it has expired. Only an aged tree has a `horizon`.

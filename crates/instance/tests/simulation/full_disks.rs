@@ -398,3 +398,31 @@ fn known_issue_a_new_instance_can_empty_full_disks() {
         assert_eq!(ask(&mut connection, "TRUNCATE bulk").await.error, None);
     });
 }
+
+/// The last rows before the disks are full stay in the leaves, since flushes have stopped by then.
+#[test]
+fn retiring_all_rows_frees_their_space_every_time() {
+    simulate(0..2, |world| async move {
+        let mut settings = Settings::varied(&world, 256);
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        let layout =
+            Layout { instances: 2, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        let create = "CREATE TABLE bulk (id int PRIMARY KEY, tag int NOT NULL, filler text) \
+                      WITH (retention_column = tag)";
+        assert_eq!(ask(&mut connections[0], create).await.error, None);
+        let rows = fill(&mut connections, 0).await;
+        let mut next = rows;
+        for _ in 0..3 {
+            let retire = format!("ALTER TABLE bulk SET (retain_from = {next})");
+            assert_eq!(ask(&mut connections[0], &retire).await.error, None);
+            world.sleep(30 * SECOND).await;
+            let again = fill(&mut connections, next).await;
+            assert!(again > rows / 10 * 7, "{again} rows fit where {rows} had");
+            next += again;
+        }
+        let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+        assert!(session.unwrap().check(false).await.unwrap().sound);
+    });
+}

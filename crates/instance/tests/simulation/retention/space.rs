@@ -1,6 +1,7 @@
 //! Merges give back the space of retired rows, and take none that somebody may still read.
 
 use conclave_instance::Stack;
+use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
@@ -106,4 +107,35 @@ fn an_expired_row_goes_on_hiding_the_one_that_it_replaced() {
     simulate(0..4, older_rows_replace_newer_ones);
     let failure = catch_bug(Bug::ExpiryLeavesNoTombstone, 0..20, older_rows_replace_newer_ones);
     assert!(failure.contains("deleted rows are back"), "{failure}");
+}
+
+/// An index loses an entry for each update of its column, so its tree passes for a queue.
+#[test]
+fn the_retired_entries_of_an_index_whose_column_is_updated_are_freed() {
+    const SPAN: i64 = 2;
+    simulate(0..3, |world| async move {
+        let cluster = small_cluster(&world).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        rows(&mut connection, &format!("{CREATE}; CREATE INDEX ON paid (note)")).await;
+        for day in 0..20 {
+            for n in 0..ROWS_PER_DAY / 5 {
+                let id = day * 1000 + n;
+                rows(&mut connection, &format!("INSERT INTO paid VALUES ({id}, {day}, 'due')"))
+                    .await;
+                rows(&mut connection, &format!("UPDATE paid SET note = 'paid' WHERE id = {id}"))
+                    .await;
+            }
+            let retire = format!("ALTER TABLE paid SET (retain_from = '{}')", day + 1 - SPAN);
+            rows(&mut connection, &retire).await;
+            world.sleep(3 * SECOND).await;
+        }
+        world.sleep(20 * SECOND).await;
+        let kept = SPAN * ROWS_PER_DAY / 5;
+        let by_index = "SELECT count(*) FROM paid WHERE note = 'paid'";
+        assert_eq!(rows(&mut connection, by_index).await, [[kept]]);
+        let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+        let check = session.unwrap().check(false).await.unwrap();
+        assert!(check.sound);
+        assert!(check.entries < 5 * kept as u64, "{} entries for {kept} rows", check.entries);
+    });
 }
