@@ -26,16 +26,16 @@ CREATE TABLE entries (
     PRIMARY KEY (account, number)
 );
 
-DROP TABLE IF EXISTS fee_entries, fee_accounts;
+DROP TABLE IF EXISTS bench_fee_entries, bench_fee_accounts;
 
-CREATE TABLE fee_accounts (
+CREATE TABLE bench_fee_accounts (
     name     text           PRIMARY KEY,
     currency char(3)        NOT NULL DEFAULT 'EUR',
     balance  numeric(20, 4) NOT NULL DEFAULT 0 CHECK (balance > -1e12)
 );
 
-CREATE TABLE fee_entries (
-    account text           NOT NULL REFERENCES fee_accounts,
+CREATE TABLE bench_fee_entries (
+    account text           NOT NULL REFERENCES bench_fee_accounts,
     number  bigint         NOT NULL,
     amount  numeric(20, 4) NOT NULL CHECK (amount <> 0),
     balance numeric(20, 4) NOT NULL,
@@ -44,7 +44,7 @@ CREATE TABLE fee_entries (
 
 CREATE PROCEDURE open_accounts(p_count bigint) LANGUAGE sql AS $$
     INSERT INTO accounts SELECT n, 1000000000000 FROM generate_series(1, p_count) n;
-    INSERT INTO fee_accounts SELECT 'fees:' || n FROM generate_series(1, p_count) n
+    INSERT INTO bench_fee_accounts SELECT 'fees:' || n FROM generate_series(1, p_count) n
 $$;
 
 CREATE PROCEDURE post(p_account bigint, p_bank int, p_reference bigint, p_amount bigint, p_fee numeric)
@@ -58,8 +58,8 @@ BEGIN
     UPDATE accounts SET balance = balance + p_amount, entries = entries + 1
         WHERE id = p_account RETURNING entries, balance INTO STRICT v_number, v_balance;
     INSERT INTO entries VALUES (p_account, v_number, p_bank, p_reference, p_amount, v_balance);
-    UPDATE fee_accounts SET balance = balance + p_fee WHERE name = v_name RETURNING balance INTO STRICT v_fees;
-    INSERT INTO fee_entries VALUES (v_name, v_number, p_fee, v_fees);
+    UPDATE bench_fee_accounts SET balance = balance + p_fee WHERE name = v_name RETURNING balance INTO STRICT v_fees;
+    INSERT INTO bench_fee_entries VALUES (v_name, v_number, p_fee, v_fees);
 END $$;
 
 CREATE PROCEDURE settle(p_bank int, p_reference bigint, p_payer bigint, p_payee bigint, p_amount bigint)

@@ -30,22 +30,22 @@ CREATE PROCEDURE open_accounts(p_count bigint) LANGUAGE sql AS $$
     INSERT INTO accounts SELECT n, 1000000000000 FROM generate_series(1, p_count) n
 $$;
 
-CREATE OR REPLACE FUNCTION post_entry() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION bench_post_entry() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE accounts SET balance = balance + NEW.amount, entries = entries + 1
         WHERE id = NEW.account RETURNING entries, balance INTO STRICT NEW.number, NEW.balance;
     RETURN NEW;
 END $$;
-CREATE TRIGGER post_entry BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post_entry();
+CREATE TRIGGER post_entry BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION bench_post_entry();
 
-CREATE OR REPLACE FUNCTION add_entries() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION bench_add_entries() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO entries (account, bank, reference, amount) VALUES
         (NEW.payer, NEW.bank, NEW.reference, -NEW.amount),
         (NEW.payee, NEW.bank, NEW.reference, NEW.amount);
     RETURN NULL;
 END $$;
-CREATE TRIGGER add_entries AFTER INSERT ON transfers FOR EACH ROW EXECUTE FUNCTION add_entries();
+CREATE TRIGGER add_entries AFTER INSERT ON transfers FOR EACH ROW EXECUTE FUNCTION bench_add_entries();
 
 CREATE PROCEDURE settle(p_bank int, p_reference bigint, p_payer bigint, p_payee bigint, p_amount bigint)
 LANGUAGE sql AS $$

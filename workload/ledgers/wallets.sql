@@ -1,17 +1,17 @@
 -- Wallets with a state, a currency and a daily limit, and a journal in decimals with details in JSON.
 
-DROP TABLE IF EXISTS turnover, currencies CASCADE;
-DROP TYPE IF EXISTS wallet_state, side CASCADE;
+DROP TABLE IF EXISTS bench_turnover, bench_currencies CASCADE;
+DROP TYPE IF EXISTS bench_wallet_state, bench_side CASCADE;
 
-CREATE TYPE wallet_state AS ENUM ('open', 'frozen', 'closed');
-CREATE TYPE side AS ENUM ('debit', 'credit');
+CREATE TYPE bench_wallet_state AS ENUM ('open', 'frozen', 'closed');
+CREATE TYPE bench_side AS ENUM ('debit', 'credit');
 
-CREATE TABLE currencies (code char(3) PRIMARY KEY, unit numeric NOT NULL);
-INSERT INTO currencies VALUES ('EUR', 0.01), ('JPY', 1);
+CREATE TABLE bench_currencies (code char(3) PRIMARY KEY, unit numeric NOT NULL);
+INSERT INTO bench_currencies VALUES ('EUR', 0.01), ('JPY', 1);
 
 CREATE TABLE accounts (
     id          bigint         PRIMARY KEY,
-    state       wallet_state   NOT NULL DEFAULT 'open',
+    state       bench_wallet_state NOT NULL DEFAULT 'open',
     currency    char(3)        NOT NULL DEFAULT 'EUR',
     daily_limit numeric(18, 2),
     balance     bigint         NOT NULL CHECK (balance >= 0),
@@ -19,7 +19,7 @@ CREATE TABLE accounts (
     updated_at  timestamptz
 );
 
-CREATE TABLE turnover (
+CREATE TABLE bench_turnover (
     account bigint         NOT NULL REFERENCES accounts,
     day     date           NOT NULL,
     paid    numeric(18, 2) NOT NULL,
@@ -42,7 +42,7 @@ CREATE TABLE entries (
     number    bigint         NOT NULL,
     bank      int            NOT NULL,
     reference bigint         NOT NULL,
-    side      side           NOT NULL,
+    side      bench_side     NOT NULL,
     value     numeric(18, 2) NOT NULL CHECK (value > 0),
     amount    bigint         NOT NULL,
     balance   bigint         NOT NULL,
@@ -50,12 +50,12 @@ CREATE TABLE entries (
     FOREIGN KEY (bank, reference) REFERENCES transfers
 );
 
-CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION bench_touch() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     NEW.updated_at := now();
     RETURN NEW;
 END $$;
-CREATE TRIGGER touch BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION touch();
+CREATE TRIGGER touch BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION bench_touch();
 
 CREATE PROCEDURE open_accounts(p_count bigint) LANGUAGE sql AS $$
     INSERT INTO accounts (id, balance) SELECT n, 1000000000000 FROM generate_series(1, p_count) n
@@ -82,9 +82,9 @@ BEGIN
     IF v_payer.state <> 'open' OR v_payee.state = 'closed' OR v_payer.currency <> v_payee.currency THEN
         RAISE EXCEPTION 'wallet % cannot pay wallet %', p_payer, p_payee;
     END IF;
-    v_value := p_amount * (SELECT unit FROM currencies WHERE code = v_payer.currency);
-    INSERT INTO turnover VALUES (p_payer, current_date, v_value)
-        ON CONFLICT (account, day) DO UPDATE SET paid = turnover.paid + excluded.paid RETURNING paid INTO v_paid;
+    v_value := p_amount * (SELECT unit FROM bench_currencies WHERE code = v_payer.currency);
+    INSERT INTO bench_turnover VALUES (p_payer, current_date, v_value)
+        ON CONFLICT (account, day) DO UPDATE SET paid = bench_turnover.paid + excluded.paid RETURNING paid INTO v_paid;
     IF v_payer.daily_limit IS NOT NULL AND v_paid > v_payer.daily_limit THEN
         RAISE check_violation;
     END IF;
@@ -96,6 +96,6 @@ BEGIN
         UPDATE accounts SET balance = balance + v_gain, entries = v_number
             WHERE id = v_account RETURNING balance INTO v_balance;
         INSERT INTO entries VALUES (v_account, v_number, p_bank, p_reference,
-            CASE WHEN v_gain < 0 THEN 'debit' ELSE 'credit' END::side, v_value, v_gain, v_balance);
+            CASE WHEN v_gain < 0 THEN 'debit' ELSE 'credit' END::bench_side, v_value, v_gain, v_balance);
     END LOOP;
 END $$;

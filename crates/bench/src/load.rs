@@ -1,5 +1,6 @@
 //! Makes the ledger, with any amount of history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,10 @@ const SCHEMA: &str = include_str!("../../../workload/schema.sql");
 const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
     DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts;";
 
+const TABLES: [&str; 3] = ["accounts", "transfers", "entries"];
+/// The comment on those that a bench has made. Real ledgers have tables of the same names, and no other is dropped.
+const LABEL: &str = "Made by conclave bench, whose next load drops it.";
+
 const UNDEFINED_TABLE: &str = "42P01";
 const DUPLICATE_TABLE: &str = "42P07";
 const CHUNK_BYTES: usize = 64 << 10;
@@ -33,8 +38,7 @@ pub(crate) struct Mark {
 }
 
 impl Case {
-    /// The table that marks its tables as the bench's own. Real ledgers have tables named like the
-    /// workload's, so nothing is dropped without it.
+    /// The table that says what was loaded.
     fn mark(self) -> &'static str {
         match self {
             Self::Ledgers => "bench_ledgers",
@@ -82,6 +86,22 @@ pub(crate) async fn read_mark(
     }
 }
 
+/// Those that exist, and whether each has the label.
+async fn find_tables(connection: &mut Connection, names: &str) -> Result<BTreeMap<String, bool>> {
+    let sql = format!(
+        "SELECT relname::text, coalesce(obj_description(oid, 'pg_class'), '') FROM pg_class \
+         WHERE relname IN ({names}) AND relkind = 'r' AND pg_table_is_visible(oid)"
+    );
+    let mut found = BTreeMap::new();
+    let outcome = connection.run(&sql, |row| {
+        if let [name, comment] = Vec::from_iter(row.columns())[..] {
+            found.insert(String::from_utf8_lossy(name).into_owned(), comment == LABEL.as_bytes());
+        }
+    });
+    outcome.await.context("cannot list the tables")?;
+    Ok(found)
+}
+
 impl Bench {
     pub(crate) async fn load(&self) -> Result<()> {
         if !self.options.share.is_first() {
@@ -99,20 +119,31 @@ impl Bench {
             None => for_all(SCHEMA),
         };
         let mut first = self.connect(0).await?;
+        let names = ledgers.iter().flat_map(|ledger| TABLES.map(|it| format!("'{it}{ledger}'")));
+        let names = Vec::from_iter(names).join(", ");
         if read_mark(&mut first, case).await?.is_some() {
             let opener =
                 if ledgers.len() > 1 { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
-            let sql = format!("{opener}{} DROP TABLE {mark}", for_all(DROP));
+            let found = find_tables(&mut first, &names).await?;
+            let is_own = !found.is_empty() && found.values().all(|&is_labelled| is_labelled);
+            let own = if is_own { opener.to_owned() + &for_all(DROP) } else { String::new() };
+            let sql = format!("{own} DROP TABLE {mark}");
             first.run(&sql, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }
+        let others = find_tables(&mut first, &names).await?;
         let columns = "accounts bigint, history bigint, skewed int";
         match first.run(&format!("CREATE TABLE {mark} ({columns});{schema}"), |_| ()).await {
             Err(failure) if failure.code() == Some(DUPLICATE_TABLE) => bail!(
-                "{failure}, and no bench made it. Drop it, or send transfers into it with \
+                "{failure}, and no bench made it, or one before 0.5.0. Drop it, or send transfers into it with \
                  --steps run,verify"
             ),
             outcome => outcome.context("cannot create the schema")?,
         }
+        let made = find_tables(&mut first, &names).await?.into_keys();
+        let made = made.filter(|name| !others.contains_key(name));
+        let labels =
+            String::from_iter(made.map(|it| format!("COMMENT ON TABLE {it} IS '{LABEL}';")));
+        first.run(&labels, |_| ()).await.context("cannot label the tables")?;
 
         if self.options.ledger.is_some() {
             let open = format!("CALL open_accounts({})", workload.accounts);

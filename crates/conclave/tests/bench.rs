@@ -167,6 +167,18 @@ fn the_bench_drops_no_ledger_but_its_own() {
 }
 
 #[test]
+fn nor_one_that_has_replaced_its_own() {
+    let testbed = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    let sql = |sql| testbed.client("psql", 1).args(["-Atc", sql]).output().unwrap();
+    let load = ["bench", "--accounts=100", "--steps=load"];
+    (0..2).for_each(|_| drop(testbed.succeed(load)));
+    let replace = "DROP TABLE entries; CREATE TABLE entries AS SELECT 7 AS id";
+    assert!(sql(replace).status.success());
+    assert!(String::from_utf8_lossy(&testbed.run(load, &[]).stderr).contains("no bench made it"));
+    assert_eq!(sql("SELECT id FROM entries").stdout, b"7\n");
+}
+
+#[test]
 fn no_outcome_is_unknown_while_instances_are_restarted_removed_and_added() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     let results =
