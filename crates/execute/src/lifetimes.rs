@@ -38,6 +38,8 @@ pub struct Strategy {
     /// Its first attempt is likely to take microseconds. Repeating that after the rare change of schema costs less
     /// than noting what it uses.
     pub is_brief: bool,
+    /// An attempt has done more work at a stretch than a hub would.
+    pub is_dear: bool,
     /// The statements from this one on are planned by cost, if they are on a snapshot.
     pub first_planned_by_cost: Option<u32>,
     /// It was too large, so even middling changes are made in bulk.
@@ -112,6 +114,7 @@ impl Default for Strategy {
             expects_writes: false,
             wants_snapshot: false,
             is_brief: false,
+            is_dear: false,
             first_planned_by_cost: None,
             prefers_loads: false,
             is_interpreted: false,

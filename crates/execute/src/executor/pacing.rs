@@ -54,6 +54,7 @@ impl<'a> Executor<'a> {
             self.lift_deadline();
         }
         if self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
+            self.work.strategy.is_dear = true;
             return Either::Right(Box::pin(self.pause()));
         }
         let round = self.pacing.ticks / TICKS_PER_CHECK_ON_SNAPSHOT;

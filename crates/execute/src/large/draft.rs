@@ -421,6 +421,7 @@ impl Work {
     pub(crate) fn redraft(&mut self, engine: &Engine) -> Flow<()> {
         let (is_stale, reads_others) =
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
+        engine.runtime().probe("sql: a draft was begun again");
         let base = self.draft().base.clone();
         let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
         if holds > self.draft().attempts.most_holds {

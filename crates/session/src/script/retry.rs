@@ -167,15 +167,16 @@ impl Script {
             return Ok(!self.relieve(engine, origin).await?);
         }
         let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
-        if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
-            && run_time >= SLOW_ATTEMPT
-            && self.work.transaction.keeps_losing()
-        {
+        let is_slow = run_time >= SLOW_ATTEMPT && self.work.transaction.keeps_losing();
+        let resting = origin.filter(|it| is_slow && it.identity.deadline.is_long_by_nature());
+        let needs_lane = self.is_dear() || (resting.is_none() && self.is_wide());
+        if let Some(origin) = resting {
             self.phase = Phase::Running;
             let mut executor =
                 Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
             executor.holding().rest_before_turn(run_time).await?;
-        } else if self.is_wide() && self.work.transaction.has_writes() {
+        }
+        if needs_lane && self.work.transaction.has_writes() {
             self.phase = Phase::Running;
             self.work.transaction.enter_lane().await;
             return Ok(self.work.spare_other_tables());
@@ -187,11 +188,18 @@ impl Script {
     #[inline]
     fn is_wide(&self) -> bool {
         self.steps.len() >= WIDE_STATEMENTS
-            && self.first == 0
-            && !self.work.request.is_interactive
-            && self.work.locks.locker().is_none()
+            && self.holds_nobody_up()
             && !self.work.is_draft()
             && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
+    }
+
+    /// The same for one whose run was too long for a hub. Many of those on one row would take each other's processors.
+    fn is_dear(&self) -> bool {
+        self.work.strategy.is_dear && self.holds_nobody_up() && !self.work.is_draft()
+    }
+
+    fn holds_nobody_up(&self) -> bool {
+        self.first == 0 && !self.work.request.is_interactive && self.work.locks.locker().is_none()
     }
 
     /// A short request that loses for long is blocked by a failure, and must not stop all others.

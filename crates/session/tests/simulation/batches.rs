@@ -56,6 +56,45 @@ fn batches_on_hot_rows_run_one_at_a_time() {
     .assert_reached(&["transaction: entered the lane"]);
 }
 
+/// A hub declines each call for its `work`, so they meet at their origins.
+async fn long_calls_take_turns(world: World, work: &str) {
+    const CALLS: u16 = 60;
+    let (cluster, mut a, _) = hot_table(&world).await;
+    a.run(&format!(
+        "CREATE TABLE entries (n int PRIMARY KEY); CREATE PROCEDURE pay() LANGUAGE plpgsql AS $$
+         DECLARE s bigint = 0; BEGIN UPDATE t SET n = n + 1 WHERE id = 1; {work}; END $$"
+    ))
+    .await;
+    for first in (0..3000).step_by(500) {
+        a.run(&format!("INSERT INTO entries SELECT {first} + generate_series(1, 500)")).await;
+    }
+    let before = a.run("SELECT n FROM t WHERE id = 1").await;
+    let lost = || {
+        let lives = (1..=3).filter_map(|node| cluster.life(node));
+        lives.map(|life| life.layers.database().counts().conflicts).sum::<u64>()
+            + world.probe_count("sql: a draft was begun again")
+    };
+    let earlier = lost();
+    let call = async |client| connect(&cluster, 1 + client % 3).await.run("CALL pay()").await;
+    join_all((0..CALLS).map(call)).await;
+    let sum = a.run(&format!("SELECT n - {before} FROM t WHERE id = 1")).await;
+    assert_eq!(sum, CALLS.to_string());
+    assert!(lost() - earlier <= 5 * u64::from(CALLS), "{} runs were lost", lost() - earlier);
+}
+
+#[test]
+fn long_calls_on_one_row_run_one_at_a_time() {
+    let work = "FOR i IN 1..9000 LOOP s = s + i; END LOOP";
+    simulate(0..2, |world| long_calls_take_turns(world, work));
+}
+
+/// Their scan makes them large work.
+#[test]
+#[should_panic(expected = "runs were lost")]
+fn known_issue_calls_with_long_scans_on_one_row_run_one_at_a_time() {
+    simulate(0..1, |world| long_calls_take_turns(world, "SELECT sum(n) INTO s FROM entries"));
+}
+
 #[test]
 fn a_hub_takes_eight_thousand_calls() {
     simulate(0..1, |world| async move {

@@ -1,4 +1,4 @@
-//! The *lane*, in which wide transactions that have met a conflict run one at a time.
+//! The *lane*, in which wide or long transactions that have met a conflict run one at a time.
 //!
 //! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the lane
 //! takes a turn at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
@@ -82,7 +82,7 @@ impl Transaction {
         }
     }
 
-    /// For a wide writer that has met a conflict, before its [`Self::restart`].
+    /// For a wide or long writer that has met a conflict, before its [`Self::restart`].
     pub async fn enter_lane(&mut self) {
         let lane = &self.database.0.turns.lane;
         if self.lane.is_none() {

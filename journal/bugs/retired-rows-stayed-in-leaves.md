@@ -1,0 +1,14 @@
+# Retired rows stayed in leaves
+
+**Found by** an independent test of retention, in two ways. An index on a column that is updated once for each row had 420,554 entries for 40,000 kept rows.
+And after disks had been filled and every row retired three times, an empty table refused inserts with 53100 for good.
+
+**Cause.** Only merges dropped retired rows, and only a flush took them there. A tree that removes a quarter of what it adds passes for a queue, and is never flushed. On tight disks no tree is.
+A cluster without any run did not even look at its free space.
+
+**Fix.** A home samples the leaves of its queues once for each settled horizon, and on tight disks those of all aged trees. A flush of just the retired rows makes tombstones of them, as a merge does.
+Free space is measured every ten seconds even without runs. Deleting the rows in transactions was rejected by reasoning: the feed would send those deletes.
+
+**Cost.** A queue with a retention column gets runs in the end, and so tombstones. Not measured.
+
+**Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space_every_time`. Both failed before.
