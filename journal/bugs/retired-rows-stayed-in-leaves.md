@@ -4,11 +4,12 @@
 And after disks had been filled and every row retired three times, an empty table refused inserts with 53100 for good.
 
 **Cause.** Only merges dropped retired rows, and only a flush took them there. A tree that removes a quarter of what it adds passes for a queue, and is never flushed. On tight disks no tree is.
-A cluster without any run did not even look at its free space.
 
 **Fix.** A home samples the leaves of its queues once for each settled horizon, and on tight disks those of all aged trees. A flush of just the retired rows makes tombstones of them, as a merge does.
-Free space is measured every ten seconds even without runs. Deleting the rows in transactions was rejected by reasoning: the feed would send those deletes.
+Deleting the rows in transactions was rejected by reasoning: the feed would send those deletes.
+
+**Open.** Disks that are full without any run keep no headroom. Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
 
 **Cost.** A queue with a retention column gets runs in the end, and so tombstones. Not measured.
 
-**Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space_every_time`. Both failed before.
+**Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space_every_time`. Both failed before. `known_issue_retiring_rows_frees_disks_that_have_no_run`.

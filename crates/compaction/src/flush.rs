@@ -440,7 +440,10 @@ impl Compactor {
         // A draft's flush cannot be put off, so where extents are scarce each slice fills one.
         let is_thrifty = matches!(take, Take::ForDraft(_)) && self.may_be_crowded();
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
-        let slice_bytes = self.settings.slice_bytes.max(least);
+        // The tombstones of an index are as large as its entries, and must fit the headroom.
+        let is_retiring = matches!(take, Take::Retired(_));
+        let most = if is_retiring { self.room.get().compaction_bytes } else { u64::MAX };
+        let slice_bytes = (self.settings.slice_bytes.max(least) as u64).min(most).max(1) as usize;
         let (mut entries, mut walk) = (Rows::default(), Walk::over(tree, wanted, &pace));
         let mut keys = within.clone();
         while let Some(key) = walk.next(self).await? {
@@ -478,7 +481,11 @@ impl Compactor {
     async fn write(self, slice: Slice) -> Result<(Slice, NewRun)> {
         let prefixer = slice.job.during(Awaited::Pages, (self.prefixers)(slice.tree)).await;
         let _waiting = slice.job.wait(Awaited::Disks);
-        let expected_bytes = slice.entries.memory_bytes() as u64 * 5 / 8;
+        let left_out = match slice.take {
+            Take::Retired(_) => slice.entries.iter().map(|(_, stored)| stored.len()).sum(),
+            _ => 0,
+        };
+        let expected_bytes = (slice.entries.memory_bytes() - left_out) as u64 * 5 / 8;
         let writer = self.database().runs().writer(prefixer, expected_bytes);
         let mut writer = writer.paced(slice.pace.clone()).for_purpose(slice.take.purpose());
         if slice.take == Take::Tombstones {

@@ -20,9 +20,6 @@ const CAPACITY_PER_WASTED_BYTE: u64 = 2 * 16;
 /// Runs that are being written, or wait to be deleted, are seldom so many for each that is listed.
 const FILES_PER_LISTED_RUN: u64 = 4;
 
-/// Leaves alone can fill small disks.
-const ROUNDS_PER_LOOK_WITHOUT_RUNS: u64 = 10;
-
 /// As it was a moment ago.
 #[derive(Clone, Copy)]
 pub(crate) struct Room {
@@ -95,12 +92,9 @@ impl Compactor {
 
     pub(crate) async fn keep_measuring_room(self) {
         self.measure_room().await;
-        for round in 1u64.. {
+        loop {
             self.runtime().sleep(self.settings.retry_pause).await;
-            if self.room.get().is_tight
-                || !self.database().known_manifests().is_empty()
-                || round.is_multiple_of(ROUNDS_PER_LOOK_WITHOUT_RUNS)
-            {
+            if self.room.get().is_tight || !self.database().known_manifests().is_empty() {
                 self.measure_room().await;
             }
         }

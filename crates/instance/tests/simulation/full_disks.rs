@@ -400,29 +400,49 @@ fn known_issue_a_new_instance_can_empty_full_disks() {
 }
 
 /// The last rows before the disks are full stay in the leaves, since flushes have stopped by then.
+async fn all_rows_are_retired(world: World, delta_bytes: u64) {
+    let mut settings = Settings::varied(&world, 256);
+    settings.pages.redo.capacity_bytes = 512 << 10;
+    settings.compaction.delta_bytes = delta_bytes;
+    let layout =
+        Layout { instances: 2, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+    let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+    let mut connections = [connect(&cluster, 1).await.unwrap()];
+    let create = "CREATE TABLE bulk (id int PRIMARY KEY, tag int NOT NULL, filler text) \
+                      WITH (retention_column = tag)";
+    assert_eq!(ask(&mut connections[0], create).await.error, None);
+    // The first rows come slowly enough for a flush.
+    let mut fill_from = async |first: i64| {
+        for low in (first..first + 1500).step_by(20) {
+            let insert = format!(
+                "INSERT INTO bulk SELECT i, i, repeat('x', 1500) FROM generate_series({low}, {low} + 19) i"
+            );
+            ask(&mut connections[0], &insert).await;
+        }
+        world.sleep(5 * SECOND).await;
+        let count = fill(&mut connections, first + 1500).await;
+        let retire = format!("ALTER TABLE bulk SET (retain_from = {})", first + 1500 + count);
+        assert_eq!(ask(&mut connections[0], &retire).await.error, None);
+        world.sleep(30 * SECOND).await;
+        count
+    };
+    let rows = fill_from(0).await;
+    for round in 1..3 {
+        let again = fill_from(round * 100_000).await;
+        assert!(again > rows / 10 * 7, "{again} rows fit where {rows} had");
+    }
+    let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+    assert!(session.unwrap().check(false).await.unwrap().sound);
+}
+
 #[test]
 fn retiring_all_rows_frees_their_space_every_time() {
-    simulate(0..2, |world| async move {
-        let mut settings = Settings::varied(&world, 256);
-        settings.pages.redo.capacity_bytes = 512 << 10;
-        let layout =
-            Layout { instances: 2, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
-        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
-        let mut connections = [connect(&cluster, 1).await.unwrap()];
-        let create = "CREATE TABLE bulk (id int PRIMARY KEY, tag int NOT NULL, filler text) \
-                      WITH (retention_column = tag)";
-        assert_eq!(ask(&mut connections[0], create).await.error, None);
-        let rows = fill(&mut connections, 0).await;
-        let mut next = rows;
-        for _ in 0..3 {
-            let retire = format!("ALTER TABLE bulk SET (retain_from = {next})");
-            assert_eq!(ask(&mut connections[0], &retire).await.error, None);
-            world.sleep(30 * SECOND).await;
-            let again = fill(&mut connections, next).await;
-            assert!(again > rows / 10 * 7, "{again} rows fit where {rows} had");
-            next += again;
-        }
-        let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
-        assert!(session.unwrap().check(false).await.unwrap().sound);
-    });
+    simulate(0..2, |world| all_rows_are_retired(world, 1 << 20));
+}
+
+/// Disks without runs keep no headroom for the tombstones.
+#[test]
+#[should_panic(expected = "0 rows fit")]
+fn known_issue_retiring_rows_frees_disks_that_have_no_run() {
+    simulate(0..1, |world| all_rows_are_retired(world, u64::MAX));
 }
