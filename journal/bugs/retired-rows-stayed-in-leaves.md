@@ -8,8 +8,8 @@ And after disks had been filled and every row retired three times, an empty tabl
 **Fix.** A home samples the leaves of its queues once for each settled horizon, and on tight disks those of all aged trees. A flush of just the retired rows makes tombstones of them, as a merge does.
 Deleting the rows in transactions was rejected by reasoning: the feed would send those deletes.
 
-**Open.** Disks that are full without any run keep no headroom. Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
+**Open.** Disks that are full without any run keep no headroom. That also comes about if inserts outrun the flushes and take the space that retired runs had, as in the third filling of one simulated seed. Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
 
 **Cost.** A queue with a retention column gets runs in the end, and so tombstones. Not measured.
 
-**Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space_every_time`. Both failed before. `known_issue_retiring_rows_frees_disks_that_have_no_run`.
+**Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space`. Both failed before. `known_issue_retiring_rows_frees_disks_that_have_no_run`.

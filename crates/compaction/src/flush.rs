@@ -257,12 +257,15 @@ impl Compactor {
             Ok(()) => {
                 tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
             }
+            Err(error) if matches!(take, Take::Retired(_)) => {
+                self.rest_after(&error, "a flush of retired rows", tree).await;
+                agenda.lock().remains.forget(tree);
+            }
             Err(error) => {
                 self.rest_after(&error, "a flush", tree).await;
                 // It may have tombstones, which full disks must not forget.
                 let growth = Growth { tombstones: 1, ..Growth::default() };
                 agenda.lock().budget.add([(tree, growth)], &self.settings);
-                agenda.lock().remains.forget(tree);
             }
         }
     }

@@ -171,6 +171,8 @@ fn nor_one_that_has_replaced_its_own() {
     let testbed = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
     let sql = |sql| testbed.client("psql", 1).args(["-Atc", sql]).output().unwrap();
     let load = ["bench", "--accounts=100", "--steps=load"];
+    let wallets = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workload/ledgers/wallets.sql");
+    testbed.succeed(load.into_iter().chain(["--ledger", wallets]));
     (0..2).for_each(|_| drop(testbed.succeed(load)));
     let replace = "DROP TABLE entries; CREATE TABLE entries AS SELECT 7 AS id";
     assert!(sql(replace).status.success());

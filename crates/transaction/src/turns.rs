@@ -20,6 +20,8 @@ pub(crate) struct Turns {
     runtime: Runtime,
     taken: Arc<Taken>,
     pub lane: Lane,
+    /// Wide transactions on other rows must not wait behind a crowd of these.
+    pub lane_of_long: Lane,
 }
 
 #[derive(Default)]
@@ -48,7 +50,12 @@ pub(crate) struct Turn {
 
 impl Turns {
     pub fn new(runtime: Runtime) -> Self {
-        Self { runtime, taken: Arc::default(), lane: Lane::default() }
+        Self {
+            runtime,
+            taken: Arc::default(),
+            lane: Lane::default(),
+            lane_of_long: Lane::default(),
+        }
     }
 
     pub fn take(&self, age: Age, pages: HashSet<PageId>, limit: Duration) -> Turn {

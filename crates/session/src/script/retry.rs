@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_execute::executor::{Executor, Origin};
+use conclave_execute::executor::{Executor, Origin, interruptible};
 use conclave_execute::{Engine, routine};
 use conclave_plan::catalog::Table;
 use conclave_plan::plan::Body;
@@ -168,20 +168,26 @@ impl Script {
         }
         let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
         let is_slow = run_time >= SLOW_ATTEMPT && self.work.transaction.keeps_losing();
-        let resting = origin.filter(|it| is_slow && it.identity.deadline.is_long_by_nature());
-        let needs_lane = self.is_dear() || (resting.is_none() && self.is_wide());
-        if let Some(origin) = resting {
+        let identity = origin.as_ref().map(|it| it.identity);
+        if let Some(origin) =
+            origin.filter(|it| is_slow && it.identity.deadline.is_long_by_nature())
+        {
             self.phase = Phase::Running;
             let mut executor =
                 Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
             executor.holding().rest_before_turn(run_time).await?;
-        }
-        if needs_lane && self.work.transaction.has_writes() {
+        } else if self.is_wide() && self.work.transaction.has_writes() {
             self.phase = Phase::Running;
             self.work.transaction.enter_lane().await;
             return Ok(self.work.spare_other_tables());
         }
-        Ok(false)
+        let Some(identity) = identity.filter(|_| self.is_dear_writer()) else { return Ok(false) };
+        self.phase = Phase::Running;
+        // The next run notices a cancel, or that the time is up.
+        let timeout = self.work.attempt.configuration.statement_timeout;
+        let deadline = timeout.map(|it| engine.runtime().now() + it);
+        interruptible(engine, identity, deadline, self.work.transaction.enter_lane_of_long()).await;
+        Ok(self.work.spare_other_tables())
     }
 
     /// Whether it has many statements, and nobody can be waiting for it.
@@ -193,9 +199,12 @@ impl Script {
             && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
     }
 
-    /// The same for one whose run was too long for a hub. Many of those on one row would take each other's processors.
-    fn is_dear(&self) -> bool {
-        self.work.strategy.is_dear && self.holds_nobody_up() && !self.work.is_draft()
+    /// The same for a writer whose run was too long for a hub. Many of those on one row would take each other's processors.
+    fn is_dear_writer(&self) -> bool {
+        self.work.strategy.is_dear
+            && self.work.transaction.has_writes()
+            && self.holds_nobody_up()
+            && !self.work.is_draft()
     }
 
     fn holds_nobody_up(&self) -> bool {

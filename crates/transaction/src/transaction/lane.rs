@@ -1,4 +1,4 @@
-//! The *lane*, in which wide or long transactions that have met a conflict run one at a time.
+//! The *lane*, in which wide transactions that have met a conflict run one at a time. Long ones have another.
 //!
 //! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the lane
 //! takes a turn at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
@@ -14,6 +14,7 @@ use conclave_profile::Wait;
 use tokio::sync::Semaphore;
 
 use super::Transaction;
+use crate::turns::Turns;
 
 /// One that keeps another waiting for so long loses its place, and goes on beside the lane.
 const STANDSTILL: Duration = Duration::from_millis(250);
@@ -78,24 +79,32 @@ impl Transaction {
         if lane.followers.fetch_update(Relaxed, Relaxed, take_one).is_ok()
             && lane.place.vacancy.available_permits() == 0
         {
-            self.await_lane().await;
+            self.await_lane(|turns| &turns.lane).await;
         }
     }
 
-    /// For a wide or long writer that has met a conflict, before its [`Self::restart`].
+    /// For a wide writer that has met a conflict, before its [`Self::restart`].
     pub async fn enter_lane(&mut self) {
         let lane = &self.database.0.turns.lane;
         if self.lane.is_none() {
             lane.add_followers(FOLLOWERS);
             self.let_go();
-            self.await_lane().await;
+            self.await_lane(|turns| &turns.lane).await;
         } else if self.conflicts == 0 {
             lane.add_followers(-FOLLOWERS_PER_LOSS);
         }
     }
 
-    async fn await_lane(&mut self) {
-        let (runtime, lane) = (&self.database.0.runtime, &self.database.0.turns.lane);
+    /// The same for a long one. The wait may be given up.
+    pub async fn enter_lane_of_long(&mut self) {
+        if self.lane.is_none() {
+            self.let_go();
+            self.await_lane(|turns| &turns.lane_of_long).await;
+        }
+    }
+
+    async fn await_lane(&mut self, which: fn(&Turns) -> &Lane) {
+        let (runtime, lane) = (&self.database.0.runtime, which(&self.database.0.turns));
         let (mut vacancy, _waiting) =
             (pin!(lane.place.vacancy.acquire()), self.stopwatch.wait(Wait::Conflict));
         for _ in 0..LOOKS_MAX {
