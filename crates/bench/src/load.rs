@@ -27,7 +27,10 @@ const TABLES: [&str; 3] = ["accounts", "transfers", "entries"];
 const LABEL: &str = "Made by conclave bench, whose next load drops it.";
 
 const UNDEFINED_TABLE: &str = "42P01";
-const DUPLICATE_TABLE: &str = "42P07";
+/// Of a table, and of a procedure.
+const DUPLICATES: [&str; 2] = ["42P07", "42723"];
+const NOT_ITS_OWN: &str = "and no bench made it, as far as this one can tell. Drop that ledger's tables \
+    and procedures, or send transfers into it with --steps run,verify";
 const CHUNK_BYTES: usize = 64 << 10;
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const COPY_TRAILER: &[u8] = b"\xff\xff";
@@ -127,18 +130,21 @@ impl Bench {
         if read_mark(&mut first, case).await?.is_some() {
             let opener = if ledgers.len() > 1 { "" } else { DROP_OF_OTHER_LEDGERS };
             let found = find_tables(&mut first, &names).await?;
-            let is_own = !found.is_empty() && found.values().all(|&is_labelled| is_labelled);
-            let own = if is_own { opener.to_owned() + &for_all(DROP) } else { String::new() };
+            if let Some((name, _)) = found.iter().find(|(_, is_labelled)| !**is_labelled) {
+                bail!("the table {name} exists, {NOT_ITS_OWN}");
+            }
+            // Without its tables, nothing says that the procedures are still the bench's.
+            let own =
+                if found.is_empty() { String::new() } else { opener.to_owned() + &for_all(DROP) };
             let sql = format!("{own} DROP TABLE {mark}");
             first.run(&sql, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }
         let others = find_tables(&mut first, &names).await?;
         let columns = "accounts bigint, history bigint, skewed int";
         match first.run(&format!("CREATE TABLE {mark} ({columns});{schema}"), |_| ()).await {
-            Err(failure) if failure.code() == Some(DUPLICATE_TABLE) => bail!(
-                "{failure}, and no bench made it, or one before 0.5.0. Drop it, or send transfers into it with \
-                 --steps run,verify"
-            ),
+            Err(failure) if failure.code().is_some_and(|it| DUPLICATES.contains(&it)) => {
+                bail!("{failure}, {NOT_ITS_OWN}")
+            }
             outcome => outcome.context("cannot create the schema")?,
         }
         let made = find_tables(&mut first, &names).await?.into_keys();

@@ -177,7 +177,7 @@ fn nor_one_that_has_replaced_its_own() {
     let replace = "DROP TABLE entries; CREATE TABLE entries AS SELECT 7 AS id";
     assert!(sql(replace).status.success());
     assert!(String::from_utf8_lossy(&testbed.run(load, &[]).stderr).contains("no bench made it"));
-    assert_eq!(sql("SELECT id FROM entries").stdout, b"7\n");
+    assert_eq!(sql("SELECT id, accounts FROM entries, bench_ledger").stdout, b"7|100\n");
 }
 
 #[test]
