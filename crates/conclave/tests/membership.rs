@@ -99,7 +99,7 @@ fn pause_with_a_write_in_flight(bugs: Vec<Bug>) -> Outcome {
     assert_eq!(after.instances[2].incarnation, old.incarnation.next());
     require(every_disk_refuses(&cluster, old), "a write was taken after the eviction")?;
     assert!(!late_write_succeeded);
-    assert!(cluster.status().disks.iter().any(|disk| disk.refused_writes > 0));
+    assert!(cluster.status().disks.iter().any(|disk| disk.refused_writes > Some(0)));
     for instance in ["1", "2", "3"] {
         let read = cluster.succeed(["fs", "read", "file", "0", "4096", "--instance", instance]);
         assert!(read.bytes().all(|byte| byte == b'c'), "the late write landed");

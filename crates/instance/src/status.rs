@@ -187,7 +187,7 @@ pub struct DiskStatus {
     #[serde(default)]
     pub vote_only: bool,
     /// Writes of fenced members that it has turned away since its server started.
-    pub refused_writes: u64,
+    pub refused_writes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
     pub address: Address,
@@ -206,16 +206,16 @@ pub struct DiskStatus {
     pub capacity_bytes: u64,
     pub used_bytes: Option<u64>,
     /// Its share of the free space that only deleting and compacting may use.
-    pub headroom_bytes: u64,
+    pub headroom_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
     /// For how long its device has had work and finished none.
-    pub stalled_ms: f64,
+    pub stalled_ms: Option<f64>,
     /// `io_uring` or `threads`, if it answered.
     pub engine: Option<String>,
     /// The most that its device is known to write whole or not at all.
     pub sector_bytes: Option<u32>,
     /// Since its server started.
-    pub counters: conclave_disk::Counters,
+    pub counters: Option<conclave_disk::Counters>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -525,7 +525,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         state,
         vote: recorded.map_or(disk.vote, |recorded| recorded.vote),
         vote_only: disk.vote_only,
-        refused_writes: answer.map_or(0, |header| header.refused_writes),
+        refused_writes: answer.ok().map(|header| header.refused_writes),
         pid: None,
         address: disk.address.clone(),
         path: None,
@@ -540,12 +540,12 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         capacity_bytes: answer
             .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
         used_bytes: usage.map(|usage| usage.used_bytes),
-        headroom_bytes: usage.map_or(0, |usage| usage.headroom_bytes),
+        headroom_bytes: usage.map(|usage| usage.headroom_bytes),
         resync: usage.and_then(|usage| usage.resync),
-        stalled_ms: answer.map_or(0.0, |header| milliseconds(header.stalled_for)),
+        stalled_ms: answer.ok().map(|header| milliseconds(header.stalled_for)),
         engine: answer.ok().map(|it| if it.uses_io_uring { "io_uring" } else { "threads" }.into()),
         sector_bytes: answer.ok().map(|header| header.sector_bytes),
-        counters: answer.map(|header| header.counters).unwrap_or_default(),
+        counters: answer.ok().map(|header| header.counters),
     }
 }
 

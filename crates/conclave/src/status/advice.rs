@@ -317,8 +317,8 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
             "does not answer ({why}). If it is down: {}. If it is broken: `conclave disks replace {id} --with ID`.",
             how_to_start(status, "disk", id.0, &disk.address.host)
         ),
-        _ if disk.stalled_ms > STUCK_DEVICE_MS => {
-            format!("has a device that has finished nothing for {:.0} s.", disk.stalled_ms / 1000.0)
+        _ if disk.stalled_ms > Some(STUCK_DEVICE_MS) => {
+            format!("has a device that has finished nothing for {:.0} s.", disk.stalled_ms? / 1000.0)
         }
         (None, DiskState::Resyncing) => "is catching up with its mirrors. Do not stop those meanwhile.".into(),
         (None, DiskState::Offline) if count_in(status, InstanceState::Serving) > 0 => {
@@ -331,12 +331,12 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
 
 /// Those that do not pass by themselves, although everything serves.
 fn lasting_troubles(status: &Status) -> Vec<String> {
-    let failing = status.disks.iter().filter(|disk| disk.counters.device_errors > 0).map(|disk| {
-        let (id, errors) = (disk.id, disk.counters.device_errors);
+    let errors = status.disks.iter().filter_map(|it| Some((it.id, it.counters?.device_errors)));
+    let failing = errors.filter(|(_, errors)| *errors > 0).map(|(id, errors)| {
         format!("Disk {id}'s device has failed {errors} times. See its log. If its file system is full, make room, and otherwise replace it.")
     });
     let fullness = |disk: &DiskStatus| {
-        let usable = disk.capacity_bytes.saturating_sub(disk.headroom_bytes).max(1);
+        let usable = disk.capacity_bytes.saturating_sub(disk.headroom_bytes?).max(1);
         Some(((disk.used_bytes? as f64 / usable as f64).min(1.0), disk.id))
     };
     let answering = status.disks.iter().filter(|disk| disk.unreachable.is_none());

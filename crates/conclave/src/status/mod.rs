@@ -116,7 +116,7 @@ fn disk_row(disk: &DiskStatus) -> [String; 9] {
         disk.address.to_string(),
         or_dash(disk.used_bytes.map(size)),
         or_dash((disk.capacity_bytes > 0).then(|| size(disk.capacity_bytes))),
-        disk.refused_writes.to_string(),
+        or_dash(disk.refused_writes),
         or_dash(disk.pid),
     ]
 }

@@ -303,7 +303,7 @@ impl DiskWork {
         if earlier.unreachable.is_some() || later.unreachable.is_some() {
             return None;
         }
-        let (before, after) = (earlier.counters, later.counters);
+        let (before, after) = (earlier.counters?, later.counters?);
         let rate = |before: u64, after: u64| Some(after.checked_sub(before)? as f64 / seconds);
         let (reads, writes) =
             (rate(before.reads, after.reads)?, rate(before.writes, after.writes)?);

@@ -249,7 +249,7 @@ fn a_large_delete_that_is_refused_leaves_room_for_deletes_in_parts() {
         world.sleep(10 * SECOND).await;
         let disks = cluster.status().await.disks;
         let free: u64 = disks.iter().map(|it| it.capacity_bytes - it.used_bytes.unwrap()).sum();
-        let headroom: u64 = disks.iter().map(|it| it.headroom_bytes).sum();
+        let headroom: u64 = disks.iter().filter_map(|it| it.headroom_bytes).sum();
         assert!(free > headroom / 10 * 7, "{free} bytes are left of {headroom}");
     });
 }

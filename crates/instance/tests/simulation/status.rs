@@ -71,6 +71,20 @@ fn nothing_is_served_without_a_pair_of_mirrors() {
 }
 
 #[test]
+fn the_counts_of_a_dead_disk_are_null() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 2).await;
+        cluster.disk(1).kill();
+        world.sleep(3 * SECOND).await;
+        for disk in cluster.status().await.disks {
+            let known =
+                [disk.refused_writes.is_some(), disk.stalled_ms.is_some(), disk.counters.is_some()];
+            assert_eq!(known, [disk.id != DiskId(1); 3]);
+        }
+    });
+}
+
+#[test]
 fn without_any_disk_nothing_is_made_up() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 2).await;

@@ -94,7 +94,8 @@ fn kill_everything(stage: &mut Stage, timetable: Option<Timetable>) {
 fn pause(stage: &mut Stage, hub: u16, version: u64, timetable: Option<Timetable>) {
     timetable.inspect(|timetable| timetable.keep(stage, PAUSE_AT - Duration::from_secs(2)));
     let (cluster, survivor) = (stage.cluster, stage.any_but(&[hub]));
-    let refused = || cluster.status().disks.iter().map(|disk| disk.refused_writes).sum::<u64>();
+    let refused =
+        || cluster.status().disks.iter().filter_map(|disk| disk.refused_writes).sum::<u64>();
     let (share, redo_bytes) = holdings(&cluster.status(), hub);
     if stage.hub() != hub || share < LOCK_SHARE_MIN || redo_bytes < REDO_BYTES_MIN {
         stage.crowd.object(Claim::Exercised, "the hub did not hold enough");

@@ -89,7 +89,7 @@ pub fn saturate(cluster: &Testbed, machines: usize, stop: &AtomicBool) {
 
 fn watch(stage: &mut Stage, duration: Duration) {
     let operations = |status: &Status| -> u64 {
-        status.disks.iter().map(|disk| disk.counters.reads + disk.counters.writes).sum()
+        status.disks.iter().filter_map(|disk| disk.counters).map(|it| it.reads + it.writes).sum()
     };
     let first = stage.cluster.status();
     let (mut then, mut done) = (stage.crowd.now(), operations(&first));
