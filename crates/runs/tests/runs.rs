@@ -498,6 +498,28 @@ fn merges_stay_small_and_few_are_spoilt_by_those_that_overtake_it() {
     simulate(0..4, scenario).assert_reached(&["runs: a run ended where one beneath it does"]);
 }
 
+/// As a backfill does it. The flushed runs then lie side by side.
+#[test]
+#[should_panic(expected = "bytes have become")]
+fn known_issue_rows_that_are_overwritten_in_order_add_at_most_half() {
+    simulate(0..1, |world| async move {
+        let settings = Settings { segment_blocks: 8, ..Settings::default() };
+        let (_cluster, mut tree) = start(&world, settings).await;
+        let rows = Vec::from_iter(scattered(0..64_000));
+        for entries in [0, 1].map(|half| rows.iter().skip(half).step_by(2).cloned().collect()) {
+            tree.flush_with(None, entries).await;
+        }
+        tree.compact().await;
+        let before = tree.levels.bytes();
+        for batch in rows.chunks(4000) {
+            tree.flush_with(None, batch.iter().cloned().collect()).await;
+            tree.compact().await;
+        }
+        let after = tree.levels.bytes();
+        assert!(2 * after <= 3 * before, "{before} bytes have become {after}");
+    });
+}
+
 const OVERTAKEN: &str = "test: a merge was listed after another had overtaken it";
 const SPOILT: &str = "test: a merge was refused";
 const CUT_OUT: &str = "test: a range was cut out while merges were under way";
