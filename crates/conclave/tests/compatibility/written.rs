@@ -2,7 +2,7 @@
 
 use conclave_testbed::Process;
 
-use crate::peer::{Peer, bind, execute, parse, query, sync};
+use crate::peer::{Peer, bind, execute, message, parse, query, sync};
 use crate::{Comparison, start_cluster};
 
 fn compare(script: &str) {
@@ -472,10 +472,37 @@ fn known_issue_a_string_is_fitted_to_a_domain_in_formulas_and_rows_of_views() {
         CREATE VIEW v AS SELECT ARRAY[p] FROM t",
     );
     assert!(comparison.differences.is_empty());
-    let statements = ["INSERT INTO t VALUES (1.01)", "SELECT '({-1})'::v::text"];
+    let statements = [
+        "INSERT INTO t VALUES (1.01)",
+        "SELECT '({-1})'::v::text",
+        "SELECT (CASE WHEN true THEN ARRAY[1.005] ELSE ARRAY[1::pos] END)::text",
+    ];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_row_variable_may_be_null_for_a_not_null_domain() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE DOMAIN nn AS int NOT NULL; CREATE TABLE t (id int, n nn)");
+    let bodies = ["x.id := 1; x.n := 1", "SELECT 1, 2 INTO x WHERE false"];
+    for body in bodies {
+        comparison.statement(&format!("DO 'DECLARE x t; BEGIN {body}; END'"));
+    }
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, bodies.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_a_polymorphic_functions_whole_row_has_its_columns_in_from() {
+    compare(
+        "CREATE TABLE u AS SELECT 1 AS id, 2 AS a
+CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1'
+SELECT s.* FROM u, same(u) s",
+    );
 }
 
 /// In PostgreSQL 15 a routine's bound cursor has its variable's name for the whole transaction.
@@ -572,6 +599,22 @@ fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
     }
     let differences = std::mem::take(&mut comparison.differences);
     assert_ne!(differences.len(), statements.len(), "all of them differ");
+}
+
+/// They get 22021 for 22P05, and 34000 for 25P02.
+#[test]
+#[should_panic(expected = "both differ")]
+fn known_issue_an_undefined_byte_and_a_portal_of_a_failed_block_get_postgresqls_codes() {
+    let mut comparison = Comparison::start();
+    comparison.statement("SET client_encoding = WIN1252");
+    comparison.exactly("byte", |peer| peer.exchange(&[message(b'Q', b"SELECT '\x81'\0")]));
+    comparison.statement("BEGIN");
+    let open = [parse("s", "SELECT 1", &[]), bind("p", "s", &[], false), sync()];
+    comparison.exactly("open", |peer| peer.exchange(&open));
+    comparison.statement("SELECT 1 / 0");
+    comparison.exactly("portal", |peer| peer.exchange(&[execute("p", 0), sync()]));
+    let differences = std::mem::take(&mut comparison.differences);
+    assert_ne!(differences.len(), 2, "both differ: {differences:#?}");
 }
 
 /// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.

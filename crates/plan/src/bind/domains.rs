@@ -50,7 +50,7 @@ impl Binder<'_> {
             Operation::Array => self.domain_within(operands),
             Operation::Function(it) if it.name() == "[:]" => self.domain_within(operands.first()),
             Operation::Function(it) if makes_an_array(it.name()) => self.domain_within(operands),
-            // The others have been given the type of this one.
+            // This one decides their common type.
             Operation::Coalesce | Operation::Greatest | Operation::Least => {
                 self.domain_within(operands.first())
             }
@@ -89,6 +89,22 @@ impl Binder<'_> {
         Ok(Expression::new(Operation::CheckElements(domains), vec![array], base))
     }
 
+    /// The same for a function's result, which is null if its query has no row.
+    pub(super) fn give_domain_unless_null(
+        &mut self,
+        value: Expression,
+        base: Type,
+        domain: DeclaredType,
+    ) -> Result<Expression> {
+        if base != domain.base || value.declared == domain {
+            return self.give_domain(value, base, domain);
+        }
+        let is_null = Expression::condition(Operation::IsNull, vec![self.copy(&value)?]);
+        let choices =
+            vec![is_null, Expression::null(domain), self.give_domain(value, base, domain)?];
+        Ok(Expression::new(Operation::Case, choices, domain))
+    }
+
     /// For what has been cast, which would otherwise pass for what it was.
     pub(super) fn without_domain_of_elements(&self, array: Expression) -> Expression {
         let declared = array.declared;
@@ -98,14 +114,16 @@ impl Binder<'_> {
         }
     }
 
-    /// The type of one of these values, or of their elements. Only a new table's columns are given
-    /// the domain, since views have been stored without.
+    /// The type of one of these values, or of their elements. It has their domain only for a new table
+    /// and within a polymorphic function, since views have been stored without.
     pub(super) fn type_of_one<'e>(
         &self,
         plain: DeclaredType,
         values: impl IntoIterator<Item = &'e Expression>,
     ) -> DeclaredType {
-        let domain = self.is_for_new_table.then(|| self.domain_within(values)).flatten();
+        let domain = (self.is_for_new_table || self.inlined.is_some())
+            .then(|| self.domain_within(values))
+            .flatten();
         domain.filter(|it| it.base == plain.base).unwrap_or(plain)
     }
 

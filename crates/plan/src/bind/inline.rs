@@ -148,7 +148,7 @@ impl Binder<'_> {
         }
 
         let mut value = match domain {
-            Some(domain) => self.give_domain(value, result, domain)?,
+            Some(domain) => self.give_domain_unless_null(value, result, domain)?,
             None => {
                 let converted = self.convert(value, result, Coercion::Assignment)?;
                 self.without_domain_of_elements(converted)

@@ -91,6 +91,8 @@ pub struct Binder<'a> {
     is_in_formula: bool,
     /// Its query gives the columns of a table.
     is_for_new_table: bool,
+    /// Or of a view, which may have to be those that an earlier release gave it.
+    is_for_new_view: bool,
     /// See [`Plan::is_typed_anew`].
     is_typed_anew: bool,
     /// That of the innermost view, unless it is the administrator.
@@ -178,7 +180,7 @@ pub fn bind_filling(
 
 /// The columns of a query that is to define a view.
 pub fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Field>> {
-    let mut binder = Binder::new(catalog, Vec::new());
+    let mut binder = Binder { is_for_new_view: true, ..Binder::new(catalog, Vec::new()) };
     let (_, fields) = binder.result(query)?;
     if !binder.preludes.is_empty() {
         unsupported!("a data-modifying WITH in the definition of a view");
@@ -253,6 +255,7 @@ impl<'a> Binder<'a> {
             is_in_view: false,
             is_in_formula: false,
             is_for_new_table: false,
+            is_for_new_view: false,
             is_typed_anew: false,
             view_owner: None,
             stored: StoredText::default(),

@@ -383,18 +383,16 @@ impl Binder<'_> {
     /// Converts the values to their common type.
     pub(super) fn unify(
         &mut self,
-        values: Vec<Expression>,
+        mut values: Vec<Expression>,
         construct: &str,
     ) -> Result<(Vec<Expression>, DeclaredType)> {
         let base = common_type(&types_of(&values), construct)?;
-        // Arrays of a domain and of its base convert to each other, so the first one decides.
-        let first = values.iter().find(|it| it.base() == base);
-        let domain = first.and_then(|it| self.domain_of_elements(it));
-        let convert = |value| match domain {
-            Some(domain) => self.give_domain(value, base, domain),
-            None => self.widen(value, base),
-        };
-        let values: Vec<_> = values.into_iter().map(convert).collect::<Result<_>>()?;
+        if base.element().is_some() {
+            let types = vec![base; values.len()];
+            self.share_domain(&mut Vec::from_iter(&mut values), &types, Sharing::Elements)?;
+        }
+        let values: Vec<_> =
+            values.into_iter().map(|v| self.widen(v, base)).collect::<Result<_>>()?;
         let agree = values.iter().all(|value| value.declared == values[0].declared);
         let declared = values.first().filter(|_| agree).map_or(base.into(), |first| first.declared);
         Ok((values, declared))
@@ -533,7 +531,10 @@ impl Binder<'_> {
         let unconverted = (is_moment || is_narrow || are_integers).then(|| left.clone());
         let equality = self.equality(left, right)?;
         let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
-        let (declared, collation) = (value.declared, Expression::collation_of(&equality.operands));
+        let collation = Expression::collation_of(&equality.operands);
+        // Views and formulas have been stored with its domain.
+        let keeps_domain = self.is_for_new_view || self.is_in_formula;
+        let declared = if keeps_domain { value.declared } else { value.declared.without_domain() };
         self.count_parts(size_of(&value))?;
         if size_of(&value) > COPIED_SIZE_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");

@@ -671,6 +671,23 @@ fn converted(
     )
 }
 
+/// The same for a field of a row. What has its domain already is not checked again, since it is null if no row is found.
+fn as_field(
+    catalog: &Catalog,
+    fields: &[Field],
+    position: usize,
+    declared: DeclaredType,
+) -> Result<Expression> {
+    match fields.get(position) {
+        Some(field)
+            if declared.domain().is_some() && field.declared.domain() == declared.domain() =>
+        {
+            Ok(Expression::slot(position, field.declared))
+        }
+        _ => converted(catalog, fields, position, declared),
+    }
+}
+
 /// The fields of the variable, if there is only one and it is a row.
 fn spread(scalars: &[Scalar]) -> Option<&'static [(Text, DeclaredType)]> {
     if let [only] = scalars { only.declared.base.fields() } else { None }
@@ -717,14 +734,19 @@ fn narrows(from: Type, to: Type) -> bool {
 /// Targets beyond the row's columns get nulls. A row variable takes a column for each field, even a lone row.
 pub fn fill(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
     let Some(own) = spread(scalars) else { return fill_each(catalog, scalars, fields) };
-    let values = own.iter().enumerate().map(|(at, field)| converted(catalog, fields, at, field.1));
-    let (base, values) = (scalars[0].declared.base, values.collect::<Result<_>>()?);
-    let row = Binder::new(catalog, Vec::new()).convert_row(values, base, Coercion::Procedural)?;
+    let values = own.iter().enumerate().map(|(at, field)| as_field(catalog, fields, at, field.1));
+    let names = own.iter().map(|(name, _)| name.clone()).collect();
+    let values = values.collect::<Result<_>>()?;
+    let row = Expression::new(Operation::Row(names), values, scalars[0].declared.base);
     Ok(vec![Target::whole(scalars[0].slot, row)])
 }
 
 pub(super) fn fill_record(catalog: &Catalog, record: Record) -> Result<Targets> {
-    let mut targets = fill_each(catalog, &record.scalars()?, &record.fields)?;
+    let target = |(at, scalar): (usize, Scalar)| {
+        Ok(Target::whole(scalar.slot, as_field(catalog, &record.fields, at, scalar.declared)?))
+    };
+    let mut targets: Targets =
+        record.scalars()?.into_iter().enumerate().map(target).collect::<Result<_>>()?;
     targets.push(Target::whole(record.slot, record.shape()));
     Ok(targets)
 }

@@ -25,13 +25,9 @@ select (nullif(array[p], '{1.001}'))::text from d
 select (case array[p] when '{1.001}' then 1 end)::text from d
 select (coalesce(null, '{-1}', array[p]))::text from d
 select (coalesce('{1.005}', array[p]))::text from d
-select (coalesce(nullif(array[p], array[p]), array[1.005]))::text from d
-select (coalesce(nullif(array[p], array[p]), array[-1]))::text from d
-select (coalesce(array[-1], array[p]))::text from d
 select (coalesce(array_agg(p) filter (where false), '{}'))::text from d
 select (coalesce(array_agg(n) filter (where false), null))::text from d
 select (case when id = 2 then array[p] else '{-1}' end)::text from d
-select (case when id = 1 then array[1.005] else array[p] end)::text from d
 select (greatest(array[p], '{1.005}'))::text from d
 select (lag(array[p], 1, '{-1}') over ())::text from d
 select (lag(array[n]) over ())::text from d
@@ -102,3 +98,23 @@ select lag(a, 1, '{1,2,3}') over ()::text from l
 select thrice(a)::text from l
 select other(a, '{1,2,3}') from l
 select lag(a, 1, '{1,2}') over ()::text, same(a)::text, thrice(a::int[])::text, second(a, '{1,2,3}')::text, (a || '{1,2,3}')::text, a = '{1,2,3}', coalesce('{1,2,3}', a)::text from l
+-- NULLIF gives the base type, and what has the domain already may be null.
+select a[1]::text from (select array[nullif(p, 0)] a from d union all select array[1.005]) q order by 1
+select (case when p = 1 then array[-1.5] else array[nullif(p, 0)] end)::text, (array[nullif(p, 0)] || '{-1.005}')::text from d
+select coalesce(array_agg(x) filter (where false), '{0}')::text from (select nullif(p, 0) x from d) q
+select count(*) from (select array[n] from d union all select array_agg(l) from (select lag(n) over () l from d) x) q
+create table k as select nullif(p, 0) x from d; insert into k values (-1)
+create function head(anyarray) returns anyelement language sql immutable as 'select $1[1]'; create function heads(anyarray) returns anyarray language sql immutable as 'select array[$1[2]]'
+create function large(anyelement) returns anyelement language sql immutable as 'select $1 + 1 where $1 > 5'
+select head(array_agg(n)) from d where id = 2
+select head(array[e.n]), heads(array[d.n])::text, large(d.n) from d left join d e on false
+-- So may the fields of a record or a row, if no row is found.
+do $$ declare x record; begin select * into x from d where id = 2; assert x.n is null; select e.n into x from d left join d e on false; end $$
+do $$ declare x d%rowtype; begin select * into x from d where id = 2; assert not found; select * into x from d; assert x.p = 1 and x.w = 'a'; end $$
+do $$ declare x d; begin update d set n = 1 where id = 2 returning * into x; end $$
+do $$ declare x record; begin for x in select * from d where id = 2 loop null; end loop; end $$
+do $$ declare x record; c cursor for select * from d; begin open c; loop fetch c into x; exit when not found; end loop; end $$
+do $$ declare x nn := 1; begin select n into x from d where id = 2; end $$
+do $$ declare x d; begin select id, p, nullif(n, 1) into x from d; end $$
+do $$ declare x d; begin select id, p, n, p + 100 into x from d; end $$
+do $$ declare x d; begin select id, p into x from d; end $$
