@@ -14,8 +14,13 @@ This mends a copy that fails for any cause. Another client's slot can only make 
 | A snapshot that outlasts large changes and deaths | It would have to pin runs, and store old rows. That is another design. |
 | Lose the slot when its copy fails | Beside regular uploads no copy would ever end. |
 | Send from the slot's start, whatever is asked for | Debezium would confirm its later position before it has those changes. |
-| Count slots that SQL has made | Their backlog may be older than the publication that Debezium creates, which is 42704. |
+| Count slots that SQL has made | It harms copies that do not fail: see below. |
 
 **Test.** `debezium_hears_of_rows_that_were_deleted_between_two_attempts_at_its_first_copy`, `only_debezium_is_sent_back_and_only_to_a_slot_that_awaits_its_first_copy`. Both fail with the earlier program.
 
-**Cost.** Changes between the two attempts come twice, in the copy and as events. With a slot that was made for it, Debezium behaves as before.
+**Cost.** Changes between the two attempts come twice, in the copy and as events.
+
+**What is left.** A second independent test showed the loss with a slot that SQL had made, and with `slot.drop.on.stop`: `known_issue_debezium_hears_of_deletes_after_a_failed_copy_for_a_slot_that_was_made_for_it`.
+Sending Debezium back to such a slot's start was tried on real processes, by giving the cluster an older unread slot, with 100 rows in the backlog and no failure.
+All 100 came twice. And if the publication was younger than the slot, as when Debezium creates it, it stopped with 42704 where it now follows. Another client's older unread slot can still have those two effects.
+A mend must know where a failed copy began, and nothing stores that.

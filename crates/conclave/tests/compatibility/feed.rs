@@ -366,19 +366,38 @@ fn debezium_hears_of_rows_that_were_deleted_between_two_attempts_at_its_first_co
             assert!(!replicate(cluster).query(&create_slot("other", "export")).is_error());
             ask(cluster, "INSERT INTO b VALUES (-1)");
         }
-        let mut java = cluster.client("java", 1);
-        java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
-        let mut running = Running::start(java.args(["retriable.restart.connector.wait.ms", "100"]));
-        let mut lines = running.1.by_ref().lines().map(Result::unwrap);
-        assert!(lines.any(|it| it.contains(r#""id":200,"#)));
-        ask(cluster, "DELETE FROM a WHERE id <= 100");
-        ask(cluster, "INSERT INTO b SELECT n, repeat('x', 200) FROM generate_series(1, 40000) n");
-        assert!(lines.any(|it| it.contains(r#""table":"b""#)));
-        ask(cluster, "UPDATE b SET pad = 'the end' WHERE id = 0");
-        let is_last = |it: &str| it.contains("the end") && it.contains(r#""op":"u""#);
-        let deletes = lines.take_while(|it| !is_last(it)).filter(|it| it.contains(r#""op":"d""#));
-        assert_eq!(deletes.count(), 100);
+        assert_eq!(deletes_heard_after_an_upload(cluster, "b"), 100);
     }
+}
+
+/// A hundred rows of `a` are deleted while Debezium copies that, and then there is an upload to this `table`.
+fn deletes_heard_after_an_upload(cluster: &Testbed, table: &str) -> usize {
+    let mut java = cluster.client("java", 1);
+    java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
+    let mut running = Running::start(java.args(["retriable.restart.connector.wait.ms", "100"]));
+    let mut lines = running.1.by_ref().lines().map(Result::unwrap);
+    assert!(lines.any(|it| it.contains(r#""id":200,"#)));
+    ask(cluster, "DELETE FROM a WHERE id <= 100");
+    let rows = "SELECT n, repeat('x', 200) FROM generate_series(100001, 140000) n";
+    ask(cluster, &format!("INSERT INTO {table} {rows}"));
+    assert!(lines.any(|it| it.contains(r#""table":"b""#)));
+    ask(cluster, "UPDATE b SET pad = 'the end' WHERE id = 0");
+    let is_last = |it: &str| it.contains("the end") && it.contains(r#""op":"u""#);
+    lines.take_while(|it| !is_last(it)).filter(|it| it.contains(r#""op":"d""#)).count()
+}
+
+#[test]
+#[should_panic(expected = "its consumers keep deleted rows")]
+fn known_issue_debezium_hears_of_deletes_after_a_failed_copy_for_a_slot_that_was_made_for_it() {
+    let cluster = &start_cluster(false);
+    ask(
+        cluster,
+        "CREATE TABLE a (id int PRIMARY KEY, pad text); CREATE TABLE b (LIKE a INCLUDING ALL);
+        INSERT INTO a SELECT generate_series(1, 60000), repeat('x', 300); INSERT INTO b VALUES (0);
+        CREATE PUBLICATION dbz_publication FOR TABLE a, b",
+    );
+    ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
+    assert_eq!(deletes_heard_after_an_upload(cluster, "a"), 100, "its consumers keep deleted rows");
 }
 
 #[test]
