@@ -11,6 +11,6 @@
 
 The elements of an array's literal were [checked only later](a-domain-was-passed-within-arrays-and-rows.md).
 
-An independent test of upgrades found that `ON CONFLICT ((nullif(r, 0)))` then missed its own index, with 42P10. Its target is now read as a formula.
+An independent test of upgrades found that `ON CONFLICT ((nullif(r, 0)))` then missed its own index, with 42P10. So did, in earlier releases too, a target with a literal date or array. It is now read as a formula is.
 
 **Test.** `written::shared_types`.

@@ -497,11 +497,20 @@ fn known_issue_a_row_variable_may_be_null_for_a_not_null_domain() {
 
 #[test]
 #[should_panic(expected = "some answers differ")]
-fn known_issue_a_polymorphic_functions_whole_row_has_its_columns_in_from() {
+fn known_issue_a_view_takes_apart_the_whole_rows_of_a_function() {
     compare(
         "CREATE TABLE u AS SELECT 1 AS id, 2 AS a
-CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1'
-SELECT s.* FROM u, same(u) s",
+CREATE VIEW v AS SELECT * FROM unnest(ARRAY(SELECT u FROM u)); TABLE v",
+    );
+}
+
+#[test]
+#[should_panic(expected = "some answers differ")]
+fn known_issue_a_formula_compares_cast_rows_by_their_fields() {
+    compare(
+        "CREATE TYPE c AS (a int, b int)
+CREATE TABLE t (r c, a int, b int, CHECK (ROW(a, b)::c IN (ROW(1, 2)::c)))
+INSERT INTO t (a) VALUES (1)",
     );
 }
 

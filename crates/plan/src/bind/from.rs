@@ -449,7 +449,8 @@ impl Binder<'_> {
             Called::Rows(node, columns) => (node, columns),
         };
         let mut declared = result.and_then(Type::fields);
-        if let [(_, row)] = &columns[..] {
+        if let [(_, row)] = &mut columns[..] {
+            self.name_whole_row(row);
             declared = declared.or(row.base().fields());
             columns = super::parts::fields(row).unwrap_or(columns);
         }
@@ -478,6 +479,14 @@ impl Binder<'_> {
             relation.columns.push(Name { name: hidden(name), ..only.clone() });
         }
         Ok((node, relation))
+    }
+
+    /// Gives it its table's type, so that it is taken apart. Views have been stored with it as one column.
+    fn name_whole_row(&self, row: &mut Expression) {
+        let named = self.named_type(row).filter(|_| !self.is_in_view && !self.is_for_new_view);
+        if let (Type::Record, Some(named)) = (row.base(), named) {
+            row.declared = named.into();
+        }
     }
 
     /// A relation of `pg_catalog` or `information_schema`.

@@ -23,3 +23,7 @@ create unique index on u ((a + 1)) where row(a, a)::couple in (row(1, 1)::couple
 insert into u (r) values (3) on conflict ((nullif(r, 0))) do nothing
 insert into u (n, a) values ('m', 1) on conflict (a) where nullif(n, '') is not null do nothing
 insert into u (a) values (1) on conflict ((a + 1)) where row(a, a)::couple in (row(1, 1)::couple) do nothing
+create table dated (id int, d date, s text); create unique index on dated (id, coalesce(d, '9999-12-31')); create unique index on dated (id) where d > '2020-01-01' and s = any ('{a,b}'); insert into dated values (1, '2021-01-01', 'a')
+insert into dated values (1, '2021-01-01') on conflict (id, coalesce(d, '9999-12-31')) do nothing
+insert into dated values (1, '2021-01-02', 'b') on conflict (id) where d > '2020-01-01' and s = any ('{a,b}') do nothing
+insert into dated values (1, '2021-01-01') on conflict (id, coalesce(d, '9999-12-30')) do nothing

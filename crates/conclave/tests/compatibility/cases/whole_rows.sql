@@ -44,3 +44,11 @@ create schema later; create function later.pick(bool) returns text language sql 
 create function former(anyelement, anyelement) returns anyelement language sql immutable strict as 'select $1'; create aggregate first(anyelement) (sfunc = former, stype = anyelement)
 create function all_u() returns setof u language sql as 'table u'
 select first(u)::text, first(former(u, x))::text from u, all_u() x
+-- In FROM, a whole row that a function gives has its table's columns.
+create table spread (gone int, id int, a numeric(4, 1), s text); alter table spread drop gone; insert into spread values (1, 2, 'x'); create function itself(anyelement) returns anyelement language sql immutable as 'select $1'
+select * from unnest(array(select spread from spread))
+select e.a, e::text, to_json(e)::text from (select array_agg(spread) g from spread) q, unnest(g) e
+select x::text, n from unnest(array(select spread from spread)) with ordinality e (x, y, z, n)
+select e.* from spread, itself(spread) e
+select e.*, e is null from unnest(array(select b from spread left join spread b on false)) e
+create view unspread as select to_json(e)::text j from unnest(array(select spread from spread)) e; table unspread
