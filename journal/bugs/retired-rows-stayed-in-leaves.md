@@ -10,6 +10,7 @@ Deleting the rows in transactions was rejected by reasoning: the feed would send
 
 **Open.** Disks that are full without any run keep no headroom. That also comes about if inserts outrun the flushes and take the space that retired runs had, as in the third filling of one simulated seed. Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
 
-**Cost.** A queue with a retention column gets runs in the end, and so tombstones. Not measured.
+**Cost.** A queue with a retention column gets runs in the end, and so tombstones. On tight disks each rise of the horizon marks all leaves: an independent test saw 650 MiB written to retire 1,200 rows.
+It also found that a flush which could not be written left its marks, so that `DELETE` freed nothing. None begins without room for a run now, and a failure no longer sets off a search of all leaves for tombstones.
 
 **Tests.** `the_retired_entries_of_an_index_whose_column_is_updated_are_freed` and `retiring_all_rows_frees_their_space`. Both failed before. `known_issue_retiring_rows_frees_disks_that_have_no_run`.

@@ -214,7 +214,9 @@ impl Compactor {
             return Some((tree, Take::Tombstones));
         }
         let least_bytes = if room.is_tight { 1 } else { self.settings.delta_bytes / 2 };
+        // The marks of a flush that fails would have later deletes leave tombstones.
         if (is_their_turn || room.is_full || !room.is_tight)
+            && room.tombstone_bytes >= 2 * self.extent_size()
             && let Some((tree, horizon)) = remains.take_due(least_bytes, &may)
         {
             self.runtime().probe("flush: retired rows were taken from the leaves");

@@ -27,6 +27,8 @@ pub(crate) struct Room {
     pub compaction_bytes: u64,
     /// The most that the runs' files may hold beyond the listed rows.
     waste_bytes: u64,
+    /// What a run of tombstones may take, with both copies.
+    pub tombstone_bytes: u64,
     /// Whether little more than the headroom is free, so that the database can hardly grow.
     pub is_full: bool,
     /// Whether only one compaction at a time can be sure of space.
@@ -35,7 +37,13 @@ pub(crate) struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { compaction_bytes: u64::MAX, waste_bytes: 0, is_full: false, is_tight: false }
+        Self {
+            compaction_bytes: u64::MAX,
+            waste_bytes: 0,
+            tombstone_bytes: u64::MAX,
+            is_full: false,
+            is_tight: false,
+        }
     }
 }
 
@@ -46,6 +54,7 @@ impl Room {
         Self {
             compaction_bytes: free / FREE_BYTES_PER_INPUT_BYTE,
             waste_bytes: affordable.min(status.capacity_bytes() / CAPACITY_PER_WASTED_BYTE),
+            tombstone_bytes: free.saturating_sub(headroom / 2),
             is_full: free < headroom + headroom / 4,
             is_tight: status.is_tight,
         }

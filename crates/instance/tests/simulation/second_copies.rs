@@ -113,7 +113,7 @@ fn old_rows_keep_their_copy_at_a_lost_site_and_new_ones_are_merged_above_them() 
 fn a_tree_is_flushed_although_its_spared_runs_alone_are_as_deep_as_it_may_be() {
     const DEPTH_MAX: usize = 2;
     // In some seeds a compaction has made the tree shallower by the time that the site is out.
-    static DEEP_SEEDS: parking_lot::Mutex<u32> = parking_lot::Mutex::new(0);
+    static DEEP_SEEDS: parking_lot::Mutex<u8> = parking_lot::Mutex::new(0);
     simulate(0..8, |world| async move {
         let (cluster, mut connection) = start_with_depth(&world, stretched(2, 6), DEPTH_MAX).await;
         let statistics = || cluster.stack(2).unwrap().compactor.statistics();
@@ -123,12 +123,12 @@ fn a_tree_is_flushed_although_its_spared_runs_alone_are_as_deep_as_it_may_be() {
         lose(&cluster, 1, Loss::Power);
         world.sleep(15 * SECOND).await;
         let before = statistics();
-        *DEEP_SEEDS.lock() += u32::from(before.depth >= DEPTH_MAX as u64);
+        *DEEP_SEEDS.lock() |= u8::from(before.depth >= DEPTH_MAX as u64) << (world.seed() % 8);
         let insert = "INSERT INTO paid SELECT -n, md5(n::text) FROM generate_series(1, 2000) n";
         assert_eq!(ask(&mut connection, insert).await.error, None);
         world.until(90 * SECOND, || statistics().run_bytes > before.run_bytes).await;
     });
-    assert!(*DEEP_SEEDS.lock() >= 2);
+    assert!(DEEP_SEEDS.lock().count_ones() >= 2);
 }
 
 /// Returns how many retrievals there have been while the site was away.
