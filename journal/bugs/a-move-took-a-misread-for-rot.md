@@ -27,3 +27,7 @@ If the block is really lost, the removal waits and names the disk, until the ope
 **A second attempt at the longer misread.** The extent stayed for good, but only while no disk was leaving or absent, which is what the first attempt had stopped. The known issue's test passed.
 But with blocks that had rotted on both copies, adding a disk never ended: `blocks_that_have_rotted_on_both_copies_keep_no_new_disk_waiting` has the same disks, and failed. It also left the loss in every replacement. It was undone.
 A fix would have to keep the old copies beside the new ones, and let the scrub try them again. No map can list those.
+
+**Zeros beside an old page** were believed at once, as an independent test showed, since the old page is sound. Now the owner is asked, as for junk: `a_move_waits_for_zeros_beside_a_mirror_that_has_dropped_the_last_write` failed before.
+**Open,** and not tried: zeros on every copy, as when the mirror has dropped the only write of a run's block. Every run that is being written looks so, and its owner vouches for none of those.
+To ask would hold up ordinary moves, with the advice to give up a sound disk.

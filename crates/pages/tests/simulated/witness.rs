@@ -553,20 +553,32 @@ fn a_resync_leaves_no_zeros_in_place_of_a_page_that_a_cache_has() {
 
 #[test]
 fn a_move_waits_for_a_last_copy_that_reads_as_zeros() {
-    remove_a_disk_that_reads_zeros_for(15 * SECOND);
+    remove_a_disk_that_reads_zeros_for(15 * SECOND, |_| vec![0xa5; BLOCK_SIZE]);
 }
 
 #[test]
 fn a_disk_that_is_to_leave_may_read_zeros_for_minutes() {
-    remove_a_disk_that_reads_zeros_for(120 * SECOND);
+    remove_a_disk_that_reads_zeros_for(120 * SECOND, |_| vec![0xa5; BLOCK_SIZE]);
 }
 
-fn remove_a_disk_that_reads_zeros_for(length: Duration) {
+#[test]
+fn a_move_waits_for_zeros_beside_a_mirror_that_has_dropped_the_last_write() {
+    remove_a_disk_that_reads_zeros_for(15 * SECOND, |mirror| mirror.old.to_vec());
+}
+
+/// Zeros on every copy are also what a place holds that was never written.
+#[test]
+#[should_panic(expected = "the move has freed the last copy")]
+fn known_issue_a_move_waits_for_zeros_beside_a_mirror_that_has_dropped_every_write() {
+    remove_a_disk_that_reads_zeros_for(15 * SECOND, |_| vec![0; BLOCK_SIZE]);
+}
+
+fn remove_a_disk_that_reads_zeros_for(length: Duration, on_mirror: fn(&Mirror) -> Vec<u8>) {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [good, bad] = roles(&rig, &mirrors);
         let (sound, disk) = (good.block(), DiskId(good.disk));
-        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        bad.drive.poke(bad.offset, &on_mirror(bad));
         good.drive.poke(good.offset, &[0; BLOCK_SIZE]);
         crate::one_bad_disk::begin_move(&rig, &[disk]).await;
         world.sleep(length).await;

@@ -415,7 +415,7 @@ impl Mover<'_> {
     /// Whether `disk`, which gave the first of `sources`, may have the only good copy of a block that it did not read aright.
     fn may_need(&self, disk: DiskId, verifier: &Verifier, sources: &Copies) -> bool {
         let is_in_doubt =
-            verifier.may_need_the_first(sources, true) || verifier.has_zeros_beside_junk(sources);
+            verifier.may_need_the_first(sources, true) || verifier.may_have_misread_zeros(sources);
         if !self.view.is_online(disk) || !is_in_doubt {
             return false;
         }

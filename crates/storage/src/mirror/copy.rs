@@ -138,13 +138,15 @@ impl Verifier<'_> {
         })
     }
 
-    /// Whether the first copy has zeros in a block of which another has junk, and none is sound.
-    pub fn has_zeros_beside_junk(&self, copies: &Copies) -> bool {
+    /// Whether the first copy has zeros in a block that another shows to have been written, and may not have as it was last.
+    pub fn may_have_misread_zeros(&self, copies: &Copies) -> bool {
         let in_file = self.end.saturating_sub(self.first) as usize;
         (0..in_file.min(copies.current[0].len() / BLOCK_SIZE)).any(|index| {
             copies.of_block(index).next() == Some(&ZEROS[..])
-                && copies.of_block(index).any(|it| self.may_be_misread(index, it))
-                && !copies.of_block(index).any(|it| self.quality(index, it).is_sound())
+                && match copies.of_block(index).any(|it| self.quality(index, it).is_sound()) {
+                    true => self.format.is_labelled(),
+                    false => copies.of_block(index).any(|it| self.may_be_misread(index, it)),
+                }
         })
     }
 
