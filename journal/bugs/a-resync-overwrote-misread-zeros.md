@@ -17,3 +17,6 @@ That would trade two lying disks for a crash and one dead disk. For the same rea
 
 **Tests** (pages). `a_resync_spares_a_last_copy_that_reads_as_zeros` and `so_does_one_at_a_cold_start` failed before. `a_resync_leaves_no_zeros_in_place_of_a_page_that_a_cache_has` fails with the mark alone.
 A test with a writer that dies after its mark passed either way, and was dropped: that danger is reasoned, and was not seen.
+
+**Open,** as an independent test showed: with a third fault, a pause of over 3 s just then, that copy loses the page. `known_issue_a_resync_spares_misread_zeros_although_their_mirror_pauses` shows it.
+To begin the resync again instead was not tried. It must not wait for ever for a recovery that waits for this disk.

@@ -509,6 +509,29 @@ fn a_resync_spares_a_last_copy_that_reads_as_zeros() {
     resync_a_disk_that_misreads([0; BLOCK_SIZE]);
 }
 
+/// The resync tires of waiting for the pages' word, and copies the old page.
+#[test]
+#[should_panic(expected = "the last copy is overwritten")]
+fn known_issue_a_resync_spares_misread_zeros_although_their_mirror_pauses() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        bad.drive.poke(bad.offset, &bad.old);
+        good.drive.poke(good.offset, &[0; BLOCK_SIZE]);
+        let pause = async {
+            while world.probe_count("pages: a resync met a page that was behind its mark") == 0 {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+            rig.cluster.disk(bad.disk).pause();
+            world.sleep(4 * SECOND).await;
+            rig.cluster.disk(bad.disk).resume();
+        };
+        tokio::join!(biased; resync_in_full(&rig, good.disk), pause);
+        assert!(good.block() == [0; BLOCK_SIZE], "the last copy is overwritten");
+    });
+}
+
 /// The mirror has dropped the last write or has rotted, and the resync begins before the pages are open.
 #[test]
 fn so_does_one_at_a_cold_start() {

@@ -102,6 +102,11 @@ fn the_renewal_of_old_sums_outlasts_a_restart() {
 }
 
 #[test]
+fn a_repairing_check_beside_the_renewal_of_old_sums_finds_nothing_amiss() {
+    finalize_with_old_sums(Mishap::RestartAndRepair);
+}
+
+#[test]
 fn the_renewal_of_old_sums_waits_for_a_mirror_that_is_away() {
     finalize_with_old_sums(Mishap::AbsentMirror);
 }
@@ -110,6 +115,7 @@ fn the_renewal_of_old_sums_waits_for_a_mirror_that_is_away() {
 enum Mishap {
     None,
     Restart,
+    RestartAndRepair,
     AbsentMirror,
 }
 
@@ -130,9 +136,11 @@ fn finalize_with_old_sums(mishap: Mishap) {
         cluster.next_life(1).await.membership.propose(change).await.unwrap();
         match mishap {
             Mishap::None => {}
-            Mishap::Restart => {
+            Mishap::Restart | Mishap::RestartAndRepair => {
                 cluster.stop_everything();
                 world.heal_and_demand(PATIENCE, cluster.whole()).await;
+                let repairs = matches!(mishap, Mishap::RestartAndRepair);
+                assert_eq!(cluster.group(1).await.check(repairs).await.unwrap().problems, []);
             }
             Mishap::AbsentMirror => {
                 while_away(&cluster, copies[1].disk.0, world.sleep(Duration::from_secs(5))).await;
