@@ -21,7 +21,10 @@ Now each is, like that of any cursor without a twin: what its transaction has re
 
 **A growing table.** Once every candidate has been given, a later row cannot be an old one with a new key, and is passed over. `a_cursor_that_locks_passes_over_rows_that_were_added_after_its_last` failed before.
 
-**Left,** as a known issue: the refusal of a row that is added among its own.
+**A limit.** An independent test found that a row was missed whose key had moved beyond the cursor's `LIMIT`. By its keys that is a delete and an insert, so such a cursor is now refused for any change to the rows that it reads.
+`a_cursor_that_locks_misses_no_row_whose_new_key_is_beyond_its_limit` was a known issue.
+
+**Left,** as a known issue: those refusals, and that of a row that is added among its own.
 
 **Cost,** not measured. A snapshot for each such cursor that outlasts its request, and a second reading of its rows.
 

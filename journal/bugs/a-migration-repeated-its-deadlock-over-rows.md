@@ -15,3 +15,5 @@
 **Two more ways,** which an independent test of the fix found. With `SKIP LOCKED` it only tried its rows, and so did not take those tables first; now it does.
 With two tables it kept the writers out of the second, and then waited for their rows in the first. A table whose rows close such a further cycle is now locked whole, before the others.
 `a_migration_that_skips_locked_rows_gets_past_whole_writers` failed in three seeds of six before, and `a_migration_of_two_tables_gets_past_whole_writers_of_the_other_order` in five.
+
+**Open,** with no attempt. An independent test found that the migration of two tables is still ended with 25P03 if the payments are open transactions.

@@ -10,5 +10,6 @@ And large work keeps other large work out of the tables that its last run has ch
 **Fix.** An undone statement lists no reader, and a draft knows which of its changes have been rolled back. It costs nothing.
 
 **Left,** as a known issue, with no attempt. After four runs large work holds every table that it changes, and keeps that hold for an undone change.
+An independent test found that a later `LOCK` also takes back the hold on a table that has been written outside the savepoint.
 
 **Test.** `losses::what_was_rolled_back_holds_up_no_lock_after_a_replay`. Its case with `LOCK` was seen to fail; the reading was seen to fail on real processes.

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, Table, write_change};
+use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_runtime::Task;
+use conclave_syntax::ast::{QueryBody, Statement};
 use conclave_types::Level;
 use conclave_value::SqlError;
 
+use crate::work::Work;
 use crate::{Canceller, Engine};
 
 /// Where a session is, and how it begins.
@@ -51,10 +53,25 @@ impl Admission {
     }
 }
 
-/// Debezium's table of signals may have any names, but always has an identifier, a type and data.
-pub(crate) fn may_hold_signals(table: &Table) -> bool {
-    let types = Vec::from_iter(table.live_columns().map(|(_, it)| it.declared.base));
-    matches!(types[..], [_, kind, data] if kind.is_string() && (data.is_string() || data.is_json()))
+impl Work {
+    /// Must precede each of the client's planned statements. Debezium's table of signals may have any name, columns and
+    /// triggers, but it always inserts one row of three values, or deletes from that table alone.
+    #[inline]
+    pub fn note_whether_signal(&mut self, statement: Option<&Statement>) {
+        if !self.attempt.configuration.may_only_signal {
+            return;
+        }
+        self.attempt.effects.is_signalling = match statement {
+            Some(Statement::Insert(it)) if it.with.is_none() && it.on_conflict.is_none() => {
+                let body = it.source.as_ref().map(|it| &it.body);
+                matches!(body, Some(QueryBody::Values(rows)) if rows.len() == 1 && rows[0].len() == 3)
+            }
+            Some(Statement::Delete(it)) => {
+                it.with.is_none() && it.using.is_empty() && it.filter.is_some()
+            }
+            _ => false,
+        };
+    }
 }
 
 impl Engine {

@@ -102,9 +102,13 @@ fn hash_row(hasher: &mut Hasher, query: &Query, row: &[Value], frame: &Frame) {
     }
 }
 
-/// Those that it reads without a lock, if only in one of several places.
-fn unlocked_tables(plan: &Plan) -> Vec<Arc<Table>> {
-    let mut tables = plan.uses.tables.clone();
+/// Those that it reads without a lock, if only in one of several places. With a limit the others count too, since that
+/// could end it before it comes to a row's new key.
+fn compared_tables(plan: &Plan) -> Vec<Arc<Table>> {
+    let (mut tables, query) = (plan.uses.tables.clone(), query_of(plan));
+    if query.node.any(&|it| matches!(it, Node::Limit { .. })) && !query.only_skips_locked_rows() {
+        return tables;
+    }
     for locked in &plan.uses.locked_tables {
         tables.iter().position(|it| it.oid == locked.oid).map(|at| tables.swap_remove(at));
     }
@@ -330,8 +334,8 @@ impl Executor<'_> {
             let mut portal = self.work.attempt.portals.remove(position);
             let (statement, catalog) = (portal.statement, portal.catalog.clone());
             if self.work.may_miss_commits() {
-                let unlocked = self.tables_of(&portal.plan, true);
-                let tables = unlocked.iter().chain(&portal.plan.uses.locked_tables);
+                let compared = self.tables_of(&portal.plan, true);
+                let tables = compared.iter().chain(&portal.plan.uses.locked_tables);
                 self.work.note_unbounded_reads(tables.map(|it| it.storage_id()));
             }
             let outcome = self.move_cursor_onto(&mut portal, &snapshot).await;
@@ -398,7 +402,7 @@ impl Executor<'_> {
         let stable = self.reach().stable_routines(&plan.uses);
         let is_of_routine = |it: &&Arc<Table>| self.reach().may_use(&stable, it);
         let others = (with_stable_routines && !stable.is_empty()).then(|| self.catalog().tables());
-        let mut tables = unlocked_tables(plan);
+        let mut tables = compared_tables(plan);
         tables.extend(others.into_iter().flatten().filter(is_of_routine).cloned());
         tables
     }
@@ -446,7 +450,7 @@ impl Executor<'_> {
         let stable = self.reach().stable_routines(&plan.uses);
         let [is_rewritten, has_new_index] = [false, true].map(|with_indexes| {
             let has_moved = |it: &Table| !self.work.is_stored_as_in(it, &catalog, with_indexes);
-            unlocked_tables(&plan).iter().any(|it| has_moved(it))
+            compared_tables(&plan).iter().any(|it| has_moved(it))
                 || (catalog.version != self.catalog().version
                     && self.reach().may_name(&stable, &has_moved))
         });

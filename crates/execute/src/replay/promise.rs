@@ -10,9 +10,7 @@ use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::TreeId;
 
 use crate::Engine;
-use crate::admission::may_hold_signals;
 use crate::executor::Executor;
-use crate::lifetimes::Attempt;
 use crate::work::Work;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +77,7 @@ impl Work {
         if self.attempt.configuration.may_only_signal
             && !self.strategy.exceeds_signals
             && self.is_read_committed()
-            && self.writes_more_than_signals()
+            && (self.attempt.effects.has_other_writes || self.attempt.catalog.is_private)
         {
             // The next run forgets no reads, and must give the same answers.
             self.strategy.exceeds_signals = true;
@@ -95,15 +93,6 @@ impl Work {
             }
             None => Ok(()),
         }
-    }
-
-    #[cold]
-    fn writes_more_than_signals(&self) -> bool {
-        let Attempt { catalog, written, .. } = &self.attempt;
-        let is_of_signals = |&tree: &TreeId| {
-            catalog.tables().any(|it| it.storage_id() == tree && may_hold_signals(it))
-        };
-        self.is_draft() || catalog.is_private || !written.iter().all(is_of_signals)
     }
 
     /// Its snapshot, if it has one, is older than all the requests to come.

@@ -581,3 +581,29 @@ fn a_cursor_of_read_committed_outlasts_the_conflict_of_a_write_that_reads_it_ahe
         assert_eq!(kind.rest(&mut client).await.unwrap(), ["2", "3"]);
     });
 }
+
+#[test]
+fn a_cursor_that_locks_misses_no_row_whose_new_key_is_beyond_its_limit() {
+    simulate(0..2, async |world| {
+        let (cluster, serializable, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        for mut client in [serializable, log_in(&cluster, 1).await] {
+            for query in [
+                "SELECT id FROM t ORDER BY id LIMIT 4 FOR UPDATE",
+                "SELECT id FROM t WHERE random() < 2 ORDER BY id LIMIT 4 FOR UPDATE",
+            ] {
+                for (change, is_through) in
+                    [("UPDATE t SET id = 103 WHERE id = 3", false), ("", true)]
+                {
+                    let reading = read_beside(
+                        (&mut client, &mut other),
+                        (kind, query),
+                        ["BEGIN", change, ""],
+                    );
+                    assert_eq!(reading.await, is_through, "{query}");
+                }
+            }
+        }
+    });
+}

@@ -289,13 +289,19 @@ fn what_is_skipped_after_an_error_leaves_a_portal_where_it_was() {
             bind.portal = "p".into();
             [parse, Request::Bind(bind)]
         };
-        for (mistake, count) in [("SELECT 1 / 0", 4), ("TABLE nowhere", 1)] {
+        for (mistake, count, later) in [
+            ("SELECT 1 / 0", 4, "SELECT"),
+            ("SELECT 1 / 0", 4, "RELEASE s"),
+            ("SELECT 1 / 0", 4, "COMMIT"),
+            ("TABLE nowhere", 1, ""),
+        ] {
             for is_skipped in [true, false] {
                 client.run("BEGIN").await;
                 let opening = bind("SELECT generate_series(1, 5)").into_iter();
                 client.send(opening.chain([next(), Request::Sync])).await.unwrap();
                 client.run("SAVEPOINT s").await;
                 let mut batch = Vec::from_iter(extended(mistake, &[], 0).into_iter().take(count));
+                batch.extend(extended(later, &[], 0).into_iter().filter(|_| !later.is_empty()));
                 batch.insert(if is_skipped { batch.len() } else { 0 }, close());
                 batch.extend(bind("SELECT 9").into_iter().chain([next(), Request::Sync]));
                 client.send(batch).await.unwrap_err();

@@ -161,12 +161,28 @@ fn only_debezium_may_signal_after_its_chunk_has_changed() {
 }
 
 #[test]
+fn debezium_may_signal_to_a_table_of_any_shape() {
+    for shape in [
+        "ALTER TABLE signals ADD created timestamptz DEFAULT now()",
+        "CREATE TYPE kind AS ENUM ('close'); DROP TABLE signals;
+            CREATE TABLE signals (id text PRIMARY KEY, type kind, data text)",
+        "CREATE TABLE audit (n int); CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END';
+            CREATE TRIGGER early AFTER INSERT ON signals FOR EACH ROW EXECUTE FUNCTION note();
+            CREATE CONSTRAINT TRIGGER late AFTER INSERT ON signals INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION note()",
+    ] {
+        read_a_chunk_and_then_signal(shape, "Debezium General", None);
+    }
+}
+
+#[test]
 fn debeziums_name_lets_no_other_write_rest_on_a_row_that_has_changed() {
     simulate(0..1, async |world| {
         let (cluster, _, mut other) = pair(&world).await;
         other.run(&format!("{TABLE}; {SIGNALS}; CREATE TABLE beats (n int)")).await;
         let mut client = crate::read_committed::log_in_as(&cluster, 1, "Debezium General").await;
-        let signal = "INSERT INTO signals VALUES ('1')";
+        let signal = "INSERT INTO signals VALUES ('1', 'close', NULL)";
         let spend = "UPDATE t SET n = 5 WHERE id = 1";
         for (before, after) in [
             ("", spend),
