@@ -10,7 +10,7 @@ use conclave_execute::routine::run_statement;
 use conclave_execute::work::Work;
 use conclave_plan::plan::{Body, Plan, Query};
 use conclave_plan::protocol::{Field, Format, Formats, Outcome, Response};
-use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
+use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_value::copy::{CopyEncoder, CopyOptions};
 use conclave_value::{Context, Value};
 
@@ -357,7 +357,6 @@ impl<'e, 'a> Responder<'e, 'a> {
         let is_scanning =
             portal.stored.is_none() && portal.plan.uses.scans && portal.name.is_none();
         let reading = async {
-            self.executor.regain_place(portal).await?;
             let (mut row, mut count) = (Vec::new(), 0);
             while count < limit {
                 let has_row = self.next_of_portal(portal, &mut row).await?;
@@ -436,12 +435,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         for position in (0..self.executor.work.attempt.portals.len()).rev() {
             let mut portal = self.executor.work.attempt.portals.swap_remove(position);
             let outcome = self.drain(&mut portal).await;
-            let may_write = || self.executor.reach().may_write(&portal.plan.uses.routines);
-            match outcome {
-                Ok(()) => {}
-                Err(Stop::Abort(Abort::Interrupted(_))) if !may_write() => portal.rewind(),
-                Err(_) => portal = portal.into_failed(),
-            }
+            let portal = if outcome.is_ok() { portal } else { portal.into_failed() };
             self.executor.work.attempt.portals.push(portal);
             outcome?;
         }
@@ -462,13 +456,12 @@ impl<'e, 'a> Responder<'e, 'a> {
         }
         let uses = &portal.plan.uses;
         let may_write = self.executor.reach().may_write(&uses.routines);
-        let bound_to = (uses.reads_context || !uses.routines.is_empty())
+        portal.bound_to = (uses.reads_context || !uses.routines.is_empty())
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
         let present = self.executor.work.enter_snapshot_of(portal).await?;
         let fetch = self.executor.begin_fetch(portal, false);
         let reading = async {
-            self.executor.regain_place(portal).await?;
             while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
                 self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
             }
@@ -477,11 +470,11 @@ impl<'e, 'a> Responder<'e, 'a> {
         let outcome = reading.await;
         self.executor.work.return_to(present);
         self.executor.end_reading_ahead(portal, &fetch);
+        portal.frame.snapshot = None;
         match outcome {
             Err(Stop::Error(error)) if !may_write => portal.failure = Some(error),
             outcome => outcome?,
         }
-        (portal.frame.snapshot, portal.bound_to) = (None, bound_to);
         portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
         Ok(())
     }

@@ -42,8 +42,6 @@ pub struct Fidelity {
     /// How many rows it has given.
     given: u64,
     has_begun: bool,
-    /// It must begin again, and pass over those rows.
-    is_rewound: bool,
     twin: Option<Box<Twin>>,
     /// What it has been read ahead under. Its transaction may have changed that since.
     past: Option<Box<Past>>,
@@ -129,16 +127,6 @@ fn has_one_row_at_most(node: &Node, catalog: &Catalog) -> bool {
             have_inputs()
         }
         _ => false,
-    }
-}
-
-impl Portal {
-    /// For one that has been interrupted while it was read ahead, and whose functions do not write. A twin takes its place.
-    pub fn rewind(&mut self) {
-        let (snapshot, Twin { frame, cursor, .. }) = (self.frame.snapshot.take(), *Twin::of(self));
-        (self.frame, self.cursor) = (frame, cursor);
-        self.frame.snapshot = snapshot;
-        (self.fidelity.is_rewound, self.fidelity.past) = (true, None);
     }
 }
 
@@ -253,17 +241,6 @@ impl Executor<'_> {
         frame.escort = frame.escort.take().or(escort.map(Box::new));
         let locks_all = plan.uses.locks_rows && self.tables_of(plan, true).is_empty();
         self.work.begin_reading(portal, is_new && !locks_all)
-    }
-
-    /// Must follow that, and precede its first row.
-    pub async fn regain_place(&mut self, portal: &mut Portal) -> Flow<()> {
-        let Portal { plan, cursor, frame, fidelity, .. } = portal;
-        if std::mem::take(&mut fidelity.is_rewound) {
-            for _ in 0..fidelity.given {
-                Box::pin(cursor.next(&query_of(plan).node, self, frame)).await?;
-            }
-        }
-        Ok(())
     }
 
     /// For a volatile task of a frame with an escort.
