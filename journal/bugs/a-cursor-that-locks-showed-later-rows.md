@@ -27,5 +27,6 @@ Now each is, like that of any cursor without a twin: what its transaction has re
 **Left,** as a known issue: those refusals, and that of a row that is added among its own.
 
 **Cost,** not measured. A snapshot for each such cursor that outlasts its request, and a second reading of its rows.
+Once a compared table has been written, each fetch compares all that has been read of it so far, so an independent test saw the time grow with the square of the rows.
 
 **Tests.** `cursors::a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit`, and the case with `LOCK` in `no_level_shows_a_cursor_a_row_that_has_come_gone_or_been_written_anew`. Both were seen to fail.

@@ -194,8 +194,9 @@ impl Names {
     fn drop_portal(&mut self, name: &[u8], steps: &mut Vec<Step>) {
         let Some(gone) = self.portals.extract_if(.., |(own, _)| own == name).next() else { return };
         // An error would have it skipped, and a savepoint lets the portal outlive that.
+        let has_savepoints = !self.savepoints.is_empty() || !self.retreats.is_empty();
         let may_stay = !name.is_empty()
-            && !(self.savepoints.is_empty() && self.retreats.is_empty())
+            && has_savepoints
             && !steps.iter().all(|it| matches!(it, Step::Close | Step::Drop { .. }));
         let (position, Portal { id, is_limited, .. }) = (steps.len(), &gone.1);
         if *is_limited && !may_stay && steps.iter().all(Step::is_framing) {

@@ -153,9 +153,15 @@ fn a_replay_is_not_held_to_the_timeouts_of_its_statements() {
         a.run(TABLES).await;
         a.run("BEGIN; SET LOCAL statement_timeout = 300; SET LOCAL lock_timeout = 300").await;
         a.run(UNDONE_INSERT).await;
+        a.run("INSERT INTO rows VALUES (2)").await;
         a.run("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0").await;
         b.run("BEGIN; LOCK t IN EXCLUSIVE MODE").await;
-        join(a.run("COMMIT"), later(&world, 1000, &mut b, "COMMIT")).await.1.unwrap();
+        let began = world.elapsed();
+        let commit = async {
+            a.run("COMMIT").await;
+            assert!(world.elapsed() - began >= Duration::from_secs(1), "its replay has not waited");
+        };
+        join(commit, later(&world, 1000, &mut b, "COMMIT")).await.1.unwrap();
     });
 }
 
