@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use conclave_plan::catalog::{Catalog, Object, Rights, require_feed_at};
 use conclave_plan::plan::Plan;
-use conclave_plan::replication::{FeedFunction, Slots, require_plugin};
-use conclave_plan::stop::{Flow, Retry, Stop, error, fail, not_serving};
+use conclave_plan::replication::{FeedFunction, Slots, in_doubt, require_plugin};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
 use conclave_value::{Lsn, Result, SqlError, Value};
 
@@ -145,7 +145,11 @@ async fn change_slot_once(
     let (results, given) = executor.work.tape.feed_calls.made.entry(key).or_default();
     results.push(result.clone());
     *given += 1;
-    Ok(result)
+    // If the instance has been evicted meanwhile, the statement's own end would say that nothing was changed.
+    match executor.engine.database().membership().confirm().await {
+        Ok(_) => Ok(result),
+        Err(_) => Err(Stop::Abort(Abort::Lost(in_doubt(not_serving())))),
+    }
 }
 
 pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
