@@ -8,7 +8,7 @@ And after disks had been filled and every row retired three times, an empty tabl
 **Fix.** A home samples the leaves of its queues once for each settled horizon, and on tight disks those of all aged trees. A flush of just the retired rows makes tombstones of them, as a merge does.
 Deleting the rows in transactions was rejected by reasoning: the feed would send those deletes.
 
-**Open.** Disks that are full without any run keep no headroom. That also comes about if inserts outrun the flushes and take the space that retired runs had, as in the third filling of one simulated seed. Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
+**Open.** Disks that are full without any run keep no headroom. That also comes about if inserts outrun the flushes and take the space that retired runs had, as in the third filling of one simulated seed. **So the original case on full disks still shows in its third filling.** Measuring their room was tried: the flush then began, and could not write its tombstones. That was undone.
 
 **Cost.** A queue with a retention column gets runs in the end, and so tombstones. On tight disks each rise of the horizon marks all leaves: an independent test saw 650 MiB written to retire 1,200 rows.
 It also found that a flush which could not be written left its marks, so that `DELETE` freed nothing. None begins without room for a run now, and a failure no longer sets off a search of all leaves for tombstones.

@@ -135,3 +135,41 @@ This is an independent reading up to 93f026c8, with nothing run; it leaves out w
 
 Two tests were changed after that reading, each after a failure. `a_slow_report_ends_before_last_leaves…` is an expected failure again, as it was at 391f9ebf.
 `a_tree_is_flushed_although…` demanded a deep tree in each of two seeds; it now runs eight, and demands one in at least two.
+
+## Changes after 0349a40b
+
+An independent reading, up to the first lane for long calls.
+Judged by reading only. No test was removed without a successor. No seed range was narrowed, and no time limit was raised.
+
+| test | change | as strict? | what it could hide |
+|---|---|---|---|
+| `a_cursor_that_locks_gives_no_row_that_has_been_added_or_has_come_to_fit` | Two joins had to succeed after an update of a column that they do not read. Now they must get 40001. | **No.** It is as exact, but it asks less of the product. The known issues name the cost. | Needless 40001 for a locking cursor over a join. The test now demands that refusal. |
+| `old_sums_are_renewed_once_the_upgrade_is_final` | Odd seeds restarted the cluster and ran a repairing check. Now no seed does. It also demands exactly one renewal. | **In part.** The restart has its own, stricter test. The repairing check is no longer run. | A repairing check that fails to renew old sums, or reports them as problems. |
+| `known_issue_the_renewal_of_old_sums_outlasts_a_restart` | It lost its prefix and must pass. Every seed restarts. A twin has an absent mirror. | Stricter. | Nothing. |
+| `known_issue_a_resync_spares_a_last_copy_that_reads_as_zeros` | It lost its prefix and must pass. Same body. | Stricter. | Nothing. |
+| `known_issue_a_close_after_an_error_is_skipped` | It lost its prefix and must pass. Same body. | Stricter. | Nothing. |
+| `known_issue_a_write_that_is_cancelled_leaves_an_older_cursor_where_it_was` | It lost its prefix. It cancels three times and reads to the end. | Stricter. | Nothing. |
+| `known_issue_a_cursor_that_locks_passes_over_rows_that_were_added_since` | Split. The old case (a row after the last) must pass, with two kinds of cursor and two levels. A row among its own is the new known issue. | Stricter. | The known issue stops at its first refusal, so its serializable half does not run. |
+| `known_issue_a_cursor_that_locks_shows_no_later_rows_of_its_other_tables` | It lost its prefix and has nine queries. The old query has `<=` for `=`. Any change to a table that it reads may now give 40001. | Stricter on wrong rows. **Weaker on refusals:** the old body demanded success. | A cursor that is refused after every change to its other tables. A new test covers one such case. |
+| `known_issue_an_undone_change_of_a_tables_schema_waits_for_no_later_lock` | It lost its prefix and must pass, with the same statements and lock. A routine's undone write is the new known issue. | Stricter. | Nothing. |
+| `a_write_that_was_rolled_back_waits_for_no_later_lock` | It names the lock mode that was the default. | Yes. | Nothing. |
+| `an_interrupted_replay_waits_no_longer_and_leaves_no_false_savepoint` | The wait comes from a routine's undone write, not an undone `ALTER`. The other lock is `EXCLUSIVE`. | Yes. It still demands 55P03, so the wait must happen. | A replay that waits to change a schema, or behind `ACCESS EXCLUSIVE`, is no longer interrupted here. |
+| `a_timeout_limits_a_replay_that_the_same_message_causes` | The same change. | Yes. It still demands each timeout's code. | The same. |
+| `a_savepoint_survives_a_cancel_that_meets_a_replay` | The same change. | Yes. It still demands 57014. | The same. |
+| `a_replay_is_not_held_to_the_timeouts_of_its_statements` | The same change. | Yes, but it never checked that `COMMIT` waits. | It passes with no wait at all. Once the routine's known issue is mended, it will test nothing and stay green. It should demand that a second has passed. |
+| `nor_does_one_that_has_gone_back_on_a_hub` | It also demands that the transaction came back from the hub. | Stricter. | It shows that the rollback runs at the origin. So no rollback on a hub is tested, despite the name. |
+| `only_debezium_may_signal_after_its_chunk_has_changed`, `a_reader_with_read_committed_may_signal_after_its_chunk_has_changed` | Their signal table had one column. Now it has the three that the new rule accepts. | **No.** The first would fail with its old table. | **It does hide a regression.** With a fourth column, an enum or an audit trigger, Debezium's incremental snapshot skips rows and reports success. That was shown on real processes. |
+| `known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql` | One commit took out the case of `ANALYZE`. A later one put it back. | Yes. It is as it was. | Nothing new. |
+| The helpers `log_in_as` (limits of clients) and `start_reading` (feed) | Each was split in two. They send the same bytes. | Yes. | Nothing. |
+
+### Three tests as they stand
+
+Their earlier forms are not in the patch, so they were not compared with them.
+
+| test | change | as strict? | what it could hide |
+|---|---|---|---|
+| `known_issue_a_slow_report_ends_before_last_leaves_that_their_parents_lack` | It expects a timeout with a quarter of the splits unposted. Its passing twin runs four seeds with none unposted, and one with a drawn share. | **It shows the issue, but guards little.** One late seed of four satisfies it. | A wrong count in another seed, since all failures are joined in one message. A report that never ends, though the known issue says "several times as long". No passing test forces unposted last leaves and checks the count with a longer limit. |
+| `a_tree_is_flushed_although_its_spared_runs_alone_are_as_deep_as_it_may_be` | Only two of eight seeds must be deep enough when the site is out. All eight must flush within 90 s. | Yes for its claim, as long as two different seeds are deep. **The guard is loose.** | The counter counts runs, and the simulator runs some seeds twice. So one deep seed can count as two. Depth is read before the insert, so a later compaction could still make room. Any growth of the runs counts as the flush. |
+| `no_built_in_function_is_added_without_its_level` | It demands the exact counts 403, 101 and 25. The one function of level 5, `row like`, is in `added_at`. | Yes, as a reminder. | Raising a count passes without an entry in `added_at`. One form added and one removed cancel out. Aggregates, window functions and `generate_series` are matched by name elsewhere, and are not counted. |
+
+Since then the deep seeds of `a_tree_is_flushed_although…` are counted by seed.
