@@ -5,7 +5,7 @@
 **Cause.** A hub declines a long call, so all ran at once at their origins, and each commit spoilt every other run.
 
 **Fix.** A whole transaction that was too long for a hub enters [a lane](../decisions/373-a-lane-for-wide-transactions.md) at its first conflict, and heeds cancels and timeouts there.
-At first that was the lane of wide transactions. An independent test of the fix found batches on other tables waiting 3 s in it, so long ones have their own. In the simulator 60 calls lose 58 runs, where they lost 560.
+At first that was the lane of wide transactions. An independent test of the fix found batches on other tables waiting 3 s in it, and the next found long calls on other tables doing so. Long ones now have a lane for each tree. In the simulator 60 calls lose 58 runs, where they lost 560.
 
 **Open.** Nobody waits in a lane for over 3 s, so a longer queue fights again. And a call whose work is a long scan becomes a draft. Two attempts had those wait in the lane before their snapshots. With that after each long run, 60 calls lost 1,500 runs; after every lost run, 720 to 920.
 The log of the first shows 1,257 waits for a held table, each of which leaves the lane. Both were undone.

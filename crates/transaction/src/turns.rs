@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use conclave_pages::{Age, PageId};
 use conclave_runtime::{Instant, Runtime, Watched};
-use conclave_types::HashSet;
+use conclave_tree::TreeId;
+use conclave_types::{HashMap, HashSet};
 use parking_lot::Mutex;
 
 use crate::transaction::lane::Lane;
@@ -19,9 +20,9 @@ use crate::transaction::lane::Lane;
 pub(crate) struct Turns {
     runtime: Runtime,
     taken: Arc<Taken>,
-    pub lane: Lane,
-    /// Wide transactions on other rows must not wait behind a crowd of these.
-    pub lane_of_long: Lane,
+    pub lane: Arc<Lane>,
+    /// By the tree on which they lost, since nobody else must wait behind a crowd of these.
+    lanes_of_long: Mutex<HashMap<TreeId, Arc<Lane>>>,
 }
 
 #[derive(Default)]
@@ -53,9 +54,15 @@ impl Turns {
         Self {
             runtime,
             taken: Arc::default(),
-            lane: Lane::default(),
-            lane_of_long: Lane::default(),
+            lane: Arc::default(),
+            lanes_of_long: Mutex::default(),
         }
+    }
+
+    pub fn lane_of_long(&self, tree: TreeId) -> Arc<Lane> {
+        let mut lanes = self.lanes_of_long.lock();
+        lanes.retain(|_, lane| Arc::strong_count(lane) > 1 || lane.is_taken());
+        lanes.entry(tree).or_default().clone()
     }
 
     pub fn take(&self, age: Age, pages: HashSet<PageId>, limit: Duration) -> Turn {

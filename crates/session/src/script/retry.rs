@@ -181,12 +181,14 @@ impl Script {
             self.work.transaction.enter_lane().await;
             return Ok(self.work.spare_other_tables());
         }
-        let Some(identity) = identity.filter(|_| self.is_dear_writer()) else { return Ok(false) };
+        let written = self.work.attempt.written.first().copied().filter(|_| self.is_dear());
+        let Some((identity, written)) = identity.zip(written) else { return Ok(false) };
         self.phase = Phase::Running;
         // The next run notices a cancel, or that the time is up.
         let timeout = self.work.attempt.configuration.statement_timeout;
         let deadline = timeout.map(|it| engine.runtime().now() + it);
-        interruptible(engine, identity, deadline, self.work.transaction.enter_lane_of_long()).await;
+        let entering = self.work.transaction.enter_lane_of_long(written);
+        interruptible(engine, identity, deadline, entering).await;
         Ok(self.work.spare_other_tables())
     }
 
@@ -199,12 +201,9 @@ impl Script {
             && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
     }
 
-    /// The same for a writer whose run was too long for a hub. Many of those on one row would take each other's processors.
-    fn is_dear_writer(&self) -> bool {
-        self.work.strategy.is_dear
-            && self.work.transaction.has_writes()
-            && self.holds_nobody_up()
-            && !self.work.is_draft()
+    /// The same for one whose run was too long for a hub. Many of those on one row would take each other's processors.
+    fn is_dear(&self) -> bool {
+        self.work.strategy.is_dear && self.holds_nobody_up() && !self.work.is_draft()
     }
 
     fn holds_nobody_up(&self) -> bool {

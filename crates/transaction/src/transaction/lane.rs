@@ -1,4 +1,4 @@
-//! The *lane*, in which wide transactions that have met a conflict run one at a time. Long ones have another.
+//! The *lane*, in which wide transactions that have met a conflict run one at a time. Long ones have one for each tree.
 //!
 //! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the lane
 //! takes a turn at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicI32, AtomicU64};
 use std::time::Duration;
 
 use conclave_profile::Wait;
+use conclave_tree::TreeId;
 use tokio::sync::Semaphore;
 
 use super::Transaction;
-use crate::turns::Turns;
 
 /// One that keeps another waiting for so long loses its place, and goes on beside the lane.
 const STANDSTILL: Duration = Duration::from_millis(250);
@@ -65,6 +65,10 @@ impl Default for Lane {
 }
 
 impl Lane {
+    pub fn is_taken(&self) -> bool {
+        self.place.vacancy.available_permits() == 0
+    }
+
     fn add_followers(&self, count: i32) {
         let add = |sum: i32| Some((sum + count).clamp(-4 * FOLLOWERS, 4 * FOLLOWERS));
         _ = self.followers.fetch_update(Relaxed, Relaxed, add);
@@ -76,10 +80,8 @@ impl Transaction {
     pub async fn follow_into_lane(&mut self) {
         let lane = &self.database.0.turns.lane;
         let take_one = |count: i32| (count > 0).then_some(count - 1);
-        if lane.followers.fetch_update(Relaxed, Relaxed, take_one).is_ok()
-            && lane.place.vacancy.available_permits() == 0
-        {
-            self.await_lane(|turns| &turns.lane).await;
+        if lane.followers.fetch_update(Relaxed, Relaxed, take_one).is_ok() && lane.is_taken() {
+            self.await_lane(self.database.0.turns.lane.clone()).await;
         }
     }
 
@@ -89,22 +91,23 @@ impl Transaction {
         if self.lane.is_none() {
             lane.add_followers(FOLLOWERS);
             self.let_go();
-            self.await_lane(|turns| &turns.lane).await;
+            self.await_lane(self.database.0.turns.lane.clone()).await;
         } else if self.conflicts == 0 {
             lane.add_followers(-FOLLOWERS_PER_LOSS);
         }
     }
 
-    /// The same for a long one. The wait may be given up.
-    pub async fn enter_lane_of_long(&mut self) {
+    /// The same for a long one, which has `written` that tree. The wait may be given up.
+    pub async fn enter_lane_of_long(&mut self, written: TreeId) {
         if self.lane.is_none() {
             self.let_go();
-            self.await_lane(|turns| &turns.lane_of_long).await;
+            let tree = self.changed_tree().unwrap_or(written);
+            self.await_lane(self.database.0.turns.lane_of_long(tree)).await;
         }
     }
 
-    async fn await_lane(&mut self, which: fn(&Turns) -> &Lane) {
-        let (runtime, lane) = (&self.database.0.runtime, which(&self.database.0.turns));
+    async fn await_lane(&mut self, lane: Arc<Lane>) {
+        let runtime = &self.database.0.runtime;
         let (mut vacancy, _waiting) =
             (pin!(lane.place.vacancy.acquire()), self.stopwatch.wait(Wait::Conflict));
         for _ in 0..LOOKS_MAX {
