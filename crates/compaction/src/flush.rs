@@ -111,15 +111,15 @@ impl Compactor {
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
         self.runtime().spawn(self.clone().keep_watching_crowding(agenda.clone()));
-        self.runtime().spawn(self.clone().keep_watching_remains(agenda.clone()));
         let paces = Paces([Pace::UNLIMITED; 2].map(Pace::new));
         let (mut admission, mut reporter) = (Admission::default(), Reporter::default());
         let mut lineup = Lineup::default();
-        let mut busy = BTreeMap::<TreeId, Task<()>>::new();
+        let (mut busy, mut watcher) = (BTreeMap::<TreeId, Task<()>>::new(), None);
         loop {
             self.runtime().sleep(self.settings.tick).await;
             busy.retain(|_, task| task.now_or_never().is_none());
             agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
+            self.watch_remains_if_any(&mut watcher, &agenda);
             let is_rival = self.runtime().buggify("flush: a rival");
             // Each home of a divided tree goes by what it sees itself.
             let is_elsewhere = |tree| !is_rival && self.router.own_ranges(tree).is_empty();

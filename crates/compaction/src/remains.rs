@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use conclave_runtime::Task;
 use conclave_transaction::{KeyRange, Result, RowAge, SettledHorizons, TreeId};
 use parking_lot::Mutex;
 
@@ -38,7 +39,20 @@ impl Remains {
 }
 
 impl Compactor {
-    pub(crate) async fn keep_watching_remains(self, agenda: Arc<Mutex<Agenda>>) {
+    /// There is no `watcher` until a tree may have some.
+    pub(crate) fn watch_remains_if_any(
+        &self,
+        watcher: &mut Option<Task<()>>,
+        agenda: &Arc<Mutex<Agenda>>,
+    ) {
+        let has_queues = || !agenda.lock().budget.queues_if_large(&self.settings).is_empty();
+        if watcher.is_none() && (self.room.get().is_tight || has_queues()) {
+            let watching = self.clone().keep_watching_remains(agenda.clone());
+            *watcher = Some(self.runtime().spawn_owned(watching));
+        }
+    }
+
+    async fn keep_watching_remains(self, agenda: Arc<Mutex<Agenda>>) {
         let mut horizons = SettledHorizons::default();
         loop {
             self.runtime().sleep(self.settings.horizon_interval).await;

@@ -167,10 +167,22 @@ impl Script {
             return Ok(!self.relieve(engine, origin).await?);
         }
         let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
-        let is_slow = run_time >= SLOW_ATTEMPT && self.work.transaction.keeps_losing();
-        let identity = origin.as_ref().map(|it| it.identity);
-        if let Some(origin) =
-            origin.filter(|it| is_slow && it.identity.deadline.is_long_by_nature())
+        let written = self.work.attempt.written.first().copied().filter(|_| self.is_dear());
+        if let Some((origin, written)) = origin.as_ref().zip(written) {
+            self.phase = Phase::Running;
+            // The next run notices a cancel, or that the time is up.
+            let timeout = self.work.attempt.configuration.statement_timeout;
+            let deadline = timeout.map(|it| engine.runtime().now() + it);
+            let entering = self.work.transaction.enter_lane_of_long(written);
+            interruptible(engine, origin.identity, deadline, entering).await;
+            if self.work.spare_other_tables() {
+                return Ok(true);
+            }
+        }
+        // A lane brings a turn too, so this comes after it.
+        if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
+            && run_time >= SLOW_ATTEMPT
+            && self.work.transaction.keeps_losing()
         {
             self.phase = Phase::Running;
             let mut executor =
@@ -181,15 +193,7 @@ impl Script {
             self.work.transaction.enter_lane().await;
             return Ok(self.work.spare_other_tables());
         }
-        let written = self.work.attempt.written.first().copied().filter(|_| self.is_dear());
-        let Some((identity, written)) = identity.zip(written) else { return Ok(false) };
-        self.phase = Phase::Running;
-        // The next run notices a cancel, or that the time is up.
-        let timeout = self.work.attempt.configuration.statement_timeout;
-        let deadline = timeout.map(|it| engine.runtime().now() + it);
-        let entering = self.work.transaction.enter_lane_of_long(written);
-        interruptible(engine, identity, deadline, entering).await;
-        Ok(self.work.spare_other_tables())
+        Ok(false)
     }
 
     /// Whether it has many statements, and nobody can be waiting for it.
@@ -203,7 +207,10 @@ impl Script {
 
     /// The same for one whose run was too long for a hub. Many of those on one row would take each other's processors.
     fn is_dear(&self) -> bool {
-        self.work.strategy.is_dear && self.holds_nobody_up() && !self.work.is_draft()
+        self.work.strategy.is_dear
+            && self.holds_nobody_up()
+            && !self.work.is_draft()
+            && !self.is_wide()
     }
 
     fn holds_nobody_up(&self) -> bool {
