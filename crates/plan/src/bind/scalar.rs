@@ -581,8 +581,9 @@ impl Binder<'_> {
             [&sought].into_iter().chain(fixed.iter().map(|it| &it.0)).map(Expression::base),
         );
         if let (Ok(common), 2..) = (common_type(&types, "IN"), fixed.len()) {
+            let has_record = types.contains(&Type::Record);
             for (item, are_rows) in &mut fixed {
-                *are_rows &= types.contains(&Type::Record);
+                *are_rows &= has_record;
                 if !*are_rows {
                     *item = self.widen(take(item), common)?;
                 }
