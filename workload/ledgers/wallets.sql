@@ -20,7 +20,7 @@ CREATE TABLE accounts (
 );
 
 CREATE TABLE bench_turnover (
-    account bigint         NOT NULL REFERENCES accounts,
+    account bigint         NOT NULL,
     day     date           NOT NULL,
     paid    numeric(18, 2) NOT NULL,
     PRIMARY KEY (account, day)

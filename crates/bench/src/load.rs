@@ -19,9 +19,6 @@ const SCHEMA: &str = include_str!("../../../workload/schema.sql");
 const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
     DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts;";
 
-const DROP_OF_OTHER_LEDGERS: &str =
-    "DROP PROCEDURE IF EXISTS open_accounts; DROP TABLE IF EXISTS bench_turnover;";
-
 const TABLES: [&str; 3] = ["accounts", "transfers", "entries"];
 /// The comment on those that a bench has made. Real ledgers have tables of the same names, and no other is dropped.
 const LABEL: &str = "Made by conclave bench, whose next load drops it.";
@@ -128,7 +125,8 @@ impl Bench {
         let names = ledgers.iter().flat_map(|ledger| TABLES.map(|it| format!("'{it}{ledger}'")));
         let names = Vec::from_iter(names).join(", ");
         if read_mark(&mut first, case).await?.is_some() {
-            let opener = if ledgers.len() > 1 { "" } else { DROP_OF_OTHER_LEDGERS };
+            let opener =
+                if ledgers.len() > 1 { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
             let found = find_tables(&mut first, &names).await?;
             if let Some((name, _)) = found.iter().find(|(_, is_labelled)| !**is_labelled) {
                 bail!("the table {name} exists, {NOT_ITS_OWN}");
