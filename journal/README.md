@@ -957,3 +957,32 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [40001 without a conflict](bugs/refusals-without-a-conflict.md)
 - [Takeovers filled the spool](bugs/takeovers-filled-the-spool.md)
 - [The administrator's password was not normalized](bugs/the-administrators-password-was-not-normalized.md)
+- [A domain was passed within arrays and rows](bugs/a-domain-was-passed-within-arrays-and-rows.md)
+- [A far command could not switch over](bugs/a-far-command-could-not-switch-over.md)
+- [A function's whole row was one column in `FROM`](bugs/a-functions-whole-row-was-one-column.md)
+- [A lone survivor went by its wrong clock](bugs/a-lone-survivor-went-by-its-wrong-clock.md)
+- [A mixed cluster sent bytes of another type than it had described](bugs/a-mixed-cluster-misdescribed-results.md)
+- [A position of another history can pass, by coincidence](bugs/a-position-of-another-history-can-pass.md)
+- [A replay took back what `ROLLBACK TO` had let go](bugs/a-replay-took-back-what-was-undone.md)
+- [A resync overwrote a last copy that read as zeros](bugs/a-resync-overwrote-misread-zeros.md)
+- [A routine that found no row failed a `NOT NULL` domain](bugs/a-routine-that-found-no-row-failed-a-domain.md)
+- [A slot was changed although its command was refused](bugs/a-slot-was-changed-although-it-was-refused.md)
+- [A vote disk that was too small stopped all mending](bugs/a-small-vote-disk-stopped-all-mending.md)
+- [A whole update of all rows does not give way (open)](bugs/a-whole-update-does-not-give-way.md)
+- [An advisory lock costs a report its snapshot (open)](bugs/an-advisory-lock-costs-a-report-its-snapshot.md)
+- [An expired certificate hid its issuer](bugs/an-expired-certificate-hid-its-issuer.md)
+- [Any certificate of the authority passed for a caller's](bugs/any-certificate-passed-for-a-callers.md)
+- [Debezium's first copy kept deleted rows](bugs/debeziums-first-copy-kept-deleted-rows.md)
+- [`IN` compared a cast row as a whole](bugs/in-compared-a-cast-row-as-a-whole.md)
+- [Long calls on one row fought](bugs/long-calls-on-one-row-fought.md)
+- [`NOWAIT` gave an old row as locked](bugs/nowait-gave-an-old-row-as-locked.md)
+- [Overwriting a table in key order doubles it](bugs/overwriting-in-key-order-doubles-a-table.md)
+- [Payments wait for a whole change of many rows (open)](bugs/payments-wait-for-a-whole-change.md)
+- [Rare passwords were prepared otherwise than by libpq](bugs/rare-passwords-were-prepared-otherwise.md)
+- [Retired rows stayed in leaves](bugs/retired-rows-stayed-in-leaves.md)
+- [`SET CONSTRAINTS` fixed the snapshot](bugs/set-constraints-fixed-the-snapshot.md)
+- [`status` made up a dead disk's counts](bugs/status-made-up-a-dead-disks-counts.md)
+- [The bench dropped a real ledger](bugs/the-bench-dropped-a-real-ledger.md)
+- [The renewal of old sums ended at a restart](bugs/the-renewal-of-sums-ended-at-a-restart.md)
+- [Attempts on the limits of disks and sites, which failed](decisions/attempts-on-the-limits-of-disks-and-sites.md)
+- [Two leads on hubs](checks/two-leads-on-hubs.md)

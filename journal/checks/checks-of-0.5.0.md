@@ -16,3 +16,20 @@ The scenarios now judge the strict claims too, but have not been run so.
 
 These then failed: the biased latch, a standby's minority, `latest`, the collector's queue, and the two new tests on real threads, of the clock and of the endings of notes.
 The payments on real threads abort with `SlotOutlivesVersion` planted. **Two still passed,** so they are not shown to guard their mends: `LOCK` after `ROLLBACK TO` on a hub, and the second break after a restart.
+
+## Independent tests of 0349a40b
+
+Four tests of an hour each ran on an optimised build, on a saturated machine. Two of them recorded 4.6 million successful requests under 940 faults, and found no lost, doubled or stale row.
+They made 18 finds, nearly all in plain use. Of 278 promises, 121 were kept, 107 kept as far as they were tried, 19 broken, and 31 not judged.
+Those 31 need more of the machine, an installation or a delayed link, or are targets of speed; eight were just not tried.
+The records were not repeated after the fixes of those finds.
+
+One verdict is a conflict of two promises: a `READ ONLY` transaction that asks for `READ COMMITTED` cannot both see new commits and keep one snapshot. It gets the level that it asks for, as on PostgreSQL.
+
+Five more tests of half an hour each tried the fixes, and found twelve regressions. Eleven were mended or undone. One stays, since it replaces a wrong answer: a locking cursor beside a busy table that it does not lock takes quadratic time.
+No independent test has tried the mends of the last regressions.
+
+## Planted bugs on real processes
+
+Nine of the ten tests that only `make audit` runs were run on 86440428, on a saturated machine. Eight passed, among them the one for `StreamForgetsSpool`.
+**`ConstraintIgnoresLateRows` went unseen in six rounds,** so `PatchIgnoresLateKeys` after it was not tried. That was not traced. The test of the largest cluster was not run, nor was ThreadSanitizer.

@@ -21,3 +21,13 @@ The same for 475c03aa, which has the admission of work and the watchdog. The hos
 | statement by statement, one connection | 428; 300; 475 | 254; 263; 179 | −41% |
 
 Which fix costs whole transfers that was not traced.
+
+The same for 78ade896, which has all but one small fix to `IN` lists. Each run had a second of warming up.
+
+| transfers a second | 0.4.1 | with the fixes | medians |
+|---|---|---|---|
+| sent whole | 88,684; 165,377; 130,025 | 130,503; 134,468; 111,415 | 0%, within the range |
+| statement by statement, 200 connections | 1,657; 1,736; 1,713 | 1,340; 1,222; 1,202 | −29% |
+| statement by statement, one connection | 242; 219; 247 | 172; 170; 157 | −30% |
+
+The host kept the processors waiting for 90, 2 and 17 s in the old runs, and 17, 13 and 44 s in the new. So the first row says little: the best runs differ by 19%, and the two with 17 s by nothing.

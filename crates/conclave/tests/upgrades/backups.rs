@@ -82,3 +82,15 @@ fn the_archive_of_0_4_1_leads_to_its_end_and_to_a_moment_on_the_way() {
     assert_restores("0.4.1", "clean", &["--to-time=latest"]);
     assert_restores("0.4.1", "midway", &["--to-time", &Fixture::midway("0.4.1")]);
 }
+
+#[test]
+fn an_encrypted_incremental_backup_of_0_5_restores_whole() {
+    assert_restores("0.5.0", "backup", &[]);
+    assert_restores("0.5.0", "backup-1", &["--number=1"]);
+}
+
+#[test]
+fn the_archive_of_0_5_leads_to_its_end_and_to_a_moment_on_the_way() {
+    assert_restores("0.5.0", "clean", &["--to-time=latest"]);
+    assert_restores("0.5.0", "midway", &["--to-time", &Fixture::midway("0.5.0")]);
+}

@@ -299,3 +299,20 @@ fn a_move_that_0_4_1_began_is_finished() {
     cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
     assert_whole(&cluster, &fixture, "moved");
 }
+
+#[test]
+fn the_disks_of_0_5_open_as_they_are() {
+    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
+        let (fixture, cluster) = adopt_from("0.5.0", name);
+        assert_opens_whole(&cluster, &fixture, answers);
+        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
+    }
+}
+
+#[test]
+fn a_move_that_0_5_began_is_finished() {
+    let (fixture, cluster) = adopt_from("0.5.0", "moving");
+    launch_all(&cluster);
+    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
+    assert_whole(&cluster, &fixture, "moved");
+}
