@@ -133,7 +133,7 @@ impl Restoration<'_> {
         let (source, target) =
             ((store, route.expect("it has a route")), (applier, &mut self.place));
         let lives = archive::roll_forward(&runtime, source, target, self.progress).await?;
-        if !runtime.planted(Bug::RestoreRepeatsMembers) {
+        if !runtime.planted(Bug("RestoreRepeatsMembers")) {
             self.lives.extend(lives);
         }
         Ok(())

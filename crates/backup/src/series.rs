@@ -100,7 +100,7 @@ impl Series {
         store.put(MANIFEST.into(), manifest::encode(manifest)).await?;
         self.sound.insert(manifest.number, manifest.clone());
         let mut needs = Needs::of(self.backups());
-        if runtime.planted(Bug::BackupRemovesEarlierRuns) {
+        if runtime.planted(Bug("BackupRemovesEarlierRuns")) {
             needs.runs = Needs::of([manifest]).runs;
         }
         remove_where(store, |name| self.may_go(name) && !needs.includes(name)).await

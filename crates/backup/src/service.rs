@@ -337,7 +337,7 @@ impl Service {
     /// The members' logs and the listed runs as they all were at one instant, if one can be caught.
     async fn still_logs(&self, view: &View, hold_limit: Duration) -> Option<Still> {
         let runtime = self.pages.runtime();
-        if runtime.planted(Bug::BackupEndsRaggedly) {
+        if runtime.planted(Bug("BackupEndsRaggedly")) {
             let runs = self.listed_runs().await.ok()?;
             return Some(Still {
                 logs: self.call_all(view, Call::Durable).await,

@@ -181,7 +181,7 @@ impl Membership {
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
-        let is_hasty = self.agent().runtime.planted(Bug::FinalizeIgnoresDisks);
+        let is_hasty = self.agent().runtime.planted(Bug("FinalizeIgnoresDisks"));
         let edit = move |draft: &mut Record, evidence: &DiskEvidence| match &change {
             Change::RaiseLevel { level, .. } if is_hasty => {
                 let mut evidence = evidence.clone();

@@ -120,7 +120,7 @@ fn choose_disks(
 ) -> Result<BTreeSet<DiskId>, Unopenable> {
     let old = blank_or_old(surveys, view);
     let is_sound = |disk: &DiskId| surveys[disk].is_ok() && !old.contains(disk);
-    let is_lax = runtime.planted(Bug::StaleSiteOpens);
+    let is_lax = runtime.planted(Bug("StaleSiteOpens"));
     if view.level < Level::V0_4 {
         return Err(Unopenable::NotFinalized);
     } else if view.vote_disks().filter(is_sound).count() >= view.vote_majority() {
@@ -176,7 +176,7 @@ fn break_away(
     let voters = kept.iter().copied().filter(|&disk| base.view.has_online_seat(disk));
     record.view.keep_only_seats(&voters.collect());
     (record.former_vote_disks, record.former_mirror_sets) = Default::default();
-    if !runtime.planted(Bug::OpenedSiteKeepsLineage) {
+    if !runtime.planted(Bug("OpenedSiteKeepsLineage")) {
         record.lineage.break_away(Token(id));
     }
     let old = base.view.timeline;

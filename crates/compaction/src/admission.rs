@@ -56,7 +56,7 @@ impl Compactor {
         };
         let is_flushing = Arc::strong_count(&self.counters.under_way) > 1;
         let room =
-            room.filter(|_| is_flushing && !self.runtime().planted(Bug::AdmissionIgnoresFlushes));
+            room.filter(|_| is_flushing && !self.runtime().planted(Bug("AdmissionIgnoresFlushes")));
         let limit = admission.review((done, self.runtime().now()), room, &self.settings);
         limit.inspect(|_| self.runtime().probe("flush: work was held to its pace"));
         self.router.admit_at_most(limit);

@@ -205,7 +205,7 @@ impl Compactor {
         let purpose = if turn.is_some() { Purpose::Compacting } else { Purpose::Merging };
         let outputs = compaction.merge((self.prefixers)(tree).await, pace, purpose).await?;
         self.runtime().probe("compaction: merged");
-        if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {
+        if self.runtime().planted(Bug("DeleteRunsBeforePublishing")) {
             self.clone().delete(compaction.input_ids().collect(), self.settings.delete_delay).await;
         }
         let published = self.publish_edit(tree, compaction, &compaction.edit(&outputs)).await;

@@ -65,7 +65,7 @@ impl Compactor {
     }
 
     pub(crate) async fn keep_watching_crowding(self, agenda: Arc<Mutex<Agenda>>) {
-        while !self.runtime().planted(Bug::CrowdingIsIgnored) {
+        while !self.runtime().planted(Bug("CrowdingIsIgnored")) {
             self.runtime().sleep(self.settings.tick * TICKS_PER_COUNT).await;
             // A tree may have been dropped. There will be another look.
             if let Ok(Some(tree)) = self.crowding_tree(&agenda).await {

@@ -510,7 +510,7 @@ impl Compactor {
     }
 
     async fn publish(&self, slice: &Slice, runs: &[NewRun]) -> Result<Generation> {
-        if self.runtime().planted(Bug::TrimBeforePublishing) {
+        if self.runtime().planted(Bug("TrimBeforePublishing")) {
             self.trim(slice, slice.coverage.after.next()).await?;
         }
         let _waiting = slice.job.wait(Awaited::Named("the commit of its run"));
@@ -534,7 +534,7 @@ impl Compactor {
         let (mut is_whole, keys) = (true, &slice.coverage.keys);
         let (forest, mut walk) =
             (self.database().forest(), Walk::over(slice.tree, keys, &slice.pace));
-        let ignores_values = self.runtime().planted(Bug::TrimIgnoresValues);
+        let ignores_values = self.runtime().planted(Bug("TrimIgnoresValues"));
         let _waiting = slice.job.wait(Awaited::Pages);
         while let Some(key) = walk.next(self).await? {
             if self.runtime().buggify("flush: a trim is slow") {

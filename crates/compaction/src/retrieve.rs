@@ -265,7 +265,7 @@ impl Compactor {
     async fn promote(&self, tree: TreeId, coverage: &Coverage, rows: &Rows) -> Result<()> {
         let bytes = PROMOTED_BYTES.min(self.settings.retrieval_bytes() / URGENCY);
         let count = (rows.len() * bytes / rows.memory_bytes().max(1)).max(1);
-        let skips_some = self.runtime().planted(Bug::RetrievalSkipsRows);
+        let skips_some = self.runtime().planted(Bug("RetrievalSkipsRows"));
         for first in (0..rows.len()).step_by(count) {
             let indexes = first + usize::from(skips_some)..rows.len().min(first + count);
             let mut transaction = self.database().begin_for_system();
@@ -329,7 +329,7 @@ impl Compactor {
             (walk.step, _) = forest.trim((tree, &key), retrieval, |_: &Leaf| note).await?;
         }
         if self.database().may_be_rivalled(tree, published).await?
-            && !self.runtime().planted(Bug::RetrievalTrimsAnyTombstone)
+            && !self.runtime().planted(Bug("RetrievalTrimsAnyTombstone"))
         {
             return Ok(());
         }

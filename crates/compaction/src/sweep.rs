@@ -31,7 +31,9 @@ impl Compactor {
         let (database, store) = (self.database(), self.database().runs());
         let is_control = self.membership().view().control == database.me();
         let is_beyond_listing = |run: &RunId| match run.maker == database.me() {
-            true => !store.may_yet_list(*run) || self.runtime().planted(Bug::SweepUnpublishedRuns),
+            true => {
+                !store.may_yet_list(*run) || self.runtime().planted(Bug("SweepUnpublishedRuns"))
+            }
             // A restore makes runs too, and has ended before any instance joins.
             false => is_control && (database.has_evicted(run.maker) || run.maker.node == FORMATTER),
         };

@@ -164,7 +164,7 @@ async fn ever_more_accounts_come_back(world: World) {
 fn rows_that_come_back_from_the_runs_leave_again_before_the_cache_is_full() {
     simulate(0..2, ever_more_accounts_come_back)
         .assert_reached(&["flush: the trees were about to outgrow the cache"]);
-    catch_bug(Bug::CrowdingIsIgnored, 0..1, ever_more_accounts_come_back);
+    catch_bug(Bug("CrowdingIsIgnored"), 0..1, ever_more_accounts_come_back);
 }
 
 async fn flushes_fall_behind_many_clients(world: World) {
@@ -185,7 +185,7 @@ async fn flushes_fall_behind_many_clients(world: World) {
 fn flushes_catch_up_although_a_thousand_clients_are_missing_the_cache() {
     simulate(0..2, flushes_fall_behind_many_clients)
         .assert_reached(&["pages: a miss left the last frames to a flush"]);
-    catch_bug(Bug::FlushHasNoPrecedence, 0..1, flushes_fall_behind_many_clients);
+    catch_bug(Bug("FlushHasNoPrecedence"), 0..1, flushes_fall_behind_many_clients);
 }
 
 /// Four runs can be written in a second, which hold about 2,000 transfers.
@@ -223,7 +223,7 @@ async fn more_is_offered_than_flushes_can_carry(world: World, requests: &'static
 fn what_flushes_cannot_carry_waits_and_does_not_outgrow_the_cache() {
     let scenario = |world| more_is_offered_than_flushes_can_carry(world, &[Standing::Whole]);
     simulate(0..2, scenario).assert_reached(&["flush: work was held to its pace"]);
-    catch_bug(Bug::AdmissionIgnoresFlushes, 0..1, scenario);
+    catch_bug(Bug("AdmissionIgnoresFlushes"), 0..1, scenario);
 }
 
 #[test]

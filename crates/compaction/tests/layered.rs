@@ -184,7 +184,9 @@ fn a_tree_with_runs_answers_as_a_map_does() {
 
 #[test]
 fn mistakes_with_tombstones_and_before_images_are_caught() {
-    for bug in [Bug::NoTombstoneUntilTrim, Bug::RetrievalSkipsRows, Bug::BeforeImageIgnoresRuns] {
+    for bug in
+        [Bug("NoTombstoneUntilTrim"), Bug("RetrievalSkipsRows"), Bug("BeforeImageIgnoresRuns")]
+    {
         catch_bug(bug, 0..32, answers_are_those_of_a_map);
     }
 }
@@ -214,7 +216,7 @@ async fn a_key_that_is_inserted_and_flushed_is_a_conflict(world: World) {
 #[test]
 fn a_flush_hides_no_conflict_and_makes_none() {
     simulate(0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
-    catch_bug(Bug::TrustOldGenerations, 0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
+    catch_bug(Bug("TrustOldGenerations"), 0..4, a_key_that_is_inserted_and_flushed_is_a_conflict);
 }
 
 /// The first flush finds the row as it copied it, but the second has copied the value in between.
@@ -245,7 +247,7 @@ async fn a_row_changes_and_changes_back_between_two_flushes(world: World) {
 fn a_late_trim_leaves_what_a_later_flush_has_copied() {
     let test = a_row_changes_and_changes_back_between_two_flushes;
     simulate(0..4, test).assert_reached(&["tree: a trim came after a later copy"]);
-    catch_bug(Bug::TrimAfterLaterCopy, 0..4, test);
+    catch_bug(Bug("TrimAfterLaterCopy"), 0..4, test);
 }
 
 /// The left flush trims the leaf while the right one has only copied it. A row of that is then deleted.
@@ -276,7 +278,7 @@ fn flushes_of_separate_ranges_are_both_published_and_bring_no_deleted_row_back()
         "transaction: a flush followed one of other keys",
         "tree: a part of a leaf was trimmed",
     ]);
-    let failure = catch_bug(Bug::TrimForgetsNeighbour, 0..4, test);
+    let failure = catch_bug(Bug("TrimForgetsNeighbour"), 0..4, test);
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
 
@@ -315,7 +317,7 @@ fn a_tree_whose_ranges_are_flushed_side_by_side_answers_as_a_map_does() {
         "tree: two nodes were merged",
         "compaction: published",
     ]);
-    for bug in [Bug::TrimForgetsNeighbour, Bug::FlushIgnoresRivals] {
+    for bug in [Bug("TrimForgetsNeighbour"), Bug("FlushIgnoresRivals")] {
         catch_bug(bug, 0..32, ranges_are_flushed_side_by_side);
     }
 }
@@ -717,7 +719,7 @@ async fn a_draft_deletes_a_row_of_its_own_patch(world: World) {
 fn the_commit_of_a_patch_keeps_its_tombstones() {
     simulate(0..4, a_draft_deletes_a_row_of_its_own_patch);
     let failure =
-        catch_bug(Bug::PatchDropsTombstones, 0..4, a_draft_deletes_a_row_of_its_own_patch);
+        catch_bug(Bug("PatchDropsTombstones"), 0..4, a_draft_deletes_a_row_of_its_own_patch);
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
 
@@ -758,7 +760,7 @@ async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
 fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
     let test = a_patch_and_a_delete_overtake_the_trim_of_a_retrieval;
     simulate(0..128, test).assert_reached(&["retrieval: a trim is slow"]);
-    let failure = catch_bug(Bug::RetrievalTrimsAnyTombstone, 0..100, test);
+    let failure = catch_bug(Bug("RetrievalTrimsAnyTombstone"), 0..100, test);
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
 

@@ -343,12 +343,12 @@ fn the_rows_of_all_logs_in_order_of_position_give_every_tree() {
 
 #[test]
 fn timestamps_alone_do_not_order_commits() {
-    let failure = catch_bug(Bug::PositionIsTimestampAlone, 0..4, the_logs_give_every_tree);
+    let failure = catch_bug(Bug("PositionIsTimestampAlone"), 0..4, the_logs_give_every_tree);
     assert!(failure.contains("out of order"), "{failure}");
 }
 
 #[test]
 fn a_connection_keeps_its_order_only_if_forwarding_carries_the_clock() {
-    let failure = catch_bug(Bug::ForwardWithoutClock, 0..8, the_logs_give_every_tree);
+    let failure = catch_bug(Bug("ForwardWithoutClock"), 0..8, the_logs_give_every_tree);
     assert!(failure.contains("commits were swapped"), "{failure}");
 }

@@ -64,7 +64,7 @@ fn every_promise_holds_while_sites_are_lost_and_cut_off() {
 #[test]
 #[ignore = "`make audit` runs it"]
 fn lost_disks_that_return_to_an_opened_site_are_caught() {
-    assert_caught(Bug::OpenedSiteKeepsLineage, &[Fault::OpenLastSite], Claim::Opened);
+    assert_caught(Bug("OpenedSiteKeepsLineage"), &[Fault::OpenLastSite], Claim::Opened);
 }
 
 #[test]
@@ -95,16 +95,16 @@ fn listeners_and_routines_that_commit_keep_their_promises() {
 #[ignore = "`make audit` runs it"]
 fn bugs_of_listeners_and_of_routines_that_commit_are_caught() {
     let round = round_of_listeners_and_routines(&[Fault::IsolateOne; 2]);
-    assert_caught_in(&round, Bug::ListenerSkipsBacklog, Claim::Heard);
-    assert_caught_in(&round, Bug::RoutineIsRefusedAfterCommit, Claim::Parts);
+    assert_caught_in(&round, Bug("ListenerSkipsBacklog"), Claim::Heard);
+    assert_caught_in(&round, Bug("RoutineIsRefusedAfterCommit"), Claim::Parts);
 }
 
 #[test]
 #[ignore = "`make audit` runs it"]
 fn bugs_in_chains_are_caught() {
     let round = Round { placement: Placement::OnHub, ..Round::new(&[Fault::KillHubInChains]) };
-    assert_caught_in(&round, Bug::RefusedCallsAreSentAgain, Claim::Pipelined);
-    assert_caught_in(&round, Bug::ChainsAwaitOneCommit, Claim::Durable);
+    assert_caught_in(&round, Bug("RefusedCallsAreSentAgain"), Claim::Pipelined);
+    assert_caught_in(&round, Bug("ChainsAwaitOneCommit"), Claim::Durable);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn the_feed_gives_the_ledger_of_several_homes_through_kills() {
 fn a_slot_that_begins_after_its_snapshot_is_caught() {
     let mut round = Round::new(&[Fault::KillHub]);
     round.load.trades = &[Trade::Followers];
-    assert_caught_in(&round, Bug::SlotBeginsLate, Claim::Feed);
+    assert_caught_in(&round, Bug("SlotBeginsLate"), Claim::Feed);
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn a_slot_that_begins_after_its_snapshot_is_caught() {
 fn a_slot_that_is_lost_by_a_mere_kill_is_caught() {
     let mut round = Round::new(&[Fault::KillControl]);
     round.load.trades = &[Trade::Followers];
-    assert_caught_in(&round, Bug::StreamForgetsSpool, Claim::Feed);
+    assert_caught_in(&round, Bug("StreamForgetsSpool"), Claim::Feed);
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn a_slot_that_is_lost_by_a_mere_kill_is_caught() {
 fn a_feed_that_ignores_the_times_of_commits_is_caught() {
     let mut round = Round::new(&[Fault::SlowLinksOfAll]);
     (round.load.trades, round.load.changes_schema) = (&[Trade::Followers], false);
-    assert_caught_in(&round, Bug::StreamIgnoresTimes, Claim::Feed);
+    assert_caught_in(&round, Bug("StreamIgnoresTimes"), Claim::Feed);
 }
 
 #[test]
@@ -186,35 +186,35 @@ fn assert_caught_in(template: &Round, bug: Bug, claim: Claim) {
     let round = |seed| Round { bugs: vec![bug], seed, ..template.clone() };
     assert!(
         (0..6).any(|seed| run(&round(seed)).findings.broken().contains(&claim)),
-        "{bug:?} went unseen"
+        "{bug} went unseen"
     );
 }
 
 #[test]
 fn answering_reads_without_being_a_member_is_caught() {
-    assert_caught(Bug::NoMembershipCheckOnReads, &[Fault::IsolateOne], Claim::Fresh);
+    assert_caught(Bug("NoMembershipCheckOnReads"), &[Fault::IsolateOne], Claim::Fresh);
 }
 
 #[test]
 fn locks_that_exclude_nobody_and_draws_out_of_order_are_caught() {
-    assert_caught(Bug::DrawsAreAlwaysCached, &[Fault::DrainHub], Claim::Rising);
-    assert_caught(Bug::AdvisoryLocksAreLocal, &[Fault::DrainHub], Claim::Disjoint);
-    assert_caught(Bug::DrawsIgnoreTenures, &[Fault::DrainHub], Claim::InTurn);
+    assert_caught(Bug("DrawsAreAlwaysCached"), &[Fault::DrainHub], Claim::Rising);
+    assert_caught(Bug("AdvisoryLocksAreLocal"), &[Fault::DrainHub], Claim::Disjoint);
+    assert_caught(Bug("DrawsIgnoreTenures"), &[Fault::DrainHub], Claim::InTurn);
 }
 
 #[test]
 #[ignore = "`make audit` runs it: giving up on a ruined cluster takes minutes"]
 fn acknowledging_before_the_flush_is_caught() {
-    assert_caught(Bug::AcknowledgeBeforeDurable, &[Fault::KillWithRedoUnwritten], Claim::Durable);
+    assert_caught(Bug("AcknowledgeBeforeDurable"), &[Fault::KillWithRedoUnwritten], Claim::Durable);
 }
 
 #[test]
 #[ignore = "`make audit` runs it"]
 fn bugs_in_payments_and_backups_are_caught() {
-    assert_caught(Bug::EndsHideRowsBackwards, &[Fault::KillOne], Claim::History);
-    assert_caught(Bug::OverlookDeadHubsCommits, &[Fault::KillHub; 3], Claim::Once);
-    assert_caught(Bug::BackupRemovesEarlierRuns, &[Fault::BackUpIncrementally], Claim::Backup);
-    assert_caught(Bug::BackupSharesChangedPages, &[Fault::BackUpIncrementally], Claim::Backup);
+    assert_caught(Bug("EndsHideRowsBackwards"), &[Fault::KillOne], Claim::History);
+    assert_caught(Bug("OverlookDeadHubsCommits"), &[Fault::KillHub; 3], Claim::Once);
+    assert_caught(Bug("BackupRemovesEarlierRuns"), &[Fault::BackUpIncrementally], Claim::Backup);
+    assert_caught(Bug("BackupSharesChangedPages"), &[Fault::BackUpIncrementally], Claim::Backup);
 }
 
 #[test]
@@ -223,12 +223,12 @@ fn bugs_beside_the_back_office_are_caught() {
     let load = Load { back_office: true, ..Load::default() };
     let round = Round { load, ..Round::new(&[Fault::PauseOne, Fault::IsolateOne]) };
     for (bug, claim) in [
-        (Bug::HubSkipsDeferredTriggers, Claim::Triggers),
-        (Bug::AdvisoryLocksAreLocal, Claim::Exclusive),
-        (Bug::SessionsOutliveTheirLocks, Claim::Exclusive),
-        (Bug::IndexBuildKeepsOldEntries, Claim::Sound),
-        (Bug::ConstraintIgnoresLateRows, Claim::LargeWork),
-        (Bug::PatchIgnoresLateKeys, Claim::LargeWork),
+        (Bug("HubSkipsDeferredTriggers"), Claim::Triggers),
+        (Bug("AdvisoryLocksAreLocal"), Claim::Exclusive),
+        (Bug("SessionsOutliveTheirLocks"), Claim::Exclusive),
+        (Bug("IndexBuildKeepsOldEntries"), Claim::Sound),
+        (Bug("ConstraintIgnoresLateRows"), Claim::LargeWork),
+        (Bug("PatchIgnoresLateKeys"), Claim::LargeWork),
     ] {
         assert_caught_in(&round, bug, claim);
     }
@@ -238,7 +238,7 @@ fn bugs_beside_the_back_office_are_caught() {
 #[ignore = "`make audit` runs it"]
 fn a_stale_read_from_a_warm_cache_is_caught_in_every_round() {
     for seed in 0..4 {
-        let bugs = vec![Bug::NoMembershipCheckOnReads];
+        let bugs = vec![Bug("NoMembershipCheckOnReads")];
         let verdict = run(&Round { bugs, seed, ..Round::new(&[Fault::IsolateWarm]) });
         assert!(verdict.findings.broken().contains(&Claim::Fresh), "{verdict}");
     }

@@ -1,10 +1,12 @@
-//! The documents name only functions that exist, and leave out no command or flag.
+//! The documents name only functions that exist, and leave out no command, flag or planted bug.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
 const ARCHITECTURE: &str = include_str!("../../../ARCHITECTURE.md");
 const REFERENCE: &str = include_str!("../../../docs/reference.md");
+const PLANTED_BUGS: &str = include_str!("../../../testing/planted-bugs.md");
 
 /// The name of each module below `folder`, with its text.
 fn modules(folder: &Path) -> Vec<(String, String)> {
@@ -71,4 +73,29 @@ fn undocumented(command: &str) -> Vec<String> {
 #[test]
 fn every_command_and_flag_is_in_the_reference() {
     assert_eq!(undocumented(""), Vec::<String>::new());
+}
+
+/// The names of the planted bugs that the code below `folders` mentions.
+fn bugs_in(folders: impl Iterator<Item = std::path::PathBuf>) -> BTreeSet<String> {
+    let texts = folders.flat_map(|folder| modules(&folder)).map(|(_, text)| text);
+    let names = |text: String| -> Vec<String> {
+        let rests = text.split(concat!("Bug", "(\"")).skip(1);
+        rests.filter_map(|rest| words(rest).next()).map(str::to_owned).collect()
+    };
+    texts.flat_map(names).collect()
+}
+
+/// Nothing else would notice a misspelt name, since a bug that no code makes is simply never planted.
+#[test]
+fn the_list_of_planted_bugs_is_that_of_the_code() {
+    let lines = PLANTED_BUGS.lines().filter_map(|line| line.strip_prefix("- `"));
+    let listed: BTreeSet<_> = lines.filter_map(|it| words(it).next()).map(str::to_owned).collect();
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let crates = root.join("crates").read_dir().unwrap();
+    let made = bugs_in(crates.map(|entry| entry.unwrap().path().join("src")));
+    let mentioned = bugs_in([root.join("crates"), root.join("testing")].into_iter());
+    for found in [made, mentioned] {
+        let odd: Vec<_> = found.symmetric_difference(&listed).collect();
+        assert!(odd.is_empty(), "{odd:?} are only in the code, or only in the list");
+    }
 }

@@ -128,7 +128,7 @@ fn an_instance_paused_for_twenty_seconds_is_fenced_and_rejoins() {
 
 #[test]
 fn without_the_fence_a_paused_instance_can_still_write() {
-    pause_with_a_write_in_flight(vec![Bug::SkipFence]).unwrap_err();
+    pause_with_a_write_in_flight(vec![Bug("SkipFence")]).unwrap_err();
 }
 
 /// Brings on `fault`, and sees exactly `survivors` go on in their old lives, and the rest rejoin.
@@ -178,7 +178,7 @@ fn in_a_split_exactly_the_right_side_survives() {
 
 /// The test itself joins as instance 4, and keeps every disk's queue full.
 fn kill_under_deep_queues(mut bugs: Vec<Bug>) -> Outcome {
-    bugs.push(Bug::SlowDevice);
+    bugs.push(Bug("SlowDevice"));
     let cluster = Testbed::start(PROGRAM, Options { instances: 4, bugs, ..Options::default() });
     cluster.stand_in_for(Process::Instance(4));
     cluster.await_serving(&[1, 2, 3]);
@@ -228,7 +228,7 @@ fn deep_data_queues_evict_nobody_and_delay_no_eviction() {
 
 #[test]
 fn without_the_heartbeat_lane_deep_data_queues_stop_evictions() {
-    kill_under_deep_queues(vec![Bug::NoHeartbeatLane]).unwrap_err();
+    kill_under_deep_queues(vec![Bug("NoHeartbeatLane")]).unwrap_err();
 }
 
 #[test]

@@ -84,7 +84,7 @@ mod quarantine {
 
     #[test]
     fn without_the_quarantine_some_do() {
-        assert!(stray_writes(vec![Bug::NoQuarantine]) > 0);
+        assert!(stray_writes(vec![Bug("NoQuarantine")]) > 0);
     }
 
     /// The customer's second scenario, on six disks and with no payments.

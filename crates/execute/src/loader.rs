@@ -146,7 +146,7 @@ impl SchemaPremise {
 
     async fn load(&self, row: &[u8]) -> Option<Arc<Catalog>> {
         let (engine, version) = (self.engine.upgrade()?, decode_version(Some(row)).ok()?);
-        if engine.runtime().planted(Bug::SchemaChangesAreIgnored) {
+        if engine.runtime().planted(Bug("SchemaChangesAreIgnored")) {
             return Some(self.used.clone());
         }
         while engine.latest_catalog().version < version {

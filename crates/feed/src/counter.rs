@@ -194,7 +194,7 @@ impl Feed {
 
     async fn reserve_more(&self) -> Result<Reserve> {
         let (runtime, timeline) = (self.runtime(), self.timeline());
-        if runtime.planted(Bug::IdentifiersIgnoreCeiling) {
+        if runtime.planted(Bug("IdentifiersIgnoreCeiling")) {
             self.transact(|it| Box::pin(write(it, COUNTER_KEY, None))).await?;
         }
         self.database.clock().day().compare().await;

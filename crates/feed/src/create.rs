@@ -111,7 +111,7 @@ async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relati
         }
         source.pass(&contents, &commits);
     }
-    let start = start.filter(|_| !tenure.feed.runtime().planted(Bug::SlotBeginsLate));
+    let start = start.filter(|_| !tenure.feed.runtime().planted(Bug("SlotBeginsLate")));
     let (boundary, restart) = start.unwrap_or((end, end.position));
     Ok((snapshot, Progress { boundary, restart, confirmed: restart }, relations))
 }

@@ -69,7 +69,7 @@ impl Feed {
         let runtime = self.runtime();
         let stored = self.transact(|it| Box::pin(read::<Ceiling>(it, CEILING_KEY))).await?;
         let missed = stored.filter(|it| it.timeline != timeline || it.epoch < self.started_in);
-        match missed.filter(|_| !runtime.planted(Bug::IdentifiersIgnoreCeiling)) {
+        match missed.filter(|_| !runtime.planted(Bug("IdentifiersIgnoreCeiling"))) {
             None => Ok(Time(0)),
             Some(Ceiling { time, .. }) => {
                 // No moment beside a leap of the steady time can be restored, so a short one is waited out.

@@ -57,7 +57,7 @@ impl Feed {
     /// of this timeline has a position, since each counts on from its own.
     pub(crate) async fn least_position(&self) -> Result<u64> {
         let (runtime, timeline) = (self.runtime(), self.timeline());
-        if !self.is_copy() || runtime.planted(Bug::CopyRepeatsPositions) {
+        if !self.is_copy() || runtime.planted(Bug("CopyRepeatsPositions")) {
             return Ok(0);
         }
         let (by_clock, random) = (position_at(runtime.wall_clock().into()), runtime.random());

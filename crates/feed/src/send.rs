@@ -219,7 +219,7 @@ impl Sender {
             }
             decoder.reach(source.boundary.position);
             decoder.flush().await?;
-            if runtime.planted(Bug::SlotConfirmsWhatWasSent) {
+            if runtime.planted(Bug("SlotConfirmsWhatWasSent")) {
                 self.confirmed.set(source.boundary.position);
             }
             match contents {
@@ -266,7 +266,7 @@ impl Sender {
         // A demoted cluster can store nothing, but still has its last commits to send.
         if is_due && feed.database.is_primary() {
             let are_new = !Arc::ptr_eq(&relations, &stored.relations)
-                && !feed.runtime().planted(Bug::SlotKeepsOldDefinitions);
+                && !feed.runtime().planted(Bug("SlotKeepsOldDefinitions"));
             self.tenure
                 .change(are_new.then_some(&relations), move |slot| Slot {
                     progress: Some(progress),

@@ -81,7 +81,7 @@ impl Shared {
             return Admission::Abandoned;
         }
         if !notes.pending().all(|it| slots.is_surely_free(it) || state.is_free_for(claimant, it))
-            && !self.runtime.planted(Bug::CommitsIgnoreLocks)
+            && !self.runtime.planted(Bug("CommitsIgnoreLocks"))
         {
             return Admission::Locked;
         }

@@ -331,7 +331,7 @@ impl Service for Shared {
         self.change(|state| {
             let master = state.masters.get_mut(&domain).filter(|master| master.term == term);
             master.expect("invariant 2: a term is adopted before it is served").serves_here = true;
-            let forgets = self.runtime.planted(Bug::NewMasterForgetsLocks);
+            let forgets = self.runtime.planted(Bug("NewMasterForgetsLocks"));
             let of_others = reports.into_iter().filter(|it| it.0 != self.me && !forgets);
             // This member sends itself no releases, so its own report may be out of date.
             let own = holdings_in(state, domain);

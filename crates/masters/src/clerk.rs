@@ -103,7 +103,7 @@ impl<S: Service> Clerk<S> {
     }
 
     async fn load(&self) -> Result<()> {
-        if self.database.runtime().planted(Bug::JoinerIgnoresMasterships) {
+        if self.database.runtime().planted(Bug("JoinerIgnoresMasterships")) {
             return Ok(());
         }
         let mut transaction = self.begin();
@@ -233,7 +233,7 @@ impl<S: Service> Clerk<S> {
             }
             Errand::Give { term, heir } if stored.term == term => heir,
             Errand::Give { heir, .. }
-                if self.database.runtime().planted(Bug::VacateAnothersTerm) =>
+                if self.database.runtime().planted(Bug("VacateAnothersTerm")) =>
             {
                 heir
             }

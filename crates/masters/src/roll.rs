@@ -132,7 +132,7 @@ impl<S: Service> Roll<S> {
             }
             Envelope::Message(domain, term, message) => {
                 let adopted = self.masters.of(domain).term;
-                if term < adopted && !self.runtime().planted(Bug::AcceptAnOldTerm) {
+                if term < adopted && !self.runtime().planted(Bug("AcceptAnOldTerm")) {
                     self.runtime().probe("masters: dropped a message of an old term");
                 } else if state.calls.contains_key(&domain) {
                     let envelope = Envelope::Message(domain, term, message);
@@ -205,7 +205,7 @@ impl<S: Service> Roll<S> {
             |member: &Member| reports.contains_key(member) || state.views.is_gone(*member);
         let is_complete =
             state.views.is_common(view.members_since) && view.members.iter().all(is_done);
-        if !is_complete && !self.runtime().planted(Bug::ServeBeforeAllAnswer) {
+        if !is_complete && !self.runtime().planted(Bug("ServeBeforeAllAnswer")) {
             return;
         }
         let Call { term, view, mut reports } = state.calls.remove(&domain).expect("it was there");

@@ -100,7 +100,7 @@ pub(crate) async fn fill(
     };
     let filler = ring.filler();
     let is_left_out =
-        ring.runtime.planted(Bug::FillersAtFour) && ring.quorum()?.seats.get(4) == Some(&seat);
+        ring.runtime.planted(Bug("FillersAtFour")) && ring.quorum()?.seats.get(4) == Some(&seat);
     let silent = numbers.clone().filter(|&number| !denies(number) && !is_left_out);
     let fillers = Vec::from_iter(silent.map(|number| (number, filler.clone())));
     if !fillers.is_empty() {

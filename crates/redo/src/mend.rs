@@ -188,7 +188,7 @@ impl Log {
     }
 
     fn remedy(&self, place: &Place, copies: &[Option<Bytes>]) -> Option<Bytes> {
-        if place.needed.is_none() || self.runtime.planted(Bug::RefillWritesFillers) {
+        if place.needed.is_none() || self.runtime.planted(Bug("RefillWritesFillers")) {
             return Some(self.ring.filler());
         }
         let mut blocks = copies.iter().flatten().map(|copy| block_at(copy, place.index));

@@ -17,10 +17,10 @@ pub(crate) const SEATS_MAX: u8 = 5;
 const COPIES: u32 = 3;
 
 const SHORTCUTS: [Bug; 4] = [
-    Bug::AnyThreeMakeAQuorum,
-    Bug::SealerTrustsEveryDisk,
-    Bug::SealerForgetsAbsences,
-    Bug::QuorumIgnoresZones,
+    Bug("AnyThreeMakeAQuorum"),
+    Bug("SealerTrustsEveryDisk"),
+    Bug("SealerForgetsAbsences"),
+    Bug("QuorumIgnoresZones"),
 ];
 
 /// The view by which something was written. Its writer goes by no older one afterwards.
@@ -80,12 +80,12 @@ impl Quorum {
         let have = have & online;
         // Otherwise the pages of a zone that outlives the others could hold half of a commit.
         let is_in_its_zone = |seat: VoteSeat| {
-            self.shortcut == Some(Bug::QuorumIgnoresZones)
+            self.shortcut == Some(Bug("QuorumIgnoresZones"))
                 || !seat.zone_holds_data
                 || have & self.those(|it| it.zone == seat.zone) != 0
         };
         self.is_met(have, online) && self.online_seats().all(is_in_its_zone)
-            || self.shortcut == Some(Bug::AnyThreeMakeAQuorum) && have.count_ones() >= COPIES
+            || self.shortcut == Some(Bug("AnyThreeMakeAQuorum")) && have.count_ones() >= COPIES
     }
 
     /// Whether a log block may have been durable although these seats `deny` it. The block before it
@@ -174,13 +174,13 @@ impl Quorum {
         has_counted: impl Fn(SeatSet, SeatSet) -> bool,
     ) -> bool {
         let changed = match self.shortcut {
-            Some(Bug::SealerForgetsAbsences) => 0,
+            Some(Bug("SealerForgetsAbsences")) => 0,
             _ => self.those(|seat| seat.changed > since.epoch) | self.vanished(since),
         };
         let steady = self.those(|seat| seat.online) & !changed;
         let fewest = fewest_online(self.seats.len().min(since.seats.into()));
         // A single seat, which only tests have, must be believed.
-        let may_lie = self.seats.len() > 1 && self.shortcut != Some(Bug::SealerTrustsEveryDisk);
+        let may_lie = self.seats.len() > 1 && self.shortcut != Some(Bug("SealerTrustsEveryDisk"));
         let liars =
             self.seats.iter().map(|seat| self.those(|it| may_lie && it.group == seat.group));
         let onlines = subsets(changed).map(|some| steady | some);

@@ -111,7 +111,7 @@ impl Ring {
                 .await?;
         let is_certain = newest.is_some()
             && (!quorum.may_have_reached_all(deny, since)
-                || self.runtime.planted(Bug::DirectoryFromOneDisk));
+                || self.runtime.planted(Bug("DirectoryFromOneDisk")));
         Ok(Heard { newest, is_certain, has_failed_seat: quorum.has_failed_seat(&copies) })
     }
 

@@ -379,7 +379,7 @@ impl Registrar {
             let flaw = "too few vote disks can tell whether its directory lists every log".into();
             Doubt { name, flaw, has_failed_seat }.overrule(&ring, self.given_up())?;
         }
-        if !self.runtime.planted(Bug::SealerTellsWhatItOnlyRead) {
+        if !self.runtime.planted(Bug("SealerTellsWhatItOnlyRead")) {
             ring.write_register(&mut directory).await?;
         }
         Ok(Kept { ring, directory })
@@ -411,7 +411,7 @@ impl Kept {
     /// Writes `directory`, unless both it and the seats are as they were at the last write.
     async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
         let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().seating)
-            && !self.ring.runtime.planted(Bug::SealerTellsWhatItOnlyRead);
+            && !self.ring.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
         if directory != self.directory || is_reseated {
             self.ring.write_register(&mut directory).await?;
             self.directory = directory;

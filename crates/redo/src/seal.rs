@@ -194,7 +194,7 @@ impl Search<'_> {
 
     /// Gives each online seat those of the blocks that it lacks.
     async fn spread(&self, blocks: &[Poll]) -> Result<(), Error> {
-        if self.ring.runtime.planted(Bug::SealerLeavesLoneBlocks) {
+        if self.ring.runtime.planted(Bug("SealerLeavesLoneBlocks")) {
             return Ok(());
         }
         let give = |seat| async move {
@@ -213,7 +213,7 @@ impl Search<'_> {
         let (ring, first) = (self.ring, numbers.start);
         let (quorum, copies) = ring.read_all(Places::Log(numbers.clone()), Priority::Redo).await?;
         let unseated = ring.read_unseated(Places::Log(numbers.clone()), Priority::Redo).await?;
-        let damage_denies = ring.runtime.planted(Bug::DamageDenies);
+        let damage_denies = ring.runtime.planted(Bug("DamageDenies"));
         let poll = |number| {
             let hear = |copy: &Bytes| {
                 let block = block_at(copy, number - first);

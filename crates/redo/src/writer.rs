@@ -108,7 +108,7 @@ impl Writer {
         let mut next_look = pin!(log.runtime.sleep(LOOK_INTERVAL));
         let mut timer_fired = false;
         loop {
-            if log.runtime.planted(Bug::WriterSleeps) && jobs.is_empty() {
+            if log.runtime.planted(Bug("WriterSleeps")) && jobs.is_empty() {
                 log.waits_for_disks.store(false, Ordering::SeqCst);
                 return pending().await;
             }
@@ -187,7 +187,7 @@ impl Writer {
                 frame.end().block < self.log.free_end(),
                 "redo invariant 5: {frame:?} is not free"
             );
-            if self.log.runtime.planted(Bug::AcknowledgeBeforeDurable) {
+            if self.log.runtime.planted(Bug("AcknowledgeBeforeDurable")) {
                 self.log.acknowledge(stretch.last_end.unwrap_or_default());
             }
             self.backlog.push(frame, blocks, stretch.last_end);

@@ -91,7 +91,7 @@ impl RunFile {
         if places.all(|(place, block)| verify_block(self.id, place, block)) {
             return Ok(bytes);
         }
-        if self.runtime.planted(Bug::DamagedRunReadsAsEmpty) {
+        if self.runtime.planted(Bug("DamagedRunReadsAsEmpty")) {
             return Ok(vec![0; length].into());
         }
         let (mended, flaws) = Box::pin(self.compare_copies(blocks, true, priority)).await?;

@@ -138,7 +138,7 @@ impl Levels {
             let collides = |it: &Listed| *rank == target && it.meta.keys.overlaps(keys);
             inputs.iter().any(passes) || edit.added.iter().any(collides)
         };
-        self.store.runtime().planted(Bug::CompactionIgnoresRivals)
+        self.store.runtime().planted(Bug("CompactionIgnoresRivals"))
             || (inputs.len() == removed.len() && !others.iter().any(is_in_the_way))
     }
 
@@ -213,7 +213,7 @@ impl Levels {
         for (ends, place) in &mut looks {
             *place = ends.approach(*place, &range.low);
         }
-        let is_hasty = self.store.runtime().planted(Bug::TailIgnoresOpenGroup);
+        let is_hasty = self.store.runtime().planted(Bug("TailIgnoresOpenGroup"));
         let is_known = looks.len() == residents.len()
             && looks.iter().all(|(ends, restart)| {
                 ends.skip_keys((*restart, &range.low), &mut tail, is_hasty).is_ok()

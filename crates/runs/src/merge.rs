@@ -108,8 +108,8 @@ impl Compaction {
         balance: &mut Balance,
     ) {
         let runtime = self.levels.store.runtime();
-        let drops_all = runtime.planted(Bug::DropTombstonesEarly);
-        let forgets_expired = runtime.planted(Bug::ExpiryLeavesNoTombstone);
+        let drops_all = runtime.planted(Bug("DropTombstonesEarly"));
+        let forgets_expired = runtime.planted(Bug("ExpiryLeavesNoTombstone"));
         let mut count = 0;
         scan.advance_within(range, |key, mut value| {
             let expired = value.take_if(|value| self.expiry.as_ref().is_some_and(|it| it(value)));

@@ -86,7 +86,7 @@ impl InMemory {
         let passes = planes
             .iter()
             .all(|plane| filter::may_contain(&plane[self.part.clone()], hash))
-            && !(planes.is_empty() && run.store.runtime().planted(Bug::MissingFilterSaysAbsent));
+            && !(planes.is_empty() && run.store.runtime().planted(Bug("MissingFilterSaysAbsent")));
         let is_in_gap =
             || self.resident.ends.as_ref().is_some_and(|ends| ends.may_contain(key) == Ok(false));
         match passes {
@@ -202,7 +202,7 @@ impl Run {
         rest.advance_to(directory.segments[segment].keys.start(direction), direction);
         if let Some(ends) = &self.resident.load().ends {
             if direction == Direction::Backward
-                && self.store.runtime().planted(Bug::EndsHideRowsBackwards)
+                && self.store.runtime().planted(Bug("EndsHideRowsBackwards"))
             {
                 return rest.exhaust(direction);
             }

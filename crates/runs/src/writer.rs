@@ -75,7 +75,7 @@ impl Store {
     /// No log could redo the writes of these runs, so a disk that comes back without them must be noticed.
     pub async fn stamp(&self, runs: &[NewRun]) -> Result<()> {
         let Some(run) = runs.first() else { return Ok(()) };
-        if self.runtime().planted(Bug::PublishRunBeforeDurable) {
+        if self.runtime().planted(Bug("PublishRunBeforeDurable")) {
             return Ok(());
         }
         self.group().raise_stamp().await.map_err(|error| storage_error(run.meta.id, error))
@@ -264,7 +264,7 @@ impl Output {
     async fn finish(mut self, store: &Store, unlisted: &Arc<Unlisted>) -> Result<()> {
         self.expected_bytes = 0;
         self.write(store, unlisted).await?;
-        if store.runtime().planted(Bug::PublishRunBeforeDurable) {
+        if store.runtime().planted(Bug("PublishRunBeforeDurable")) {
             store.runtime().spawn(async move { drop(self.written().await) });
             return Ok(());
         }
@@ -272,7 +272,7 @@ impl Output {
         let (group, end) = (store.group(), self.blocks * BLOCK_SIZE as u64);
         let size = end.next_multiple_of(group.extent_size());
         let padding = (size.min(file.size()) - end) as usize / BLOCK_SIZE;
-        if self.fills == Some(true) && !store.runtime().planted(Bug::RunKeepsForeignTail) {
+        if self.fills == Some(true) && !store.runtime().planted(Bug("RunKeepsForeignTail")) {
             self.append(&vec![0; padding * PAYLOAD_SIZE]);
             let written = write_in_pieces(store, &file, (end, self.buffer.into()), self.pace).await;
             written.map_err(|error| storage_error(self.id, error))?;

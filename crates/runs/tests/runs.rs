@@ -165,12 +165,12 @@ fn runs_hold_what_a_map_holds_through_flushes_and_compactions() {
 
 #[test]
 fn a_tombstone_that_is_dropped_early_is_noticed() {
-    catch_bug(Bug::DropTombstonesEarly, 0..12, runs_hold_what_a_map_holds);
+    catch_bug(Bug("DropTombstonesEarly"), 0..12, runs_hold_what_a_map_holds);
 }
 
 #[test]
 fn a_tail_that_has_rows_is_noticed() {
-    let failure = catch_bug(Bug::TailIgnoresOpenGroup, 0..12, runs_hold_what_a_map_holds);
+    let failure = catch_bug(Bug("TailIgnoresOpenGroup"), 0..12, runs_hold_what_a_map_holds);
     assert!(failure.contains("a tail has rows"), "{failure}");
 }
 
@@ -314,7 +314,7 @@ async fn damage_is_mended_or_reported(world: World) {
 #[test]
 fn a_damaged_or_deleted_run_never_reads_as_absent() {
     simulate(0..4, damage_is_mended_or_reported);
-    catch_bug(Bug::DamagedRunReadsAsEmpty, 0..4, damage_is_mended_or_reported);
+    catch_bug(Bug("DamagedRunReadsAsEmpty"), 0..4, damage_is_mended_or_reported);
 }
 
 /// A block of the filter, which lies just before the directory, is garbled under a sound checksum.
@@ -415,7 +415,7 @@ async fn a_run_takes_used_extents(world: World) {
 fn a_run_that_is_spared_the_zeroing_leaves_nothing_of_an_earlier_file() {
     simulate(0..10, a_run_takes_used_extents)
         .assert_reached(&["storage: a run was given extents as they were"]);
-    catch_bug(Bug::RunKeepsForeignTail, 0..5, a_run_takes_used_extents);
+    catch_bug(Bug("RunKeepsForeignTail"), 0..5, a_run_takes_used_extents);
 }
 
 /// Rows, a tombstone, the block index, prefix ends, the filter and the directory.
@@ -648,7 +648,7 @@ fn merges_and_excisions_that_overtake_each_other_change_no_answer() {
 #[test]
 fn mistakes_of_merges_that_overtake_each_other_are_caught() {
     for bug in
-        [Bug::CompactionIgnoresRivals, Bug::DropTombstonesEarly, Bug::ExpiryLeavesNoTombstone]
+        [Bug("CompactionIgnoresRivals"), Bug("DropTombstonesEarly"), Bug("ExpiryLeavesNoTombstone")]
     {
         catch_bug(bug, 0..8, merges_overtake_each_other);
     }

@@ -108,7 +108,7 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
-        if pause.is_none() && self.0.database.runtime().planted(Bug::DrawsAreAlwaysCached) {
+        if pause.is_none() && self.0.database.runtime().planted(Bug("DrawsAreAlwaysCached")) {
             return self.draw_from_stock(definition, count).await;
         }
         self.fetch(definition, count, pause).await
@@ -302,7 +302,7 @@ impl Service for Local {
                     .inspect(|master| master.receive(from, number, request));
             }
             Message::Answer(number, answer, reading) => {
-                if !self.database.runtime().planted(Bug::DrawsWithoutClock) {
+                if !self.database.runtime().planted(Bug("DrawsWithoutClock")) {
                     self.database.forest().pages().clock().observe(reading);
                 }
                 let mut entries = self.entries.write();

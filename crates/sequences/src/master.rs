@@ -278,7 +278,7 @@ impl Master {
             },
             Chore::Raise(ceiling) => {
                 let raise = || self.state.lock().counter.as_mut().map(|it| it.ceiling = ceiling);
-                if self.runtime().planted(Bug::CeilingUsedBeforeDurable) {
+                if self.runtime().planted(Bug("CeilingUsedBeforeDurable")) {
                     raise();
                 }
                 self.commit(Change::Ceiling(ceiling)).await?;
@@ -315,7 +315,7 @@ impl Master {
                 self.runtime().probe("sequences: committed a setting");
                 counter.move_to(place);
                 if self.state.lock().has_filled_a_cache
-                    && !self.runtime().planted(Bug::CachesOutliveSetval)
+                    && !self.runtime().planted(Bug("CachesOutliveSetval"))
                 {
                     // Invariant 4: the next roll call empties all caches.
                     self.stop(Stage::Resigned);
@@ -412,7 +412,7 @@ impl Master {
             }
             Change::Set(name @ (node, number), place) => {
                 if store::last_setting(transaction, tree, node).await? == Some(number)
-                    && !self.runtime().planted(Bug::SetvalRepeatsInANewTerm)
+                    && !self.runtime().planted(Bug("SetvalRepeatsInANewTerm"))
                 {
                     return Ok(Outcome::SetEarlier);
                 }

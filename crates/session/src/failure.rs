@@ -43,7 +43,7 @@ impl Session {
         let is_refusal = blames_a_failure(&error);
         if is_refusal
             && let [Step::Continue(.., commits)] = script.steps[..]
-            && !engine.runtime().planted(Bug::RoutineIsRefusedAfterCommit)
+            && !engine.runtime().planted(Bug("RoutineIsRefusedAfterCommit"))
         {
             error = self.refusal_of_a_part(error, commits);
         }

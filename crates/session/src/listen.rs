@@ -122,7 +122,8 @@ impl Session {
                 Err(stop) => scout.finds().ok_or(stop)?,
                 Ok(read) => read,
             };
-            let next = if engine.runtime().planted(Bug::ListenerSkipsBacklog) { end } else { next };
+            let next =
+                if engine.runtime().planted(Bug("ListenerSkipsBacklog")) { end } else { next };
             self.pass_on((rows, next), client)?;
             self.has_more_to_hear = next < end;
         }

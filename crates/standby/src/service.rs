@@ -351,7 +351,7 @@ impl Service {
         // What has failed here before is left to a relay, unless readers wait for it.
         let is_due = progress.read(Option::is_none) || follower.keeps_readers_out().await?;
         progress.update(|it| _ = it.get_or_insert_with(|| follower.progress()));
-        if self.runtime().planted(Bug::PromotionLeavesBatch) || !is_due {
+        if self.runtime().planted(Bug("PromotionLeavesBatch")) || !is_due {
             return Ok(follower);
         }
         match follower.finish_batch().await {
@@ -374,14 +374,14 @@ impl Service {
     ) -> Result<()> {
         let runtime = self.runtime();
         // Trees that nothing keeps yet are left half filled, as by any writer that dies.
-        if !runtime.planted(Bug::PromotionLeavesBatch) && follower.keeps_readers_out().await? {
+        if !runtime.planted(Bug("PromotionLeavesBatch")) && follower.keeps_readers_out().await? {
             follower.finish_batch().await?;
         }
         let bookmark = &mut follower.bookmark;
         if let Some((last, reader)) = handover {
             let has_all =
                 bookmark.applied.stream == last.stream && bookmark.applied.number >= last.number;
-            if !has_all && !runtime.planted(Bug::SwitchoverSkipsTheEnd) {
+            if !has_all && !runtime.planted(Bug("SwitchoverSkipsTheEnd")) {
                 return Err(for_now(format_args!("the standby lacks segment {}", last.number)));
             }
             let subscribe = conclave_stream::Order::Subscribe { reader, start: Default::default() };
@@ -517,7 +517,7 @@ async fn call_all(membership: &Membership, call: Call) -> Result<()> {
 
 /// Has every member find the roots of the trees that were adopted.
 pub(crate) async fn announce_trees(database: &Database) -> Result<()> {
-    if database.runtime().planted(Bug::AdoptedTreesAreUntold) {
+    if database.runtime().planted(Bug("AdoptedTreesAreUntold")) {
         return Ok(());
     }
     call_all(database.membership(), Call::FindTrees).await

@@ -126,7 +126,7 @@ impl Pair {
         let last: Option<Link> = self
             .insist(|| ask(&*self.primary, demote.clone(), self.settings.request_patience))
             .await?;
-        let last = match last.filter(|_| self.runtime.planted(Bug::SwitchoverSkipsTheEnd)) {
+        let last = match last.filter(|_| self.runtime.planted(Bug("SwitchoverSkipsTheEnd"))) {
             Some(last) => last,
             None => self.relay_through(timeline, last).await?,
         };
@@ -140,7 +140,7 @@ impl Pair {
         let start: Option<(Link, Time)> = self
             .insist(|| ask(&*self.standby, Command::Handover, self.settings.request_patience))
             .await?;
-        start.or(self.runtime.planted(Bug::FollowsAfterLoss).then(Default::default)).ok_or_else(|| {
+        start.or(self.runtime.planted(Bug("FollowsAfterLoss")).then(Default::default)).ok_or_else(|| {
             refused("it was promoted without the old primary, which may have commits that it lacks, and so cannot follow it")
         })
     }

@@ -113,7 +113,7 @@ impl Node {
 
     /// From the return on, this member copies to `disk` for no control node before `control`.
     pub async fn end_errands(&self, disk: DiskId, control: Member) -> Result<(), Error> {
-        if !self.runtime.planted(Bug::ResyncOvertakesErrands) {
+        if !self.runtime.planted(Bug("ResyncOvertakesErrands")) {
             self.disks.view_when(|it| it.control == control || it.has_evicted(control)).await?;
             drop(self.errands.turn_for(disk).await);
         }

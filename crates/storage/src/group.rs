@@ -32,7 +32,7 @@ pub async fn format(
     }
     let root = Root::new(settings.extent_size, runtime.random() as u32)?;
     let mut geometry = Geometry::of(&view, settings.extent_size);
-    if runtime.planted(Bug::MirrorsIgnoreZones) {
+    if runtime.planted(Bug("MirrorsIgnoreZones")) {
         geometry.disks.values_mut().for_each(|disk| disk.zone = 0);
     }
     geometry.pairs = geometry.choose_pairs();

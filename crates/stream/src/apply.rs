@@ -265,7 +265,9 @@ struct Crew {
 impl Crew {
     async fn write_tree(self: Arc<Self>, (tree, mut changes): (TreeId, Changes)) -> Result<()> {
         let runtime = self.database.runtime();
-        runtime.aside(async { changes.sort(runtime.planted(Bug::ApplierKeepsFirstChange)) }).await;
+        runtime
+            .aside(async { changes.sort(runtime.planted(Bug("ApplierKeepsFirstChange"))) })
+            .await;
         let (count, step) = (changes.entries.len(), self.rows_per_commit * COMMITS_PER_TASK);
         let changes = Arc::new(changes);
         let write = |start| {

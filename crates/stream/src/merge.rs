@@ -53,7 +53,7 @@ impl Extract {
             Ok(records) => {
                 pages.runtime().aside(async { Self::of(&ranking, chunk, &records) }).await
             }
-            Err(Cut) if pages.runtime().planted(Bug::StreamSkipsLostRedo) => {
+            Err(Cut) if pages.runtime().planted(Bug("StreamSkipsLostRedo")) => {
                 Self::of(&ranking, chunk, &Records::default())
             }
             Err(Cut) => Err(Break::RedoLost.into()),
@@ -157,7 +157,7 @@ impl<'a> Merge<'a> {
             sources: tick.rings.keys().map(source).collect(),
             boundary: ranking.rank(&tick.boundary),
             stretch: Stretch::default(),
-            ignores_positions: pages.runtime().planted(Bug::StreamIgnoresPositions),
+            ignores_positions: pages.runtime().planted(Bug("StreamIgnoresPositions")),
             progress,
         })
     }

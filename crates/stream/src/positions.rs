@@ -21,7 +21,8 @@ pub fn position_at(time: Time) -> u64 {
 }
 
 pub(crate) fn draw_leap(runtime: &Runtime, from: u64) -> u64 {
-    let masked = [Bug::CollectorCannotLeap, Bug::CopyRepeatsPositions, Bug::FeedPositionsRestart];
+    let masked =
+        [Bug("CollectorCannotLeap"), Bug("CopyRepeatsPositions"), Bug("FeedPositionsRestart")];
     if masked.into_iter().any(|bug| runtime.planted(bug)) {
         return 0;
     }

@@ -43,7 +43,7 @@ impl Ranking {
                 }
             }
         }
-        let ignores_times = database.runtime().planted(Bug::StreamIgnoresTimes);
+        let ignores_times = database.runtime().planted(Bug("StreamIgnoresTimes"));
         Self { view, cuts: database.open_cuts(), evictions, ignores_times }
     }
 

@@ -80,7 +80,7 @@ impl Tick {
         ask_all(pages, &view, Round::Tell).await?;
         clock.enter(view.duties_since);
         let (mut timestamp, mut unix_micros) = (clock.now(), clock.unix_micros());
-        if runtime.planted(Bug::TickEndsRaggedly) {
+        if runtime.planted(Bug("TickEndsRaggedly")) {
             (timestamp, unix_micros) = (u64::MAX, u64::MAX);
         }
         ask_all(pages, &view, Round::Raise(clock.fresh_reading())).await?;

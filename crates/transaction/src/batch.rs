@@ -113,7 +113,7 @@ impl Transaction {
         }
         // The change log passes for a write to the manifests, of which a batch has none.
         let with_changes =
-            with_writes && !self.database.0.runtime.planted(Bug::BatchLeavesChangesBehind);
+            with_writes && !self.database.0.runtime.planted(Bug("BatchLeavesChangesBehind"));
         for part in self.attempt.proposal.attachments.iter().filter(|_| with_changes) {
             codec::encode_into::<Write>(&(TreeId::MANIFESTS, &part[1..], None), output);
         }
@@ -139,7 +139,7 @@ impl Transaction {
         (self.attempt.proposal.assumptions, self.attempt.unconfirmed) = (of_root, true);
         self.will_write = true;
         self.settle_assumptions().await?;
-        if !self.database.0.runtime.planted(Bug::ImportIgnoresPatches) {
+        if !self.database.0.runtime.planted(Bug("ImportIgnoresPatches")) {
             self.heed_all_patches().await?;
         }
         self.attempt.proposal.assumptions = others;

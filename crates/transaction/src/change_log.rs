@@ -229,7 +229,7 @@ impl Transaction {
         let kept = proposal.change_log.marks.partition_point(|&(point, _)| point <= savepoint);
         let undone = proposal.change_log.marks.drain(kept..).next();
         if let Some((_, length)) =
-            undone.filter(|_| !self.database.0.runtime.planted(Bug::ChangesSurviveRollback))
+            undone.filter(|_| !self.database.0.runtime.planted(Bug("ChangesSurviveRollback")))
         {
             proposal.cut_change_log(length);
         }

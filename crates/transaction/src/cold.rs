@@ -99,7 +99,7 @@ impl Database {
     /// generations that a reader may use agree on the leaf's keys, so any of them can be asked.
     pub(crate) fn needs_tombstone(&self, tree: TreeId, leaf: &Leaf, key: &[u8]) -> bool {
         let marks = leaf.marks();
-        let is_hasty = self.0.runtime.planted(Bug::NoTombstoneUntilTrim);
+        let is_hasty = self.0.runtime.planted(Bug("NoTombstoneUntilTrim"));
         if marks.is_pending() && !is_hasty {
             return true;
         }
@@ -206,7 +206,7 @@ impl Database {
 
     /// Whether the runs of `generation` are good for a leaf that was last trimmed by `trimmed`.
     pub(crate) fn suffices(&self, generation: Generation, trimmed: Generation) -> bool {
-        generation >= trimmed || self.0.runtime.planted(Bug::TrustOldGenerations)
+        generation >= trimmed || self.0.runtime.planted(Bug("TrustOldGenerations"))
     }
 }
 

@@ -56,7 +56,7 @@ impl Database {
         coverage: Coverage,
     ) -> Result<std::sync::Arc<Snapshot>> {
         let shared = &self.0;
-        while !self.is_primary() && !shared.runtime.planted(Bug::SnapshotOpensWithinBatch) {
+        while !self.is_primary() && !shared.runtime.planted(Bug("SnapshotOpensWithinBatch")) {
             let pause = OptionFuture::from(shared.replay_pause.get().map(|it| it())).await;
             let snapshot = shared.snapshots.open(coverage.clone()).await?;
             drop(pause);
@@ -96,7 +96,7 @@ impl Committer<'_> {
             || proposal.request.is_local
             || proposal.retrieves.is_some()
             || proposal.writes.touches_only(TreeId::MANIFESTS)
-            || self.0.runtime().planted(Bug::DemotedClusterCommits)
+            || self.0.runtime().planted(Bug("DemotedClusterCommits"))
     }
 }
 
@@ -110,7 +110,7 @@ impl Transaction {
     pub(crate) async fn require_whole_copy(&mut self) -> Result<()> {
         let is_exempt = self.memory.is_of_system()
             || self.attempt.proposal.reads.wants().next().is_none()
-            || self.database.runtime().planted(Bug::ReadsPassWithinBatch);
+            || self.database.runtime().planted(Bug("ReadsPassWithinBatch"));
         if is_exempt {
             return Ok(());
         }

@@ -175,7 +175,7 @@ impl Database {
         let shared = &self.0;
         let mut listed = shared.forest.trees().await?;
         // In a copy, the primary decides what becomes of its trees.
-        let has_say = self.is_primary() || shared.runtime.planted(Bug::StandbyReclaimsTrees);
+        let has_say = self.is_primary() || shared.runtime.planted(Bug("StandbyReclaimsTrees"));
         listed.retain(|tree| has_say || tree.id.is_local());
         drop(shared.fresh.making.write().await);
         let is_control = shared.membership.view().control == self.me();

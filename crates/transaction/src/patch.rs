@@ -283,7 +283,7 @@ impl Database {
     /// Makes this member's manifests as new as the patches that [`Transaction::patch_count`] counted.
     pub async fn heed_patches(&self, count: u64) -> Result<()> {
         let heeded = &self.0.patching.heeded;
-        if heeded.load(Ordering::SeqCst) < count && !self.0.runtime.planted(Bug::IgnorePatches) {
+        if heeded.load(Ordering::SeqCst) < count && !self.0.runtime.planted(Bug("IgnorePatches")) {
             self.unless_blocked(self.read_manifests()).await?;
             heeded.fetch_max(count, Ordering::SeqCst);
         }
@@ -315,7 +315,7 @@ impl Database {
                 && leaf.marks().trimmed == Generation::NONE
         };
         if is_untouched
-            && !self.0.runtime.planted(Bug::FirstRunsStayHidden)
+            && !self.0.runtime.planted(Bug("FirstRunsStayHidden"))
             && !self.is_kept(tree).await?
             && self.read_manifest(tree).await?.levels.runs().next().is_some()
         {

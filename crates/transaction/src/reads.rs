@@ -363,7 +363,7 @@ impl ReadSet {
         let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
             let is_excused = point.agrees_with > Generation::NONE
-                && database.0.runtime.planted(Bug::RunHitExcusesDelta);
+                && database.0.runtime.planted(Bug("RunHitExcusesDelta"));
             if latched.source(index) == point.source || is_excused {
                 continue;
             }

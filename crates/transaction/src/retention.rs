@@ -196,7 +196,7 @@ impl SettledHorizons {
             let Some(open) = database.0.snapshots.covering(tree) else { break };
             let (age, older) = self.waiting.entry(tree).or_insert_with(|| (latest, open.clone()));
             older.retain(|snapshot| open.contains(snapshot));
-            if older.is_empty() || database.0.runtime.planted(Bug::ExpiryIgnoresSnapshots) {
+            if older.is_empty() || database.0.runtime.planted(Bug("ExpiryIgnoresSnapshots")) {
                 self.settled.insert(tree, *age);
                 self.waiting.remove(&tree);
             } else {

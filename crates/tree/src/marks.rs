@@ -99,7 +99,7 @@ impl Forest {
         (flush, keys): (Generation, &KeyRange),
         in_run: impl Fn(&Leaf) -> Judge,
     ) -> Result<(Step, bool)> {
-        let ignores_marks = self.0.runtime.planted(Bug::TrimAfterLaterCopy);
+        let ignores_marks = self.0.runtime.planted(Bug("TrimAfterLaterCopy"));
         let trim = |latched: Latched, supplies: &mut Supplies| {
             let (leaf, mut changes) = (latched.leaf(0), Changes::default());
             let next = leaf.high().map(<[u8]>::to_vec);
@@ -110,7 +110,7 @@ impl Forest {
             let mut marks = Marks { copied: flush, trimmed: flush };
             let is_shared =
                 leaf.low() < &keys.low[..] || leaf.high().unwrap_or(KeyRange::END) > &keys.high[..];
-            if is_shared && !self.0.runtime.planted(Bug::TrimForgetsNeighbour) {
+            if is_shared && !self.0.runtime.planted(Bug("TrimForgetsNeighbour")) {
                 self.0.runtime.probe("tree: a part of a leaf was trimmed");
                 marks = marks.merged(leaf.marks());
             }

@@ -126,7 +126,7 @@ impl Forest {
     fn latch_root(&self, root: &mut Supplies) -> Option<(TreeId, WriteLatch<'_>)> {
         let latch = self.latch_spares(&mut root.spares, 1)?.pop()?;
         let is_shared = self.pages().membership().is_primary()
-            || self.0.runtime.planted(conclave_runtime::Bug::StandbySharesTreeNumbers);
+            || self.0.runtime.planted(conclave_runtime::Bug("StandbySharesTreeNumbers"));
         let floor =
             if is_shared { self.0.inner_cache.roots.birth_floor() } else { TreeId::LOCAL_BIRTH };
         let birth = latch.version().0 + floor;

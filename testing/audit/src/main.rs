@@ -45,7 +45,7 @@ enum Command {
         #[arg(long)]
         cache: Option<u32>,
         /// Plant a bug, in a program built with the feature planted-bugs
-        #[arg(long, value_parser = |name: &str| Bug::named(name).context("there is no such bug"))]
+        #[arg(long, value_parser = listed_bug)]
         bug: Vec<Bug>,
         /// Fixes whom the named faults strike, and when [default: a new one]
         #[arg(long, requires = "faults")]
@@ -120,6 +120,12 @@ impl From<LoadArguments> for Load {
         };
         Self { clients, thinking, back_office, history, trades, ..Self::default() }
     }
+}
+
+fn listed_bug(name: &str) -> Result<Bug> {
+    let lines = include_str!("../../planted-bugs.md").lines();
+    let mut names = lines.filter_map(|line| line.strip_prefix("- `")?.split('`').next());
+    names.find(|it| *it == name).map(Bug).context("there is no such bug")
 }
 
 fn main() -> Result<ExitCode> {

@@ -275,10 +275,10 @@ fn a_planted_bug_is_caught_and_is_otherwise_absent() {
     let test = |world: World| async move {
         let runtime = world.runtime();
         let unlucky = (0..20).any(|_| runtime.buggify("unlucky"));
-        assert!(!(unlucky && runtime.planted(Bug::ALL[0])), "the bug struck");
+        assert!(!(unlucky && runtime.planted(Bug("SkipFence"))), "the bug struck");
     };
     simulate(0..40, test).assert_reached(&["unlucky"]);
-    assert_eq!(catch_bug(Bug::ALL[0], 0..40, test), "the bug struck");
+    assert_eq!(catch_bug(Bug("SkipFence"), 0..40, test), "the bug struck");
 }
 
 #[test]

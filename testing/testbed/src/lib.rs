@@ -588,7 +588,7 @@ impl Testbed {
 impl Testbed {
     /// `conclave` with these arguments, aimed at this cluster.
     pub fn command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
-        let bugs: Vec<String> = self.options.bugs.iter().map(|bug| format!("{bug:?}")).collect();
+        let bugs: Vec<&str> = self.options.bugs.iter().map(|bug| bug.0).collect();
         let mut command = Command::new(self.program());
         command
             .args(arguments)

@@ -207,7 +207,7 @@ impl Archiver {
     ) -> Result<()> {
         let (through, has_base) = (volume.closed, self.standing.read(|it| it.has_base));
         let confirm = Request::Order(Order::Confirm { reader: self.name, link, through, has_base });
-        if self.job.runtime.planted(Bug::ArchiveConfirmsEarly) {
+        if self.job.runtime.planted(Bug("ArchiveConfirmsEarly")) {
             self.job.ask_stream::<()>(confirm.clone()).await?;
         }
         volume.save(&*self.job.store, bytes).await?;

@@ -104,7 +104,7 @@ impl Replay<'_, '_> {
     async fn take(&mut self, segment: &Segment, body: &[u8]) -> Result<()> {
         let Route { limit, since, cursors, anchor: (_, through), base, .. } = self.route;
         let (link, damaged) = (segment.link(), damaged(segment.link()));
-        if !self.runtime.planted(Bug::ReaderIgnoresLinks) {
+        if !self.runtime.planted(Bug("ReaderIgnoresLinks")) {
             segment.link_after(self.passed).map_err(damaged)?;
         }
         if link.number == through.number && link != *through {
@@ -151,7 +151,7 @@ impl Replay<'_, '_> {
         if applier.is_full() {
             applier.submit().await?;
             let mut durable = std::mem::replace(submitted, self.passed);
-            if self.runtime.planted(Bug::AppliedBeforeWritten) {
+            if self.runtime.planted(Bug("AppliedBeforeWritten")) {
                 durable = self.passed;
             }
             place.bookmark.applied = Some(durable);

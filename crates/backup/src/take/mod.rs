@@ -163,7 +163,7 @@ impl Job {
         };
         formats.require_known()?;
         let mut cursors = Cursors::at_start(&rings);
-        if self.runtime.planted(Bug::BackupStartsLate) {
+        if self.runtime.planted(Bug("BackupStartsLate")) {
             cursors.pass(&rings);
         }
         let draft = Draft {
@@ -391,7 +391,7 @@ impl Attempt {
         let (mut pending, mut saving) = (Pending::new(&self.job), Behind::default());
         while let Some((pages, images)) = answers.next().await {
             let (next_page, (lacking, shared)) = (pages.end, base.lacking(pages, &images?).await?);
-            if shared == 0 || !self.job.runtime.planted(Bug::BackupSharesChangedPages) {
+            if shared == 0 || !self.job.runtime.planted(Bug("BackupSharesChangedPages")) {
                 pending.push(&lacking);
             }
             progress.update(|it| {

@@ -102,7 +102,7 @@ impl Agent {
                 open.push_back((self.rounds.start_next(), self.workers.now()));
             }
             let ((round, began), (latest, latest_began)) = (open[0], open[open.len() - 1]);
-            if !canvass.has_passed(round) && !self.workers.planted(Bug::ConfirmWithoutAsking) {
+            if !canvass.has_passed(round) && !self.workers.planted(Bug("ConfirmWithoutAsking")) {
                 canvass.pursue(latest).await;
                 let may_overlap =
                     self.workers.now() - latest_began >= OVERLAP && open.len() < OPEN_MAX;

@@ -45,7 +45,7 @@ impl Agent {
                         .stamp
                 }
             };
-            if self.runtime.planted(Bug::IgnoreReceipts) {
+            if self.runtime.planted(Bug("IgnoreReceipts")) {
                 stamp = Stamp::default();
             }
             self.know(|knowledge| knowledge.note_receipt(target, stamp, view.epoch))

@@ -25,7 +25,7 @@ impl Agent {
                 self.rest(alarm).await;
                 continue;
             };
-            evidence.ignores_zones = self.runtime.planted(Bug::SplitIgnoresZones);
+            evidence.ignores_zones = self.runtime.planted(Bug("SplitIgnoresZones"));
             // Until all disks have had their time, this may be the record of one that missed the upgrade.
             if base.view.level < Level::OLDEST
                 && self.know(|knowledge| knowledge.node) != FORMATTER

@@ -63,7 +63,7 @@ impl Agent {
     fn review_contact(&self) {
         let settings = self.settings();
         let beats_unanswered =
-            self.know(|knowledge| match self.runtime.planted(Bug::BlankVoteDisksCount) {
+            self.know(|knowledge| match self.runtime.planted(Bug("BlankVoteDisksCount")) {
                 true => knowledge.vote_silence(),
                 false => knowledge.confirmation_silence(),
             });

@@ -101,13 +101,13 @@ fn a_node_paused_for_twenty_seconds_is_fenced_and_rejoins() {
 
 #[test]
 fn without_the_fence_a_paused_node_writes_after_its_eviction() {
-    let failure = catch_bug(Bug::SkipFence, SEEDS, pause_with_writes_in_flight);
+    let failure = catch_bug(Bug("SkipFence"), SEEDS, pause_with_writes_in_flight);
     assert!(failure.contains("after its eviction"), "{failure}");
 }
 
 #[test]
 fn without_asking_the_vote_disks_a_paused_node_is_confirmed() {
-    let failure = catch_bug(Bug::ConfirmWithoutAsking, 0..16, pause_with_writes_in_flight);
+    let failure = catch_bug(Bug("ConfirmWithoutAsking"), 0..16, pause_with_writes_in_flight);
     assert!(failure.contains("was confirmed"), "{failure}");
 }
 
@@ -336,7 +336,7 @@ fn deep_data_queues_evict_nobody_and_delay_no_eviction() {
 
 #[test]
 fn without_the_heartbeat_lane_deep_data_queues_stop_evictions() {
-    catch_bug(Bug::NoHeartbeatLane, SEEDS, kill_under_deep_queues);
+    catch_bug(Bug("NoHeartbeatLane"), SEEDS, kill_under_deep_queues);
 }
 
 #[test]
@@ -344,7 +344,7 @@ fn heartbeats_that_are_five_seconds_late_evict_no_healthy_node() {
     simulate(SEEDS, |world| async move {
         let cluster = start_eight(&world).await;
         let epoch = settle_in(&cluster).await;
-        world.plant(Bug::LateHeartbeats);
+        world.plant(Bug("LateHeartbeats"));
         for _ in 0..30 {
             world.sleep(seconds(1)).await;
             assert!(membership(&cluster, 2).in_contact());

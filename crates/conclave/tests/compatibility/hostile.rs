@@ -27,7 +27,7 @@ fn a_request_that_overflows_the_stack_stops_one_instance() {
 }
 
 fn stops_one_instance(note: &str, complaint: &str) {
-    let options = Options { disks: 3, bugs: vec![Bug::PanicOnRequest], ..Options::default() };
+    let options = Options { disks: 3, bugs: vec![Bug("PanicOnRequest")], ..Options::default() };
     let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
     let mut peers = [1, 2, 3].map(|instance| Peer::log_in(&cluster, instance));
     peers[0].query(

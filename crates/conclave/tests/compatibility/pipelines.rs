@@ -134,7 +134,7 @@ fn each_call_goes_by_the_settings_and_the_schema_before_it() {
 
 #[test]
 fn only_the_call_that_stops_a_hub_is_blamed() {
-    let options = Options { disks: 3, bugs: vec![Bug::PanicOnRequest], ..Options::default() };
+    let options = Options { disks: 3, bugs: vec![Bug("PanicOnRequest")], ..Options::default() };
     let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
     let mut peers = [1, 2, 3].map(|instance| Peer::log_in(&cluster, instance));
     peers[0].query("CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t VALUES (1, 0), (2, 0)");

@@ -125,7 +125,8 @@ impl ControlLane {
         loop {
             outbox.room().await;
             let (id, request) = reader.receive().await?;
-            while self.runtime.planted(Bug::NoHeartbeatLane) && self.header().counters.in_flight > 0
+            while self.runtime.planted(Bug("NoHeartbeatLane"))
+                && self.header().counters.in_flight > 0
             {
                 self.runtime.sleep(self.settings.keepalive).await;
             }
@@ -134,7 +135,7 @@ impl ControlLane {
                     outbox.send(&Reply::Failed(id, Error::WrongDisk { expected, found }));
                 }
                 ControlRequest::Memory(request @ MemoryRequest::Beat { .. })
-                    if self.runtime.planted(Bug::LateHeartbeats) =>
+                    if self.runtime.planted(Bug("LateHeartbeats")) =>
                 {
                     let (lane, connected) = (self.clone(), connected.clone());
                     self.answer_later(outbox, id, async move {

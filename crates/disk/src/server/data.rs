@@ -258,7 +258,7 @@ impl Session {
     ) -> io::Result<()> {
         let length = data.len() as u64;
         self.lane.written.note(offset..offset + length, in_flight.epoch);
-        if self.lane.runtime.planted(Bug::SlowDevice)
+        if self.lane.runtime.planted(Bug("SlowDevice"))
             && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
         {
             self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;

@@ -98,7 +98,7 @@ impl Doublewrite {
 
     /// Waits for a slot. Only a planted bug does without.
     pub async fn take_slot(&self, batch: &Batch) -> Option<Slot<'_>> {
-        if self.runtime.planted(Bug::NoDoublewrite) {
+        if self.runtime.planted(Bug("NoDoublewrite")) {
             return None;
         }
         let turn = self.turns.acquire().await.expect("it is never closed");
@@ -118,7 +118,7 @@ impl Doublewrite {
     /// Comes before any other change of `bytes`.
     pub async fn make_way(&self, bytes: &Range<u64>) -> io::Result<()> {
         let is_named = self.unfinished.lock().iter().flatten().any(|it| it.batch.touches(bytes));
-        match is_named && !self.runtime.planted(Bug::DoublewriteOutlivesLaterWrites) {
+        match is_named && !self.runtime.planted(Bug("DoublewriteOutlivesLaterWrites")) {
             true => Box::pin(self.finish_all()).await,
             false => Ok(()),
         }

@@ -203,7 +203,7 @@ impl Gate {
 
     fn check_data(&self, gate: &GateState, hello: &Hello) -> Result<(), Error> {
         match gate.check(hello.member, hello.boot) {
-            Err(Error::Revoked(_)) if self.runtime.planted(Bug::SkipFence) => Ok(()),
+            Err(Error::Revoked(_)) if self.runtime.planted(Bug("SkipFence")) => Ok(()),
             verdict => verdict,
         }
     }

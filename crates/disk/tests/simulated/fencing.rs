@@ -49,7 +49,7 @@ fn no_write_lands_after_its_member_is_fenced() {
 
 #[test]
 fn without_the_fence_one_does() {
-    let failure = catch_bug(Bug::SkipFence, 0..5, fence_a_paused_writer);
+    let failure = catch_bug(Bug("SkipFence"), 0..5, fence_a_paused_writer);
     assert!(failure.contains("landed after the fence"), "{failure}");
 }
 

@@ -35,7 +35,7 @@ fn heartbeats_fences_and_redo_pass_a_deep_queue() {
 
 #[test]
 fn without_their_lane_heartbeats_do_not() {
-    let failure = catch_bug(Bug::NoHeartbeatLane, 0..2, work_beside_a_queue_five_seconds_deep);
+    let failure = catch_bug(Bug("NoHeartbeatLane"), 0..2, work_beside_a_queue_five_seconds_deep);
     assert!(failure.contains("a heartbeat waited"), "{failure}");
 }
 

@@ -88,12 +88,12 @@ fn a_block_that_is_written_whole_never_tears_and_never_comes_back() {
 
 #[test]
 fn writing_only_in_place_is_caught() {
-    catch_bug_by(Bug::NoDoublewrite, &["is torn"], 0..40, scenario);
+    catch_bug_by(Bug("NoDoublewrite"), &["is torn"], 0..40, scenario);
 }
 
 #[test]
 fn a_record_that_outlives_a_later_write_is_caught() {
-    catch_bug_by(Bug::DoublewriteOutlivesLaterWrites, &["gone back"], 0..40, scenario);
+    catch_bug_by(Bug("DoublewriteOutlivesLaterWrites"), &["gone back"], 0..40, scenario);
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl Changer<'_, '_> {
         let statement = (modify, &frame.slots[..plan.parameters.len()]);
         // A load that is kept has only the table's entries, and no rows to return.
         let is_silent = returned.is_none()
-            || self.executor.engine.runtime().planted(Bug::KeptLoadForgetsReturning);
+            || self.executor.engine.runtime().planted(Bug("KeptLoadForgetsReturning"));
         let recipe = Recipe::new(self.executor, statement)
             .filter(|_| is_pure && is_silent && plan.uses.is_reproducible());
         if let Some(recipe) = &recipe

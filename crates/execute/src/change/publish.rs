@@ -35,7 +35,7 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (database, work) = (self.executor.engine.database(), &mut *self.executor.work);
         work.note_change(table)?;
-        if !table.is_published() || database.runtime().planted(Bug::BulkLogsNoChanges) {
+        if !table.is_published() || database.runtime().planted(Bug("BulkLogsNoChanges")) {
             return Ok(());
         }
         let begin =

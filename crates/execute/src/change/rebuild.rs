@@ -184,7 +184,7 @@ impl Changer<'_, '_> {
         Changed { before, after, .. }: &Changed,
         deferred: &mut Vec<Vec<Entry>>,
     ) -> Flow<bool> {
-        if self.executor.engine.runtime().planted(Bug::RebuildIgnoresChanges) {
+        if self.executor.engine.runtime().planted(Bug("RebuildIgnoresChanges")) {
             return Ok(true);
         }
         if has_grown_older((old, &rebuild.new), before, after)?
@@ -196,7 +196,7 @@ impl Changer<'_, '_> {
             Err(Stop::Error(_)) => return Ok(false),
             changes => changes?,
         };
-        if self.executor.engine.runtime().planted(Bug::IndexBuildKeepsOldEntries) {
+        if self.executor.engine.runtime().planted(Bug("IndexBuildKeepsOldEntries")) {
             changes.iter_mut().for_each(|entries| entries.retain(|(_, value)| value.is_some()));
         }
         if changes.iter().flatten().any(|(key, _)| key.len() > KEY_LENGTH_MAX) {

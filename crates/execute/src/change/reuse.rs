@@ -144,7 +144,7 @@ impl<'a> Recipe<'a> {
         );
         let session = (context, work.attempt.configuration.as_statements_see_it());
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
-        if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
+        if !executor.engine.runtime().planted(Bug("ReuseLoadByTables")) {
             hasher.add(&buffer);
         }
         // A load depends on no tree, and an earlier statement may make new ones in each run. Nor does the daily

@@ -300,7 +300,7 @@ impl Changer<'_, '_> {
     pub async fn discharge_deferred(&mut self, is_last_chance: bool) -> Flow<()> {
         self.executor.work.read_catalog(self.executor.engine).await?;
         if self.executor.origin.is_none()
-            && self.executor.engine.runtime().planted(Bug::HubSkipsDeferredTriggers)
+            && self.executor.engine.runtime().planted(Bug("HubSkipsDeferredTriggers"))
         {
             self.executor.work.attempt.deferred.take();
         }

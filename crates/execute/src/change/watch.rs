@@ -20,7 +20,7 @@ impl Changer<'_, '_> {
         let round = self.executor.work.transaction.next_round().await?;
         let watches = std::mem::take(&mut self.executor.work.draft().watches);
         for watch in &watches {
-            let is_blind = self.executor.engine.runtime().planted(Bug::DraftIgnoresChanges);
+            let is_blind = self.executor.engine.runtime().planted(Bug("DraftIgnoresChanges"));
             if !self.executor.work.is_fresh(watch.table.storage_id())
                 && !self.stands_as_then(watch, &round).await?
                 && !is_blind
@@ -93,7 +93,7 @@ impl Changer<'_, '_> {
                     !rows.any(|row| condition.may_pass(table, row, (&mut slots, context)))
                 }
                 Concern::Partnership(it) => self.lack_partners(it, &changed, round).await?,
-                Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
+                Concern::Checks if runtime.planted(Bug("ConstraintIgnoresLateRows")) => true,
                 Concern::Checks => {
                     let context = &self.executor.work.context;
                     decode_all(table, after)?

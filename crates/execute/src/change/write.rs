@@ -283,7 +283,7 @@ impl RowWriter<'_, '_> {
             is_noted,
             "invariant 4: a table that may be read outside the transaction is written"
         );
-        if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
+        if self.executor.engine.runtime().planted(conclave_runtime::Bug("PanicOnRequest")) {
             new.into_iter().for_each(fail_as_requested);
         }
         let typed = new.map(|row| self.executor.check_row(table, row)).transpose()?;

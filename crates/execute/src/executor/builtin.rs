@@ -141,7 +141,7 @@ impl Executor<'_> {
             usize::from(matches!(builtin, Builtin::Sleep | Builtin::Lock(_)));
         let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
-            Builtin::Random if self.engine.runtime().planted(Bug::MistypedValue) => Value::Int(1),
+            Builtin::Random if self.engine.runtime().planted(Bug("MistypedValue")) => Value::Int(1),
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
             Builtin::RandomUuid => self.random_uuid(),
             Builtin::Clock => Value::TimestampTz(self.drawing().read_clock().await?),

@@ -209,7 +209,7 @@ impl Executor<'_> {
         hold.excludes == Exclusion::Readers
             && !self.is_mine(hold)
             && self.work.void_bars().all(|void| void != hold)
-            && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
+            && !self.engine.runtime().planted(Bug("HoldsAdmitReaders"))
     }
 
     pub(crate) fn terms(&self) -> Option<Terms> {

@@ -95,7 +95,7 @@ impl AdvisoryLocks {
             return Release::default();
         }
         own.told = claims.as_ref().unwrap_or(&own.at_start).clone();
-        if own.has_bug(Bug::LostRunsKeepTheirLocks) {
+        if own.has_bug(Bug("LostRunsKeepTheirLocks")) {
             let lost = Vec::from_iter(own.grants.keys().filter(|it| !own.told.contains_key(it)));
             lost.into_iter().for_each(|claim| own.told.insert_mut(claim.clone(), 1));
         }
@@ -121,7 +121,7 @@ impl AdvisoryLocks {
     /// For a session whose engine has been taken away. Returns whether it believes that it has a lock.
     pub fn forfeit(&self) -> bool {
         let own = std::mem::take(&mut *self.0.lock());
-        !own.told.is_empty() && !own.has_bug(Bug::SessionsOutliveTheirLocks)
+        !own.told.is_empty() && !own.has_bug(Bug("SessionsOutliveTheirLocks"))
     }
 }
 
@@ -189,7 +189,7 @@ impl Locking<'_, '_> {
     ) -> Flow<Value> {
         let mut lock = lock_of(arguments);
         lock.key.extend(self.executor.is_apart().then_some(0));
-        if self.executor.engine.runtime().planted(Bug::AdvisoryLocksAreLocal) {
+        if self.executor.engine.runtime().planted(Bug("AdvisoryLocksAreLocal")) {
             lock.key.extend(self.executor.work.locks.session().origin.node.0.to_be_bytes());
         }
         let mode = if request.is_shared { LockMode::Share } else { LockMode::Exclusive };

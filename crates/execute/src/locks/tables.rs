@@ -40,7 +40,7 @@ impl Locking<'_, '_> {
         let (work, engine) = (&*self.executor.work, self.executor.engine);
         let is_due = work.locks.has_yielded
             && !work.answers.is_replaying()
-            && !engine.runtime().planted(Bug::MigrationRepeatsItsDeadlock);
+            && !engine.runtime().planted(Bug("MigrationRepeatsItsDeadlock"));
         let shared = engine.latest_catalog();
         let owner = shared.sequence_by_id(sequence.id).and_then(|it| it.owner.as_ref());
         if let Some(table) = owner.and_then(|it| shared.table(&it.0).ok()).filter(|_| is_due) {
@@ -57,7 +57,7 @@ impl Locking<'_, '_> {
         let tables = &self.executor.work.locks.contested_tables[..];
         if tables.is_empty()
             || !claims.iter().any(|it| it.lock.is_of_row_or_key())
-            || self.executor.engine.runtime().planted(Bug::MigrationRepeatsItsDeadlock)
+            || self.executor.engine.runtime().planted(Bug("MigrationRepeatsItsDeadlock"))
         {
             return claims.into();
         }

@@ -149,7 +149,7 @@ impl Locking<'_, '_> {
         work.transaction.notes_mut().add_deferred(Tenure::Lasting);
         if !Locks::needs_watch(work.transaction.notes_mut())
             || work.answers.is_replaying()
-            || engine.runtime().planted(Bug::DrawsIgnoreTenures)
+            || engine.runtime().planted(Bug("DrawsIgnoreTenures"))
         {
             return Ok(());
         }

@@ -247,7 +247,7 @@ impl Lowering<'_, '_> {
 
     /// A copy of a variable's value, which outlasts an assignment to that.
     pub(super) fn set_aside(&mut self, register: Register) -> Register {
-        if self.executor.engine.runtime().planted(Bug::LoweringOverwritesSources) {
+        if self.executor.engine.runtime().planted(Bug("LoweringOverwritesSources")) {
             return register;
         }
         let copy = self.code.allocate(1);

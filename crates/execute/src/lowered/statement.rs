@@ -390,7 +390,8 @@ impl<'e, 'a> Lowering<'e, 'a> {
             };
             keys = keys.into_iter().flat_map(extended).collect();
         }
-        let sees_all = self.executor.engine.runtime().planted(Bug::LoweredStatementSeesItsChanges);
+        let sees_all =
+            self.executor.engine.runtime().planted(Bug("LoweredStatementSeesItsChanges"));
         let as_of = self.statement.as_of.filter(|_| !sees_all);
         keys.into_iter().try_for_each(|key| {
             self.row(|this, absent| {

@@ -41,7 +41,7 @@ impl Work {
     }
 
     async fn require_rows_of_anchor(&mut self, engine: &Engine) -> Flow<()> {
-        if engine.runtime().planted(Bug::AnchorIsIgnored)
+        if engine.runtime().planted(Bug("AnchorIsIgnored"))
             || self.transaction.agrees_with_anchor().await?
         {
             return Ok(());

@@ -125,7 +125,7 @@ impl Drawing<'_, '_> {
         self.executor.work.attempt.effects.order.has_drawn = true;
         let source = Source::Sequence(sequence.tree);
         if self.must_repeat(sequence)
-            || self.executor.engine.runtime().planted(Bug::RerunsKeepOldDraws)
+            || self.executor.engine.runtime().planted(Bug("RerunsKeepOldDraws"))
         {
             if let Some(value) = self.executor.work.tape.draws.repeat(source) {
                 return Ok(value);

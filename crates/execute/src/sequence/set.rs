@@ -236,7 +236,7 @@ impl Drawing<'_, '_> {
                 .runtime()
                 .probe("sql: skipped a setval that an earlier run had made");
             let (engine, definition) = (self.executor.engine, definition_of(sequence));
-            if engine.runtime().planted(Bug::RerunsRepeatSetvals) {
+            if engine.runtime().planted(Bug("RerunsRepeatSetvals")) {
                 drop(engine.sequences().set(&definition, place, None, None).await);
             }
             return Ok(());

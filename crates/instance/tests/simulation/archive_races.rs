@@ -49,7 +49,7 @@ fn a_check_finds_the_runs_that_an_earlier_releases_restore_has_left_hidden() {
         let files = archive.files.clone();
         let route = Route::plan(&*files, None, Goal::Latest).await.unwrap();
         let report = elsewhere(world.runtime().random(), |world| async move {
-            world.plant(Bug::FirstRunsStayHidden);
+            world.plant(Bug("FirstRunsStayHidden"));
             let run = restore(world, files, route).await;
             let session = Session::attach(&run.runtime, &run.cluster.deployment, None).await;
             format!("{:?}", session.unwrap().check(false).await.unwrap().problems)

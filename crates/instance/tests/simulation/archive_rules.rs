@@ -133,10 +133,10 @@ async fn counters_rise_in_order(world: World) {
 #[test]
 fn the_stream_has_each_commit_once_after_and_no_earlier_than_those_that_it_rests_on() {
     simulate(0..8, counters_rise_in_order);
-    catch_bug_by(Bug::StreamIgnoresPositions, &["out of order"], 0..20, counters_rise_in_order);
-    catch_bug_by(Bug::TickEndsRaggedly, &["out of order"], 0..100, counters_rise_in_order);
+    catch_bug_by(Bug("StreamIgnoresPositions"), &["out of order"], 0..20, counters_rise_in_order);
+    catch_bug_by(Bug("TickEndsRaggedly"), &["out of order"], 0..100, counters_rise_in_order);
     let symptoms = ["have fallen", "out of order"];
-    catch_bug_by(Bug::CommitTimeIsLocal, &symptoms, 0..20, counters_rise_in_order);
+    catch_bug_by(Bug("CommitTimeIsLocal"), &symptoms, 0..20, counters_rise_in_order);
 }
 
 async fn numbers_are_drawn_before_they_are_used(world: World) {
@@ -175,7 +175,7 @@ async fn numbers_are_drawn_before_they_are_used(world: World) {
 fn no_moment_has_a_row_whose_number_its_sequence_has_yet_to_give() {
     simulate(0..2, numbers_are_drawn_before_they_are_used);
     catch_bug_by(
-        Bug::DrawsWithoutClock,
+        Bug("DrawsWithoutClock"),
         &["before its number"],
         0..20,
         numbers_are_drawn_before_they_are_used,
@@ -216,7 +216,7 @@ fn the_rows_of_large_work_are_kept_until_they_are_archived() {
     let scenario = large_work_is_archived_late;
     simulate(0..2, scenario)
         .assert_reached(&["stream: a run was kept", "archive: a slice was copied"]);
-    catch_bug_by(Bug::StreamForgetsAttachments, &["was broken"], 0..10, scenario);
+    catch_bug_by(Bug("StreamForgetsAttachments"), &["was broken"], 0..10, scenario);
 }
 
 /// Returns the archive of some seconds of updates, and its backup's number.
@@ -242,10 +242,10 @@ async fn updates_are_restored(world: World) {
 #[test]
 fn bugs_of_the_archiver_and_of_the_restore_are_caught() {
     simulate(0..2, updates_are_restored);
-    catch_bug_by(Bug::ArchiveConfirmsEarly, &["unbroken archive"], 0..20, updates_are_restored);
-    catch_bug_by(Bug::ApplierKeepsFirstChange, &["other rows"], 0..20, updates_are_restored);
-    catch_bug_by(Bug::AppliedBeforeWritten, &["other rows"], 0..40, updates_are_restored);
-    catch_bug_by(Bug::RestoreRepeatsMembers, &["has lived before"], 0..20, updates_are_restored);
+    catch_bug_by(Bug("ArchiveConfirmsEarly"), &["unbroken archive"], 0..20, updates_are_restored);
+    catch_bug_by(Bug("ApplierKeepsFirstChange"), &["other rows"], 0..20, updates_are_restored);
+    catch_bug_by(Bug("AppliedBeforeWritten"), &["other rows"], 0..40, updates_are_restored);
+    catch_bug_by(Bug("RestoreRepeatsMembers"), &["has lived before"], 0..20, updates_are_restored);
 }
 
 async fn flaws_are_named(world: World) {
@@ -287,7 +287,7 @@ async fn flaws_are_named(world: World) {
 #[test]
 fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
     simulate(0..2, flaws_are_named);
-    catch_bug_by(Bug::ReaderIgnoresLinks, &["have passed"], 0..4, flaws_are_named);
+    catch_bug_by(Bug("ReaderIgnoresLinks"), &["have passed"], 0..4, flaws_are_named);
 }
 
 /// Commits go on, the archive is broken for this reason, and it begins again.
@@ -326,7 +326,7 @@ fn an_archive_that_is_outrun_is_broken_and_holds_up_no_commit() {
         })
     };
     simulate(0..2, by_the_ring);
-    catch_bug_by(Bug::StreamSkipsLostRedo, &["not told"], 0..4, by_the_ring);
+    catch_bug_by(Bug("StreamSkipsLostRedo"), &["not told"], 0..4, by_the_ring);
     simulate(0..1, |world| {
         outrun(world, Break::TooFarBehind, |it| {
             (it.stream.spool_bytes, it.stream.tick_period) = (0, MILLISECOND);
@@ -446,7 +446,7 @@ async fn rot_beside_an_absent_disk(world: World) {
 fn no_timer_gives_up_the_last_sound_copy_of_a_segment() {
     simulate(0..4, rot_beside_an_absent_disk)
         .assert_reached(&["storage: an absent disk may have the last sound copy"]);
-    catch_bug_by(Bug::TimerGivesUpLastCopy, &["Lost"], 0..4, rot_beside_an_absent_disk);
+    catch_bug_by(Bug("TimerGivesUpLastCopy"), &["Lost"], 0..4, rot_beside_an_absent_disk);
 }
 
 #[test]

@@ -35,7 +35,7 @@ use crate::shape::Shape;
 type Trees = BTreeMap<TreeId, BTreeMap<Vec<u8>, Vec<u8>>>;
 
 const BUGS_OF_A_RESTORE: [Bug; 3] =
-    [Bug::ApplierKeepsFirstChange, Bug::AppliedBeforeWritten, Bug::RestoreRepeatsMembers];
+    [Bug("ApplierKeepsFirstChange"), Bug("AppliedBeforeWritten"), Bug("RestoreRepeatsMembers")];
 
 #[derive(Clone)]
 pub struct Archive {

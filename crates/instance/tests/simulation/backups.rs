@@ -402,14 +402,14 @@ fn backups_share_runs_and_finish_while_those_come_and_go() {
 #[test]
 fn ending_the_logs_at_different_times_is_caught() {
     let symptoms = ["of no instant", "before it began", "is missing", "no serial order"];
-    catch_bug_by(Bug::BackupEndsRaggedly, &symptoms, 0..400, scenario);
+    catch_bug_by(Bug("BackupEndsRaggedly"), &symptoms, 0..400, scenario);
 }
 
 #[test]
 fn following_the_logs_from_too_late_is_caught() {
     // Reading the backup back reports a page of which it has neither copy nor redo as corrupt.
     let symptoms = ["of no instant", "before it began", "is missing", "cannot open", "CorruptPage"];
-    catch_bug_by(Bug::BackupStartsLate, &symptoms, 0..400, scenario);
+    catch_bug_by(Bug("BackupStartsLate"), &symptoms, 0..400, scenario);
 }
 
 #[test]

@@ -421,7 +421,7 @@ fn batches_have_a_serial_order() {
 #[test]
 fn reusing_a_load_by_its_tables_alone_is_caught() {
     catch_bug_by(
-        Bug::ReuseLoadByTables,
+        Bug("ReuseLoadByTables"),
         &["differs from the serial run"],
         0..100,
         batches_are_struck,

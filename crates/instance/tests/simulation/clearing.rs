@@ -360,5 +360,5 @@ fn every_kind_of_large_work_ends_as_a_serial_run_would() {
 
 #[test]
 fn trees_that_do_not_catch_up_are_caught() {
-    catch_bug(Bug::RebuildIgnoresChanges, 0..40, the_day_is_struck);
+    catch_bug(Bug("RebuildIgnoresChanges"), 0..40, the_day_is_struck);
 }

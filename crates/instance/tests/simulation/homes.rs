@@ -312,7 +312,7 @@ async fn homes_die_with_their_answers(world: World) {
 fn outcomes_are_found_in_the_log_of_each_dead_home() {
     simulate(0..2, homes_die_with_their_answers);
     catch_bug_by(
-        Bug::OverlookDeadHubsCommits,
+        Bug("OverlookDeadHubsCommits"),
         &["the books are wrong"],
         0..2,
         homes_die_with_their_answers,

@@ -33,7 +33,7 @@ fn a_hub_may_die_and_its_partners_after_it() {
 
 #[test]
 fn trusting_a_standby_copy_past_a_cut_is_caught() {
-    catch_bug_by(Bug::TrustOldStandbyCopies, &["stale"], 0..400, hubs_are_struck);
+    catch_bug_by(Bug("TrustOldStandbyCopies"), &["stale"], 0..400, hubs_are_struck);
 }
 
 /// Each guesses the hub from the view that it has when it is done listening.

@@ -412,15 +412,15 @@ fn jobs_and_their_rivals_have_a_serial_order() {
 
 #[test]
 fn a_hub_that_judges_a_batch_by_old_manifests_is_caught() {
-    catch_bug_by(Bug::ImportIgnoresPatches, &[NO_ORDER], 0..200, jobs_meet_rivals);
+    catch_bug_by(Bug("ImportIgnoresPatches"), &[NO_ORDER], 0..200, jobs_meet_rivals);
 }
 
 #[test]
 fn an_excuse_that_covers_workers_is_caught() {
-    catch_bug_by(Bug::ExcuseCoversWorkers, &[NO_ORDER], 0..200, jobs_meet_rivals);
+    catch_bug_by(Bug("ExcuseCoversWorkers"), &[NO_ORDER], 0..200, jobs_meet_rivals);
 }
 
 #[test]
 fn a_kept_load_that_returns_no_rows_is_caught() {
-    catch_bug_by(Bug::KeptLoadForgetsReturning, &[NO_ORDER], 0..200, jobs_meet_rivals);
+    catch_bug_by(Bug("KeptLoadForgetsReturning"), &[NO_ORDER], 0..200, jobs_meet_rivals);
 }

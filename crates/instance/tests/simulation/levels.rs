@@ -190,7 +190,7 @@ async fn finalize_too_soon(world: World) {
 #[test]
 fn one_process_that_is_old_or_down_keeps_the_way_back_open() {
     simulate(0..2, finalize_too_soon);
-    let failure = catch_bug(Bug::FinalizeIgnoresDisks, 0..1, finalize_too_soon);
+    let failure = catch_bug(Bug("FinalizeIgnoresDisks"), 0..1, finalize_too_soon);
     assert!(failure.contains("finalized too soon"), "{failure}");
 }
 

@@ -99,7 +99,7 @@ fn assert_caught(bug: Bug, symptoms: &[&str]) {
 
 #[test]
 fn a_missing_fence_is_caught() {
-    assert_caught(Bug::SkipFence, &["after its eviction"]);
+    assert_caught(Bug("SkipFence"), &["after its eviction"]);
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn acknowledging_before_the_flush_is_caught() {
         "an account is wrong",
         "a lamp's count is",
     ];
-    catch_bug_by(Bug::AcknowledgeBeforeDurable, &symptoms, 0..400, scenario);
+    catch_bug_by(Bug("AcknowledgeBeforeDurable"), &symptoms, 0..400, scenario);
 }
 
 /// The instance is cut from the disks just before a commit, and then loses power.
@@ -138,15 +138,15 @@ async fn a_commit_cannot_reach_the_disks(world: World) {
 fn acknowledging_before_the_flush_loses_the_very_commit() {
     for seed in 0..4 {
         let test = a_commit_cannot_reach_the_disks;
-        let failure = catch_bug(Bug::AcknowledgeBeforeDurable, [seed], test);
+        let failure = catch_bug(Bug("AcknowledgeBeforeDurable"), [seed], test);
         assert!(failure.contains("an acknowledged commit is lost"), "{failure}");
     }
 }
 
 #[test]
 fn shipping_or_writing_a_page_before_its_redo_is_caught() {
-    assert_caught(Bug::ShipBeforeRedo, &["ahead of its redo"]);
-    assert_caught(Bug::WriteBeforeRedo, &["ahead of its redo"]);
+    assert_caught(Bug("ShipBeforeRedo"), &["ahead of its redo"]);
+    assert_caught(Bug("WriteBeforeRedo"), &["ahead of its redo"]);
 }
 
 /// It has the row, and wakes up without having heard of its eviction.
@@ -172,7 +172,7 @@ async fn an_evicted_instance_is_asked(world: World) {
 #[test]
 fn reading_without_a_membership_check_is_caught() {
     simulate(0..8, an_evicted_instance_is_asked);
-    catch_bug_by(Bug::NoMembershipCheckOnReads, &["stale"], 0..400, an_evicted_instance_is_asked);
+    catch_bug_by(Bug("NoMembershipCheckOnReads"), &["stale"], 0..400, an_evicted_instance_is_asked);
 }
 
 #[test]
@@ -183,16 +183,16 @@ fn drawn_faults_catch_that_too() {
     };
     simulate(0..8, scene);
     let symptoms = ["stale", "no serial order"];
-    catch_bug_by(Bug::NoMembershipCheckOnReads, &symptoms, 0..100, scene);
+    catch_bug_by(Bug("NoMembershipCheckOnReads"), &symptoms, 0..100, scene);
 }
 
 #[test]
 fn a_missing_quarantine_is_caught() {
     // In some seeds a late read of the reused extent fails first, which says nothing of writes.
-    catch_bug_by(Bug::NoQuarantine, &["went astray: extent"], 0..400, scenario);
+    catch_bug_by(Bug("NoQuarantine"), &["went astray: extent"], 0..400, scenario);
 }
 
 #[test]
 fn cutting_the_log_early_is_caught() {
-    assert_caught(Bug::CutLogEarly, &["cut early"]);
+    assert_caught(Bug("CutLogEarly"), &["cut early"]);
 }

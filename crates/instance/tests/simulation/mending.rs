@@ -78,6 +78,6 @@ async fn lose_writes_beside_an_absent_disk(world: World) {
 #[test]
 fn a_disk_keeps_the_pages_that_its_mirror_has_lost_however_long_it_is_away() {
     simulate(0..3, lose_writes_beside_an_absent_disk);
-    let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..3, lose_writes_beside_an_absent_disk);
+    let failure = catch_bug(Bug("TimerGivesUpLastCopy"), 0..3, lose_writes_beside_an_absent_disk);
     assert!(failure.contains("the last copy was given up"), "{failure}");
 }

@@ -99,7 +99,7 @@ async fn open_a_site_and_take_the_others_back(world: World) {
 fn a_site_that_was_current_opens_with_every_commit_and_the_others_return_only_blank() {
     simulate(0..12, open_a_site_and_take_the_others_back);
     let failure =
-        catch_bug(Bug::OpenedSiteKeepsLineage, 0..1, open_a_site_and_take_the_others_back);
+        catch_bug(Bug("OpenedSiteKeepsLineage"), 0..1, open_a_site_and_take_the_others_back);
     assert!(failure.contains("a lost disk was taken back"), "{failure}");
 }
 
@@ -123,7 +123,7 @@ async fn open_a_site_with_a_disk_that_was_left_behind(world: World) {
 fn a_site_that_was_left_behind_is_not_opened() {
     simulate(0..2, open_a_site_with_a_disk_that_was_left_behind);
     let failure =
-        catch_bug(Bug::StaleSiteOpens, 0..1, open_a_site_with_a_disk_that_was_left_behind);
+        catch_bug(Bug("StaleSiteOpens"), 0..1, open_a_site_with_a_disk_that_was_left_behind);
     assert!(failure.contains("old pages would be served"), "{failure}");
 }
 
@@ -161,7 +161,7 @@ async fn commit_while_a_site_is_late(world: World) {
 #[test]
 fn no_commit_passes_a_site_with_data_by() {
     simulate(0..4, commit_while_a_site_is_late);
-    let failure = catch_bug(Bug::QuorumIgnoresZones, 0..4, commit_while_a_site_is_late);
+    let failure = catch_bug(Bug("QuorumIgnoresZones"), 0..4, commit_while_a_site_is_late);
     assert!(failure.contains("lacks a commit"), "{failure}");
 }
 
@@ -270,7 +270,7 @@ async fn a_client_keeps_its_position(world: World) {
 fn an_opened_site_does_not_give_the_positions_of_the_lost_ones() {
     simulate(0..4, a_client_keeps_its_position)
         .assert_reached(&["stream: the feed's positions leapt"]);
-    let failure = catch_bug(Bug::CopyRepeatsPositions, 0..2, a_client_keeps_its_position);
+    let failure = catch_bug(Bug("CopyRepeatsPositions"), 0..2, a_client_keeps_its_position);
     assert!(failure.contains("are given again"), "{failure}");
 }
 

@@ -210,18 +210,20 @@ fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
 
 #[test]
 fn a_draft_that_ignores_changes_is_caught() {
-    catch_bug(Bug::DraftIgnoresChanges, 0..100, the_office_is_struck);
+    catch_bug(Bug("DraftIgnoresChanges"), 0..100, the_office_is_struck);
 }
 
 #[test]
 fn a_hold_that_admits_readers_is_caught() {
-    catch_bug_by(Bug::HoldsAdmitReaders, &["no serial order"], 0..100, the_office_is_struck);
+    catch_bug_by(Bug("HoldsAdmitReaders"), &["no serial order"], 0..100, the_office_is_struck);
 }
 
 /// L9.
 #[test]
 fn each_way_of_listing_a_patch_wrongly_is_caught() {
-    for bug in [Bug::PatchOverUnflushedLeaves, Bug::IgnorePatches, Bug::SnapshotsIgnorePatches] {
+    for bug in
+        [Bug("PatchOverUnflushedLeaves"), Bug("IgnorePatches"), Bug("SnapshotsIgnorePatches")]
+    {
         catch_bug(bug, 0..100, the_office_is_struck);
     }
 }

@@ -194,12 +194,17 @@ fn calls_keep_their_order_when_a_hub_fails_within_a_chain() {
 
 #[test]
 fn sending_a_refused_call_again_is_caught() {
-    catch_bug_by(Bug::RefusedCallsAreSentAgain, &["out of order"], 0..20, hubs_fail_within_chains);
+    catch_bug_by(
+        Bug("RefusedCallsAreSentAgain"),
+        &["out of order"],
+        0..20,
+        hubs_fail_within_chains,
+    );
 }
 
 #[test]
 fn answering_a_chain_before_its_last_commit_is_durable_is_caught() {
-    catch_bug_by(Bug::ChainsAwaitOneCommit, &["out of order"], 0..60, hubs_fail_within_chains);
+    catch_bug_by(Bug("ChainsAwaitOneCommit"), &["out of order"], 0..60, hubs_fail_within_chains);
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn a_snapshot_that_has_kept_a_table_still_misses_no_change() {
         "tree: a reader kept its leaves",
         "snapshot: one question stood for several reads",
     ]);
-    catch_bug(Bug::QuietTreeStaysQuiet, 0..3, a_quiet_table_is_written_after_all);
+    catch_bug(Bug("QuietTreeStaysQuiet"), 0..3, a_quiet_table_is_written_after_all);
 }
 
 /// Runs `read` while another instance adds leaves at the end of the table, several in each round trip.

@@ -120,19 +120,19 @@ fn locks_exclude_and_draws_are_in_order() {
 
 #[test]
 fn a_draw_that_goes_back_is_caught() {
-    catch_bug_by(Bug::DrawsAreAlwaysCached, &["DrawGoesBack"], 0..100, rivals_are_struck);
+    catch_bug_by(Bug("DrawsAreAlwaysCached"), &["DrawGoesBack"], 0..100, rivals_are_struck);
 }
 
 #[test]
 fn holders_that_overlap_are_caught() {
-    for bug in [Bug::CommitsIgnoreLocks, Bug::NewMasterForgetsLocks] {
+    for bug in [Bug("CommitsIgnoreLocks"), Bug("NewMasterForgetsLocks")] {
         catch_bug_by(bug, &["HoldersOverlap"], 0..100, rivals_are_struck);
     }
 }
 
 #[test]
 fn draws_out_of_turn_are_caught() {
-    for bug in [Bug::DrawsIgnoreTenures, Bug::RerunsKeepOldDraws] {
+    for bug in [Bug("DrawsIgnoreTenures"), Bug("RerunsKeepOldDraws")] {
         catch_bug_by(bug, &["DrawsOutOfTurn"], 0..100, rivals_are_struck);
     }
 }

@@ -233,59 +233,59 @@ fn runs_are_compacted_while_there_is_no_hub() {
 fn assert_caught(bugs: &[Bug]) {
     for &bug in bugs {
         let failure = catch_bug(bug, 0..200, runs_are_struck);
-        assert!(!failure.contains("did not happen"), "{bug:?} only slowed something: {failure}");
+        assert!(!failure.contains("did not happen"), "{bug} only slowed something: {failure}");
     }
 }
 
 #[test]
 fn l1_trusting_a_look_up_in_old_runs_is_caught() {
-    assert_caught(&[Bug::TrustOldGenerations]);
+    assert_caught(&[Bug("TrustOldGenerations")]);
 }
 
 #[test]
 fn l2_bypassing_the_delta_is_caught() {
-    assert_caught(&[Bug::NoTombstoneUntilTrim, Bug::RunHitExcusesDelta]);
+    assert_caught(&[Bug("NoTombstoneUntilTrim"), Bug("RunHitExcusesDelta")]);
 }
 
 /// A trim after a later copy does harm so seldom that `compaction` has a test that arranges it.
 #[test]
 fn l3_trimming_what_has_changed_is_caught() {
-    assert_caught(&[Bug::TrimIgnoresValues]);
+    assert_caught(&[Bug("TrimIgnoresValues")]);
 }
 
 #[test]
 fn l4_a_manifest_that_is_ahead_of_its_redo_is_caught() {
-    assert_caught(&[Bug::NoticeBeforeCommit]);
+    assert_caught(&[Bug("NoticeBeforeCommit")]);
 }
 
 #[test]
 fn l5_publishing_too_soon_or_over_a_rival_is_caught() {
     assert_caught(&[
-        Bug::PublishRunBeforeDurable,
-        Bug::TrimBeforePublishing,
-        Bug::FlushIgnoresRivals,
-        Bug::CompactionIgnoresRivals,
+        Bug("PublishRunBeforeDurable"),
+        Bug("TrimBeforePublishing"),
+        Bug("FlushIgnoresRivals"),
+        Bug("CompactionIgnoresRivals"),
     ]);
 }
 
 #[test]
 fn l6_dropping_a_tombstone_early_is_caught() {
-    assert_caught(&[Bug::DropTombstonesEarly]);
+    assert_caught(&[Bug("DropTombstonesEarly")]);
 }
 
 #[test]
 fn l7_freeing_a_run_early_is_caught() {
-    assert_caught(&[Bug::DeleteRunsBeforePublishing, Bug::SweepUnpublishedRuns]);
+    assert_caught(&[Bug("DeleteRunsBeforePublishing"), Bug("SweepUnpublishedRuns")]);
 }
 
 #[test]
 fn l8_taking_a_failure_for_absence_is_caught() {
-    assert_caught(&[Bug::DamagedRunReadsAsEmpty, Bug::MissingFilterSaysAbsent]);
+    assert_caught(&[Bug("DamagedRunReadsAsEmpty"), Bug("MissingFilterSaysAbsent")]);
 }
 
 #[test]
 fn l10_a_before_image_that_ignores_the_runs_is_caught() {
-    assert_caught(&[Bug::BeforeImageIgnoresRuns]);
+    assert_caught(&[Bug("BeforeImageIgnoresRuns")]);
 }
 
 /// The logs take two thirds of the disks, and what is left is two dozen extents.

@@ -105,7 +105,7 @@ async fn old_runs_rot_while_a_site_is_away(world: World) {
 fn old_rows_keep_their_copy_at_a_lost_site_and_new_ones_are_merged_above_them() {
     simulate(0..4, old_runs_rot_while_a_site_is_away)
         .assert_reached(&["runs: a merge spared the runs that have two copies"]);
-    let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..1, old_runs_rot_while_a_site_is_away);
+    let failure = catch_bug(Bug("TimerGivesUpLastCopy"), 0..1, old_runs_rot_while_a_site_is_away);
     assert!(failure.contains("old rows have lost a copy"), "{failure}");
 }
 

@@ -163,14 +163,14 @@ fn any_site_is_lost_or_cut_off_for_under_ten_seconds_and_returns() {
 
 #[test]
 fn mirrors_within_a_site_and_votes_that_do_not_return_are_caught() {
-    let failure = catch_bug(Bug::MirrorsIgnoreZones, 0..1, |world| async move {
+    let failure = catch_bug(Bug("MirrorsIgnoreZones"), 0..1, |world| async move {
         let cluster = start_as(&world, stretched(2, 4), |_| {}).await;
         lose(&cluster, 1, Loss::Power);
         let commit = world.runtime().timeout(10 * SECOND, time_a_commit(&cluster, 2)).await;
         assert!(commit.is_ok(), "the cluster stopped");
     });
     assert!(failure.contains("the cluster stopped"), "{failure}");
-    let failure = catch_bug(Bug::VotesStayAbroad, 0..1, lose_each_site_in_turn);
+    let failure = catch_bug(Bug("VotesStayAbroad"), 0..1, lose_each_site_in_turn);
     assert!(failure.contains("too few vote disks are online at the other sites"), "{failure}");
 }
 
@@ -194,7 +194,8 @@ async fn split_while_the_larger_site_lacks_a_disk(world: World) {
 #[test]
 fn a_split_keeps_the_site_that_has_all_the_data() {
     simulate(0..8, split_while_the_larger_site_lacks_a_disk);
-    let failure = catch_bug(Bug::SplitIgnoresZones, 0..1, split_while_the_larger_site_lacks_a_disk);
+    let failure =
+        catch_bug(Bug("SplitIgnoresZones"), 0..1, split_while_the_larger_site_lacks_a_disk);
     assert!(failure.contains("cannot work"), "{failure}");
 }
 

@@ -210,12 +210,12 @@ async fn there_and_back(world: World) {
 fn switchovers_lose_nothing_and_stop_writes_only_briefly() {
     simulate(0..4, there_and_back)
         .assert_reached(&["standby: a row was compared while it changed"]);
-    catch_bug_by(Bug::SwitchoverSkipsTheEnd, &["was lost", "differs"], 0..4, there_and_back);
+    catch_bug_by(Bug("SwitchoverSkipsTheEnd"), &["was lost", "differs"], 0..4, there_and_back);
 }
 
 #[test]
 fn no_reader_sees_a_batch_that_is_half_applied() {
-    for bug in [Bug::SnapshotOpensWithinBatch, Bug::ReadsPassWithinBatch] {
+    for bug in [Bug("SnapshotOpensWithinBatch"), Bug("ReadsPassWithinBatch")] {
         catch_bug_by(bug, &["half a commit"], 0..4, there_and_back);
     }
 }
@@ -320,7 +320,7 @@ async fn commit_after_the_demotion(world: World) {
 #[test]
 fn a_transaction_that_was_open_cannot_commit_after_the_demotion() {
     simulate(0..2, commit_after_the_demotion);
-    catch_bug_by(Bug::DemotedClusterCommits, &["has committed"], 0..1, commit_after_the_demotion);
+    catch_bug_by(Bug("DemotedClusterCommits"), &["has committed"], 0..1, commit_after_the_demotion);
 }
 
 async fn lose_the_primary_within_a_batch(world: World) {
@@ -361,7 +361,7 @@ fn a_promotion_finishes_the_batch_and_voids_what_the_old_members_held() {
     simulate(0..6, lose_the_primary_within_a_batch)
         .assert_reached(&["standby: a batch was finished from the inbox"]);
     catch_bug_by(
-        Bug::PromotionLeavesBatch,
+        Bug("PromotionLeavesBatch"),
         &["half a commit", "a row was lost"],
         0..6,
         lose_the_primary_within_a_batch,
@@ -392,7 +392,7 @@ async fn promote_within_a_switchover(world: World) {
 #[test]
 fn either_cluster_can_be_promoted_within_a_switchover_and_the_other_then_stays_out() {
     simulate(0..4, promote_within_a_switchover);
-    catch_bug_by(Bug::FollowsAfterLoss, &["were joined"], 0..1, promote_within_a_switchover);
+    catch_bug_by(Bug("FollowsAfterLoss"), &["were joined"], 0..1, promote_within_a_switchover);
 }
 
 async fn write_through_a_new_instance(world: World) {
@@ -408,7 +408,7 @@ async fn write_through_a_new_instance(world: World) {
 #[test]
 fn no_member_of_a_standby_has_a_name_that_the_primary_gave_out() {
     simulate(0..2, write_through_a_new_instance);
-    catch_bug(Bug::StandbyRepeatsMembers, 0..1, write_through_a_new_instance);
+    catch_bug(Bug("StandbyRepeatsMembers"), 0..1, write_through_a_new_instance);
 }
 
 async fn make_trees_on_both_sides(world: World) {
@@ -454,7 +454,7 @@ async fn make_trees_on_both_sides(world: World) {
 fn the_trees_of_the_primary_and_those_of_the_standby_keep_out_of_each_other_s_way() {
     simulate(0..2, make_trees_on_both_sides);
     for bug in
-        [Bug::StandbySharesTreeNumbers, Bug::StandbyReclaimsTrees, Bug::AdoptedTreesAreUntold]
+        [Bug("StandbySharesTreeNumbers"), Bug("StandbyReclaimsTrees"), Bug("AdoptedTreesAreUntold")]
     {
         catch_bug(bug, 0..2, make_trees_on_both_sides);
     }
@@ -576,7 +576,7 @@ async fn tamper_with_segments(world: World) {
 #[test]
 fn a_gap_or_a_damaged_segment_is_an_error_that_names_it() {
     simulate(0..2, tamper_with_segments);
-    catch_bug_by(Bug::StandbyIgnoresLinks, &["a gap has passed"], 0..1, tamper_with_segments);
+    catch_bug_by(Bug("StandbyIgnoresLinks"), &["a gap has passed"], 0..1, tamper_with_segments);
 }
 
 /// The second try has only the first segment, as when the disks have become too full for more.

@@ -238,9 +238,9 @@ fn no_client_can_tell_that_its_transaction_ran_twice() {
 #[test]
 fn whatever_a_lost_run_leaves_behind_is_caught() {
     for (bug, symptom) in [
-        (Bug::RerunsKeepOldDraws, "out of order"),
-        (Bug::RerunsRepeatSetvals, "given twice"),
-        (Bug::LostRunsKeepTheirLocks, "other locks"),
+        (Bug("RerunsKeepOldDraws"), "out of order"),
+        (Bug("RerunsRepeatSetvals"), "given twice"),
+        (Bug("LostRunsKeepTheirLocks"), "other locks"),
     ] {
         catch_bug_by(bug, &[symptom], 0..100, the_counter_is_struck);
     }

@@ -48,7 +48,7 @@ async fn blank_most_vote_disks(world: World) {
 #[test]
 fn with_most_vote_disks_blank_nothing_is_served_or_said_to_be() {
     simulate(0..4, blank_most_vote_disks);
-    let failure = catch_bug(Bug::BlankVoteDisksCount, 0..1, blank_most_vote_disks);
+    let failure = catch_bug(Bug("BlankVoteDisksCount"), 0..1, blank_most_vote_disks);
     assert!(failure.contains("count as contact"), "{failure}");
 }
 

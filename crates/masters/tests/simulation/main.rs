@@ -212,11 +212,12 @@ fn a_dead_masters_domains_pass_in_one_commit_and_a_cold_start_vacates_all() {
 
 #[test]
 fn planted_bugs_are_caught() {
-    use Bug::{
-        AcceptAnOldTerm, JoinerIgnoresMasterships, ServeBeforeAllAnswer, VacateAnothersTerm,
-    };
-    for bug in [AcceptAnOldTerm, ServeBeforeAllAnswer, VacateAnothersTerm, JoinerIgnoresMasterships]
-    {
+    for bug in [
+        Bug("AcceptAnOldTerm"),
+        Bug("ServeBeforeAllAnswer"),
+        Bug("VacateAnothersTerm"),
+        Bug("JoinerIgnoresMasterships"),
+    ] {
         catch_bug_by(bug, &["a holder was not alone"], 0..64, moves_and_joins);
     }
 }

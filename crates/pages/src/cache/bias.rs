@@ -65,7 +65,8 @@ impl BufferCache {
     /// Must precede every change of a page that can be latched, and of what latches may do with it.
     #[inline]
     pub fn revoke_biases(&self, frame: &Frame, _latched: &mut Contents) {
-        if frame.has_biases.load(Relaxed) && !self.context.runtime.planted(Bug::BiasIsNotRevoked) {
+        if frame.has_biases.load(Relaxed) && !self.context.runtime.planted(Bug("BiasIsNotRevoked"))
+        {
             self.empty_slots_of(frame);
         }
     }

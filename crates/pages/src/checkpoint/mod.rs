@@ -230,12 +230,12 @@ impl Checkpointer {
             self.await_inbox(|inbox| inbox.pace.0 == round).await;
             let Context { membership, checkpoint, .. } = &self.context;
             let _watch = membership.watch_job(JobKind::Checkpoint, checkpoint);
-            if self.context.runtime.planted(Bug::CheckpointSleeps) {
+            if self.context.runtime.planted(Bug("CheckpointSleeps")) {
                 return std::future::pending().await;
             }
             let horizon = self.inbox.read(|inbox| inbox.horizon);
             let covered = self.begin_round(round, horizon, dead);
-            if !self.context.runtime.planted(Bug::CutLogEarly) {
+            if !self.context.runtime.planted(Bug("CutLogEarly")) {
                 self.write_round(roster, round, horizon).await;
             }
             self.tell_all(roster, ToCheckpointer::Reached(round, Stage::Written));
@@ -262,7 +262,7 @@ impl Checkpointer {
     async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round, horizon: Round) {
         let batches = Arc::new(Semaphore::new(BREADTH * self.context.settings.write_batches));
         self.write_most(roster, round, horizon, &batches).await;
-        if !self.context.runtime.planted(Bug::OverlookMovingPages) {
+        if !self.context.runtime.planted(Bug("OverlookMovingPages")) {
             self.locks.close_round(horizon);
             self.meet(roster, round, Stage::Closed).await;
         }

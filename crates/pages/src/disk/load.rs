@@ -110,7 +110,7 @@ impl Loader {
             let mut copy = redo.standby_copy().expect("it was chosen for that").clone();
             if redo.replay(self.apply, &mut copy)
                 && (mark.is_some_and(|mark| copy.version >= mark.version)
-                    || runtime.planted(Bug::TrustOldStandbyCopies))
+                    || runtime.planted(Bug("TrustOldStandbyCopies")))
             {
                 runtime.probe("pages: a lost page was rebuilt from its standby copy");
                 self.finish_rebuild(&copy);

@@ -120,12 +120,12 @@ impl PageWriter {
     /// Returns the batch's blocks once they may leave.
     async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
         batch.blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(self.file.tag, block));
-        if !self.context.runtime.planted(Bug::WriteBeforeRedo) {
+        if !self.context.runtime.planted(Bug("WriteBeforeRedo")) {
             self.redo.durable(batch.logged_at).await?;
         }
         let durable = self.redo.durable_position();
         assert!(
-            batch.logged_at <= durable || self.context.runtime.planted(Bug::WriteBeforeRedo),
+            batch.logged_at <= durable || self.context.runtime.planted(Bug("WriteBeforeRedo")),
             "pages invariant 2: pages are written before their redo"
         );
         for (page, version) in batch.pages {

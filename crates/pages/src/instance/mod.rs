@@ -195,10 +195,10 @@ impl Pages {
     /// The header of a commit that holds its latches, under which it has ticked the clock to `timestamp`.
     pub fn commit_header(&self, timestamp: u64) -> CommitHeader {
         let mut position = Position { generation: self.clock().generation(), timestamp, index: 0 };
-        if self.runtime().planted(Bug::PositionIsTimestampAlone) {
+        if self.runtime().planted(Bug("PositionIsTimestampAlone")) {
             position = Position { timestamp, ..Position::default() };
         }
-        let unix_micros = match self.runtime().planted(Bug::CommitTimeIsLocal) {
+        let unix_micros = match self.runtime().planted(Bug("CommitTimeIsLocal")) {
             true => crate::clock::time_of_day(self.runtime()),
             false => self.clock().steady_time(),
         };

@@ -34,7 +34,7 @@ impl Locks {
     /// To be called before a dirty page leaves with the duty to write it.
     pub(super) fn keep_past_image(&self, page: PageId, contents: &Contents) {
         let (start, runtime) = (self.redo.span().start, &self.context.runtime);
-        if contents.logged_at <= start || runtime.planted(Bug::ForgetPastImages) {
+        if contents.logged_at <= start || runtime.planted(Bug("ForgetPastImages")) {
             return;
         }
         let past = &mut *self.past.lock();

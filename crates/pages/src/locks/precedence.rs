@@ -54,7 +54,7 @@ impl Locks {
         let (cache, runtime) = (&self.cache, &self.context.runtime);
         let is_narrow = || self.narrows.holders.load(Relaxed) > 0;
         let applies = is_narrow() && cache.is_full() && !self.is_recovering();
-        (applies && !runtime.planted(Bug::FlushHasNoPrecedence)).then_some(())?;
+        (applies && !runtime.planted(Bug("FlushHasNoPrecedence"))).then_some(())?;
         let missing =
             pages.iter().filter(|it| cache.find(it.0).is_none()).take(PAGES_AT_ONCE).count();
         (missing > 0).then_some(())?;

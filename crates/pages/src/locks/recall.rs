@@ -127,7 +127,7 @@ impl Recall {
         visit.set_access(&mut contents, Some(Mode::Shared));
 
         let durable = locks.redo.durable_position();
-        if contents.logged_at > durable && !locks.context.runtime.planted(Bug::ShipBeforeRedo) {
+        if contents.logged_at > durable && !locks.context.runtime.planted(Bug("ShipBeforeRedo")) {
             locks.recalls.undurable.push((contents.logged_at, page));
             return false;
         }
@@ -160,7 +160,7 @@ impl Recall {
     /// Whether the duty to write the page can go to another instance now.
     fn may_pass_duty(&mut self, visit: &Visit<'_>) -> bool {
         let (locks, frame) = (visit.locks, visit.frame());
-        if frame.is_writing() && !locks.context.runtime.planted(Bug::ShipWhileWriting) {
+        if frame.is_writing() && !locks.context.runtime.planted(Bug("ShipWhileWriting")) {
             locks.context.runtime.probe("pages: a recall waited for a write");
             return false;
         }

@@ -55,7 +55,7 @@ impl ReadAhead {
 impl Recovery {
     /// Every span ends between two records, so a chunk's bounds alone say which it has.
     fn key_of(&self, chunk: Chunk) -> Key {
-        let ignores_end = self.context.runtime.planted(Bug::KeepUnfinishedChunk);
+        let ignores_end = self.context.runtime.planted(Bug("KeepUnfinishedChunk"));
         (chunk.member(), chunk.start(), if ignores_end { Lsn::default() } else { chunk.end() })
     }
 

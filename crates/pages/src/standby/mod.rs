@@ -198,7 +198,7 @@ impl Standby {
     }
 
     fn has_thinned_copies(&self, size: Size) -> bool {
-        size.thinned > 0 && !self.context.runtime.planted(Bug::TrustThinnedStandbyCopies)
+        size.thinned > 0 && !self.context.runtime.planted(Bug("TrustThinnedStandbyCopies"))
     }
 
     fn replica(&self) -> Option<Arc<Replica>> {

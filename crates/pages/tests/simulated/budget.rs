@@ -99,5 +99,5 @@ fn the_faults_of_the_budget_give_what_its_table_allows() {
 
 #[test]
 fn pages_that_are_written_only_in_place_are_caught() {
-    catch_bug_by(Bug::NoDoublewrite, &["the outcome is Stops"], 0..400, scenario);
+    catch_bug_by(Bug("NoDoublewrite"), &["the outcome is Stops"], 0..400, scenario);
 }

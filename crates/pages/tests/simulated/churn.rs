@@ -133,7 +133,7 @@ fn so_is_a_member_whose_log_is_never_written() {
         let rig = quiet(&world, Setup::small(1000)).await;
         let lives = [1, 2, 3].map(|node| rig.life(node).membership);
         world.sleep(SECOND).await;
-        world.plant(Bug::WriterSleeps);
+        world.plant(Bug("WriterSleeps"));
         tokio::select! {
             biased;
             () = world.within(4 * SECOND, lives[0].evicted()) => {}
@@ -198,7 +198,7 @@ fn a_member_is_evicted_whatever_its_tasks_wait_for() {
         let rig = quiet(&world, Setup::small(1000)).await;
         let Life { layers: pages, membership, runtime, .. } = rig.life(1);
         change(&rig, 1, rig.workload.page(0)).await.unwrap();
-        world.plant(Bug::CheckpointSleeps);
+        world.plant(Bug("CheckpointSleeps"));
         runtime.spawn(async move { drop(pages.checkpoint().await) });
         world.sleep(20 * SECOND).await;
         assert!(membership.is_evicted(), "it is still a member");

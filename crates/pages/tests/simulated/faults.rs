@@ -163,7 +163,7 @@ fn pages_outlast_a_write_that_is_held_up() {
         "pages: a recall waited for a write",
         "pages: a wave outlasted its patience",
     ]);
-    catch_bug(Bug::ShipWhileWriting, 0..16, held_writes);
+    catch_bug(Bug("ShipWhileWriting"), 0..16, held_writes);
 }
 
 #[test]
@@ -173,22 +173,22 @@ fn nothing_is_lost_when_everything_loses_power() {
 
 #[test]
 fn sending_or_writing_a_page_before_its_redo_is_caught() {
-    for bug in [Bug::ShipBeforeRedo, Bug::WriteBeforeRedo] {
+    for bug in [Bug("ShipBeforeRedo"), Bug("WriteBeforeRedo")] {
         assert!(catch_bug(bug, 0..100, no_faults).contains("ahead of its redo"));
     }
 }
 
 #[test]
 fn sending_a_page_while_it_is_written_is_caught() {
-    catch_bug(Bug::ShipWhileWriting, 0..100, no_faults);
+    catch_bug(Bug("ShipWhileWriting"), 0..100, no_faults);
 }
 
 #[test]
 fn cutting_the_log_early_is_caught() {
-    catch_bug(Bug::CutLogEarly, 0..100, deaths_during_recovery);
+    catch_bug(Bug("CutLogEarly"), 0..100, deaths_during_recovery);
 }
 
 #[test]
 fn a_checkpoint_that_overlooks_moving_pages_is_caught() {
-    catch_bug(Bug::OverlookMovingPages, 0..400, deaths_during_recovery);
+    catch_bug(Bug("OverlookMovingPages"), 0..400, deaths_during_recovery);
 }

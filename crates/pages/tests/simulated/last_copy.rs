@@ -246,7 +246,7 @@ fn zeros_replace_no_copy_that_cannot_be_read() {
 /// Makes the file longer. Returns the first new page that both `disks` hold, and where on each.
 async fn grow_onto(rig: &Rig, disks: [u16; 2]) -> (PageId, [u64; 2]) {
     // As if no whole pair had room.
-    rig.world.plant(conclave_runtime::Bug::AllocateOnHalfAPair);
+    rig.world.plant(conclave_runtime::Bug("AllocateOnHalfAPair"));
     rig.on(1, |pages, _| async move {
         let size = pages.group().extent_size();
         let (per_extent, count) = (size / BLOCK_SIZE as u64, pages.page_count().await.unwrap());

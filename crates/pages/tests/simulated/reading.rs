@@ -38,7 +38,7 @@ fn past_images_stand_for_the_log_of_a_living_member() {
     let scenario =
         |world| async move { assert_eq!(lose_what_a_living_member_changed(world, 8192).await, 0) };
     simulate(0..4, scenario).assert_reached(&["pages: a past image stood for a living log"]);
-    let failure = catch_bug(Bug::ForgetPastImages, 0..4, scenario);
+    let failure = catch_bug(Bug("ForgetPastImages"), 0..4, scenario);
     assert!(failure.contains("was lost"), "{failure}");
 }
 
@@ -81,7 +81,7 @@ fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
     for (chunks, chunk_bytes) in [(24, CHUNK_BYTES), (32, 2 * CHUNK_BYTES)] {
         let scenario = |world| die_with_a_long_log(world, chunks, chunk_bytes);
         simulate(0..4, scenario).assert_reached(&["pages: a recovery used what was read ahead"]);
-        let failure = catch_bug(Bug::KeepUnfinishedChunk, 0..4, scenario);
+        let failure = catch_bug(Bug("KeepUnfinishedChunk"), 0..4, scenario);
         assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
     }
 }

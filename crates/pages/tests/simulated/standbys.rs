@@ -136,7 +136,7 @@ async fn a_cut_overtakes_the_standby_copies(world: World) {
 fn a_standby_copy_is_not_trusted_past_a_cut() {
     simulate(0..4, a_cut_overtakes_the_standby_copies);
     assert!(
-        catch_bug(Bug::TrustOldStandbyCopies, 0..4, a_cut_overtakes_the_standby_copies)
+        catch_bug(Bug("TrustOldStandbyCopies"), 0..4, a_cut_overtakes_the_standby_copies)
             .contains("stale")
     );
 }
@@ -207,7 +207,7 @@ async fn a_ready_standby_is_flooded(world: World) {
 #[test]
 fn nor_does_one_that_was_ready() {
     simulate(0..4, a_ready_standby_is_flooded);
-    catch_bug(Bug::TrustThinnedStandbyCopies, 0..4, a_ready_standby_is_flooded);
+    catch_bug(Bug("TrustThinnedStandbyCopies"), 0..4, a_ready_standby_is_flooded);
 }
 
 #[test]

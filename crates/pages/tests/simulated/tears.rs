@@ -87,7 +87,7 @@ fn a_page_that_tears_on_its_only_copy_is_recovered() {
 
 #[test]
 fn a_disk_that_writes_only_in_place_loses_it() {
-    catch_bug_by(Bug::NoDoublewrite, &["a torn page is lost"], 0..10, scenario);
+    catch_bug_by(Bug("NoDoublewrite"), &["a torn page is lost"], 0..10, scenario);
 }
 
 #[test]

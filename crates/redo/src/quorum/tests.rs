@@ -151,8 +151,8 @@ fn nor_does_a_moved_seat_alone_on_any_layout() {
 #[test]
 fn each_shortcut_hides_a_write() {
     // That one hides a write only from a zone, as the next test shows.
-    for bug in SHORTCUTS.into_iter().filter(|&bug| bug != Bug::QuorumIgnoresZones) {
-        assert!(can_be_silent(FIVE_GROUPS, FIVE_GROUPS, 0, Some(bug)), "{bug:?}");
+    for bug in SHORTCUTS.into_iter().filter(|&bug| bug != Bug("QuorumIgnoresZones")) {
+        assert!(can_be_silent(FIVE_GROUPS, FIVE_GROUPS, 0, Some(bug)), "{bug}");
     }
 }
 
@@ -164,5 +164,5 @@ fn one_group_may_lag_unless_it_is_all_that_a_zone_has_online() {
     sites.seats[4].zone_holds_data = false;
     sites.seats.iter_mut().zip([1, 1, 2, 2, 3]).for_each(|(seat, zone)| seat.zone = zone);
     assert!(sites.is_durable(0b01110) && sites.is_durable(0b11010) && !sites.is_durable(0b11100));
-    assert!(Quorum { shortcut: Some(Bug::QuorumIgnoresZones), ..sites }.is_durable(0b11100));
+    assert!(Quorum { shortcut: Some(Bug("QuorumIgnoresZones")), ..sites }.is_durable(0b11100));
 }

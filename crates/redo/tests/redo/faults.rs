@@ -294,10 +294,10 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
 
 #[test]
 fn acknowledging_before_the_write_is_caught() {
-    catch_bug(Bug::AcknowledgeBeforeDurable, 0..60, logs_survive_faults);
+    catch_bug(Bug("AcknowledgeBeforeDurable"), 0..60, logs_survive_faults);
 }
 
 #[test]
 fn a_sealer_that_leaves_too_few_copies_is_caught() {
-    catch_bug_by(Bug::SealerLeavesLoneBlocks, &["too few copies"], 0..60, logs_survive_faults);
+    catch_bug_by(Bug("SealerLeavesLoneBlocks"), &["too few copies"], 0..60, logs_survive_faults);
 }

@@ -40,7 +40,7 @@ fn so_it_is_in_two_failure_groups_while_none_is_away() {
 
 #[test]
 fn on_three_seats_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_it_is_given_up() {
-    holds_unless(&[Bug::SealerTrustsEveryDisk, Bug::DamageDenies], |world| async move {
+    holds_unless(&[Bug("SealerTrustsEveryDisk"), Bug("DamageDenies")], |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
         let last = scene.commit(b"a payment").await;
@@ -119,7 +119,7 @@ fn a_dropped_commit_is_not_missed_after_a_restart_beside_blank_disks() {
 
 #[test]
 fn three_of_five_disks_that_are_online_are_no_quorum() {
-    holds_unless(&[Bug::AnyThreeMakeAQuorum], |world| async move {
+    holds_unless(&[Bug("AnyThreeMakeAQuorum")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         let (cluster, redo) = (scene.cluster.clone(), scene.writer().await);
         (4..=5)
@@ -137,7 +137,7 @@ fn three_of_five_disks_that_are_online_are_no_quorum() {
 
 #[test]
 fn disks_that_were_away_for_a_commit_cannot_outvote_it() {
-    holds_unless(&[Bug::SealerForgetsAbsences], |world| async move {
+    holds_unless(&[Bug("SealerForgetsAbsences")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         scene.stop(&[4, 5]).await;
         let last = scene.commit(b"a payment").await;
@@ -169,7 +169,7 @@ fn disks_that_only_come_and_go_never_need_the_operator() {
 /// Disk 5 stands still while the log passes its fillers, or it does not. Either way it must be able to deny.
 #[test]
 fn a_log_waits_for_no_late_fillers_and_is_sealed_by_any_three_disks() {
-    holds_unless(&[Bug::FillersAtFour], |world| async move {
+    holds_unless(&[Bug("FillersAtFour")], |world| async move {
         world.configure(|settings| settings.buggify = false);
         let mut scene = Scene::with(&world, 5, u16::MAX, 40 << 20).await;
         if world.seed() % 2 == 1 {
@@ -208,7 +208,7 @@ fn an_idle_log_outlasts_two_faults_after_every_disk_has_been_restarted() {
 
 #[test]
 fn a_log_outlives_all_the_disks_that_it_was_written_to() {
-    holds_unless(&[Bug::RefillWritesFillers], |world| async move {
+    holds_unless(&[Bug("RefillWritesFillers")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         scene.commit(b"a payment").await;
         for disk in 1..=5 {
@@ -304,7 +304,7 @@ fn a_dropped_filler_stops_no_recovery() {
 
 #[test]
 fn a_block_that_a_sealer_has_found_on_one_disk_outlives_that_disk() {
-    holds_unless(&[Bug::SealerLeavesLoneBlocks], |world| async move {
+    holds_unless(&[Bug("SealerLeavesLoneBlocks")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         write_only_to(&scene, 1).await;
         scene.written = scene.recover().await.unwrap().unwrap();
@@ -318,7 +318,7 @@ fn a_block_that_a_sealer_has_found_on_one_disk_outlives_that_disk() {
 /// what it finds there. Disk 2 then drops that write, and the third sealer can read the block.
 #[test]
 fn three_sealers_in_turn_tell_one_end() {
-    holds_unless(&[Bug::SealerTellsWhatItOnlyRead], |world| async move {
+    holds_unless(&[Bug("SealerTellsWhatItOnlyRead")], |world| async move {
         let scene = Scene::set(&world, 5).await;
         let last = write_only_to(&scene, 1).await;
         let images = Vec::from_iter((1..=5).map(|disk| scene.image(disk)));
@@ -342,7 +342,7 @@ fn three_sealers_in_turn_tell_one_end() {
 
 #[test]
 fn a_directory_that_has_dropped_a_whole_log_is_not_believed_alone() {
-    holds_unless(&[Bug::DirectoryFromOneDisk], |world| async move {
+    holds_unless(&[Bug("DirectoryFromOneDisk")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         scene.kill_writer().await;
         scene.expect(Outcome::Whole).await;

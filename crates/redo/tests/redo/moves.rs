@@ -205,7 +205,7 @@ fn a_seat_that_moves_does_not_take_along_a_commit_of_its_last_moment() {
         simulate(0..4, |it| leave_the_last_copy_on_the_seat_that_moves(it, seats, writer_dies));
     }
     let scenario = |it| leave_the_last_copy_on_the_seat_that_moves(it, 5, true);
-    let failure = catch_bug(Bug::SeatLeavesWithItsRings, 0..2, scenario);
+    let failure = catch_bug(Bug("SeatLeavesWithItsRings"), 0..2, scenario);
     assert!(failure.contains("the outcome is Stops"), "{failure}");
 }
 

@@ -128,7 +128,7 @@ impl Inbox {
     fn enter(&self, entries: impl IntoIterator<Item = (Entry, Terms, usize, Instant)>) -> usize {
         let mut state = self.state.0.lock();
         for (entry, mut terms, bytes, now) in entries {
-            if self.runtime.planted(Bug::QueueIgnoresRoles) {
+            if self.runtime.planted(Bug("QueueIgnoresRoles")) {
                 terms.role = 0;
             }
             state.queue.push(entry, terms, bytes, now);
@@ -200,7 +200,7 @@ impl Inbox {
             state.idle.push(call);
             return Err(called);
         }
-        if !self.runtime.planted(Bug::QueueIgnoresDeadlines) {
+        if !self.runtime.planted(Bug("QueueIgnoresDeadlines")) {
             state.queue.expire(now);
         }
         let count = state.returned.len().min(enough as usize);

@@ -299,7 +299,7 @@ impl Forwarder {
     }
 
     fn observe(&self, clock: Reading) {
-        if !self.runtime.planted(Bug::ForwardWithoutClock) {
+        if !self.runtime.planted(Bug("ForwardWithoutClock")) {
             self.pages.clock().observe(clock);
         }
     }
@@ -385,8 +385,8 @@ impl Forwarder {
         for note in notes.found {
             let (Note { origin, request: number, call, earlier }, answer) =
                 codec::decode_prefix(&note).expect("every note is an id and its answers");
-            let is_overlooked = self.runtime.planted(Bug::OverlookDeadHubsCommits)
-                || (!earlier.is_empty() && self.runtime.planted(Bug::RefusedCallsAreSentAgain));
+            let is_overlooked = self.runtime.planted(Bug("OverlookDeadHubsCommits"))
+                || (!earlier.is_empty() && self.runtime.planted(Bug("RefusedCallsAreSentAgain")));
             if origin != self.membership.me() || is_overlooked {
                 continue;
             }

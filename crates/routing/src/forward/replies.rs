@@ -94,7 +94,7 @@ impl Replies {
         loop {
             self.of_commits.take(&mut batch).await;
             'chains: for mut chain in batch.drain(..) {
-                if self.database.runtime().planted(Bug::ChainsAwaitOneCommit) {
+                if self.database.runtime().planted(Bug("ChainsAwaitOneCommit")) {
                     chain.commits.truncate(1);
                 }
                 for commit in chain.commits.drain(..) {
@@ -133,7 +133,7 @@ impl Replies {
             let confirmation = self.database.committer().confirm_membership().await?;
             drop(asking);
             while let Some(chain) = batch.last_mut() {
-                if !self.database.runtime().planted(Bug::ReplyToReadsEarly) {
+                if !self.database.runtime().planted(Bug("ReplyToReadsEarly")) {
                     for reads in &chain.reads {
                         self.database.committer().release_reads(reads, &confirmation).await?;
                     }

@@ -24,7 +24,7 @@ pub const GROUP_CALLS: usize = 16;
 const IDLE_LIMIT: Duration = Duration::from_secs(1);
 /// A poll that takes longer has probably lost its processor, which is not its role's fault.
 const LONGEST_POLL: Duration = Duration::from_millis(5);
-/// See [`Bug::SlowHub`].
+/// See the planted bug `SlowHub`.
 const SLOW_CALL: Duration = Duration::from_millis(5);
 
 /// What the layer above keeps for each task that runs requests.
@@ -121,7 +121,7 @@ impl<W: Worker> Shift<W> {
             } else {
                 (2 * enough).min(GROUP_CALLS as u32)
             };
-            if runtime.planted(Bug::SlowHub) {
+            if runtime.planted(Bug("SlowHub")) {
                 runtime.sleep(SLOW_CALL * std::mem::take(&mut since_pause)).await;
                 enough = 1;
             } else if since_pause >= GROUP_CALLS as u32 {

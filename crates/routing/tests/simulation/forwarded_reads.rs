@@ -99,6 +99,6 @@ fn what_a_forwarded_read_saw_outlives_the_hub() {
 
 #[test]
 fn replying_to_reads_before_the_log_is_durable_is_caught() {
-    let message = catch_bug(Bug::ReplyToReadsEarly, 0..20, a_hub_dies_after_answering_a_read);
+    let message = catch_bug(Bug("ReplyToReadsEarly"), 0..20, a_hub_dies_after_answering_a_read);
     assert!(message.contains("was then lost"), "{message}");
 }

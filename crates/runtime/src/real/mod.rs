@@ -52,7 +52,7 @@ pub(crate) fn run<F: Future>(
             pool,
             origin: std::time::Instant::now(),
             threads: threads.max(1),
-            bugs: bugs_from_environment()?,
+            bugs: bugs_from_environment(),
             trap: trap_from_environment(),
             trail: Trail::from_environment()?.map(Arc::new),
             thread_lease: None,
@@ -72,14 +72,9 @@ pub(crate) fn run<F: Future>(
     Ok(output)
 }
 
-fn bugs_from_environment() -> io::Result<Vec<Bug>> {
-    if !Bug::CAN_BE_PLANTED {
-        return Ok(Vec::new());
-    }
-    let names = std::env::var(Bug::VARIABLE).unwrap_or_default();
-    let find =
-        |name| Bug::named(name).ok_or_else(|| io::Error::other(format!("no bug is called {name}")));
-    names.split(',').filter(|name| !name.is_empty()).map(find).collect()
+fn bugs_from_environment() -> Vec<String> {
+    let names = std::env::var(Bug::VARIABLE).ok().filter(|_| Bug::CAN_BE_PLANTED);
+    names.iter().flat_map(|names| names.split(',')).map(str::to_owned).collect()
 }
 
 fn trap_from_environment() -> Option<PathBuf> {
@@ -98,7 +93,7 @@ struct RealHost {
     pool: Option<Arc<Pool>>,
     origin: std::time::Instant,
     threads: usize,
-    bugs: Vec<Bug>,
+    bugs: Vec<String>,
     trap: Option<PathBuf>,
     trail: Option<Arc<Trail>>,
     thread_lease: ThreadLease,
@@ -280,7 +275,7 @@ impl Host for RealHost {
     }
 
     fn planted(&self, bug: Bug) -> bool {
-        self.bugs.contains(&bug)
+        self.bugs.iter().any(|name| name == bug.0)
     }
 }
 

@@ -192,7 +192,7 @@ async fn lose_a_raise(world: World) {
 fn through_the_loss_of_a_new_ceiling() {
     simulate(0..6, lose_a_raise);
     catch_bug_by(
-        Bug::CeilingUsedBeforeDurable,
+        Bug("CeilingUsedBeforeDurable"),
         &["given twice", "out of order"],
         0..16,
         lose_a_raise,

@@ -80,7 +80,7 @@ async fn set_beside_caches(world: World) {
 #[test]
 fn a_setting_empties_all_caches() {
     simulate(0..4, set_beside_caches);
-    catch_bug_by(Bug::CachesOutliveSetval, &["has outlived it"], 0..4, set_beside_caches);
+    catch_bug_by(Bug("CachesOutliveSetval"), &["has outlived it"], 0..4, set_beside_caches);
 }
 
 /// The master dies between its commit and its answer, and another member draws before the setter asks again.
@@ -109,7 +109,7 @@ async fn set_at_a_dying_master(world: World) {
 fn a_setting_is_made_once_although_its_master_dies() {
     simulate(0..4, set_at_a_dying_master)
         .assert_reached(&["sequences: a setting had been made in an earlier term"]);
-    catch_bug_by(Bug::SetvalRepeatsInANewTerm, &["set twice"], 0..4, set_at_a_dying_master);
+    catch_bug_by(Bug("SetvalRepeatsInANewTerm"), &["set twice"], 0..4, set_at_a_dying_master);
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub(crate) async fn keeping_locks<T>(
     hub: Member,
     reply: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let locker = locker.filter(|_| !engine.runtime().planted(Bug::LocksReleasedInDoubt));
+    let locker = locker.filter(|_| !engine.runtime().planted(Bug("LocksReleasedInDoubt")));
     let mut doubt = scopeguard::guard(locker.cloned(), |locker| {
         let Some(locker) = locker else { return };
         // Its client could unlock the session's own locks meanwhile.

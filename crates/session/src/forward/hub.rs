@@ -80,7 +80,7 @@ impl ForwardedRequest {
         }
         let agrees = !self.describes_others
             && plans.all(|it| it.is_some_and(|it| it.is_unchanged_since(self.version, catalog)));
-        if !agrees && !engine.runtime().planted(Bug::HubTrustsOldPlans) {
+        if !agrees && !engine.runtime().planted(Bug("HubTrustsOldPlans")) {
             return Err(Stop::Retry(Retry::Declined));
         }
         engine.runtime().probe("sql: a hub took work that was planned by an older catalog");

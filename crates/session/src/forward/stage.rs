@@ -159,7 +159,7 @@ impl Stage {
     }
 
     fn ground_for(&mut self, engine: &Engine, settings: &[u8]) -> usize {
-        let key = if engine.runtime().planted(Bug::WorkerKeepsSettings) { &[] } else { settings };
+        let key = if engine.runtime().planted(Bug("WorkerKeepsSettings")) { &[] } else { settings };
         self.by_settings.get(key).copied().unwrap_or_else(|| {
             self.by_settings.insert(key.into(), self.grounds.len());
             self.grounds.push(Ground::new(engine, settings));

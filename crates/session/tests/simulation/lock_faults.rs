@@ -168,7 +168,7 @@ fn holders_never_overlap_under_kills_pauses_drains_and_joins() {
 
 #[test]
 fn planted_bugs_let_holders_overlap() {
-    for bug in [Bug::NewMasterForgetsLocks, Bug::CommitsIgnoreLocks] {
+    for bug in [Bug("NewMasterForgetsLocks"), Bug("CommitsIgnoreLocks")] {
         catch_bug(bug, 0..8, hold_locks_under_faults);
     }
 }
@@ -198,7 +198,7 @@ async fn race_whole_publishers(world: World) {
 fn values_that_are_drawn_under_a_noted_lock_are_in_the_order_of_their_commits() {
     simulate(0..4, race_whole_publishers)
         .assert_reached(&["transaction: a draw lay outside its lock's tenure"]);
-    catch_bug(Bug::DrawsIgnoreTenures, 0..4, race_whole_publishers);
+    catch_bug(Bug("DrawsIgnoreTenures"), 0..4, race_whole_publishers);
 }
 
 /// The holder's session ends while its commit lies on the hub, for want of room in the log.
@@ -239,7 +239,7 @@ fn a_lock_is_kept_until_a_commit_in_doubt_can_no_longer_happen() {
     for is_chained in [false, true] {
         let scenario = move |world| leave_a_commit_in_doubt(world, is_chained);
         simulate(0..3, scenario).assert_reached(&["sql: a hub abandoned a commit in doubt"]);
-        catch_bug(Bug::LocksReleasedInDoubt, 0..3, scenario);
+        catch_bug(Bug("LocksReleasedInDoubt"), 0..3, scenario);
     }
 }
 

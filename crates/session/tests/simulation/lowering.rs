@@ -323,7 +323,7 @@ fn a_lowered_statement_does_what_a_plain_one_does() {
             );
         }
     }
-    for bug in [Bug::LoweringOverwritesSources, Bug::LoweredStatementSeesItsChanges] {
-        assert!(transcripts(true, Some(bug)) != plain, "{bug:?} went unnoticed");
+    for bug in [Bug("LoweringOverwritesSources"), Bug("LoweredStatementSeesItsChanges")] {
+        assert!(transcripts(true, Some(bug)) != plain, "{bug} went unnoticed");
     }
 }

@@ -67,7 +67,7 @@ async fn under_a_crowd(
     }));
     let watcher = async {
         world.sleep(900 * MILLISECOND).await;
-        world.plant(Bug::SlowHub);
+        world.plant(Bug("SlowHub"));
         world.sleep(2000 * MILLISECOND).await;
         join_all((1..=3).map(|node| meanwhile(&cluster, node, &tally))).await;
         is_over.set(true);
@@ -101,7 +101,7 @@ fn a_quiet_role_does_not_wait_behind_a_crowd() {
 
 #[test]
 fn one_line_for_all_roles_is_caught() {
-    let message = catch_bug(Bug::QueueIgnoresRoles, 0..3, a_quiet_role_pays_beside_a_crowd);
+    let message = catch_bug(Bug("QueueIgnoresRoles"), 0..3, a_quiet_role_pays_beside_a_crowd);
     assert!(message.contains("waited with the crowd"), "{message}");
 }
 
@@ -126,7 +126,7 @@ fn a_statement_times_out_in_the_queue_and_has_no_effect() {
 
 #[test]
 fn a_queue_without_deadlines_is_caught() {
-    let message = catch_bug(Bug::QueueIgnoresDeadlines, 0..3, a_hasty_client_pays_in_a_crowd);
+    let message = catch_bug(Bug("QueueIgnoresDeadlines"), 0..3, a_hasty_client_pays_in_a_crowd);
     assert!(message.contains("outwaited its timeout"), "{message}");
 }
 

@@ -57,7 +57,7 @@ async fn a_reader_keeps_its_moment(world: World) {
 fn a_reader_sees_the_moment_of_its_first_query_however_the_level_is_named() {
     simulate(0..6, a_reader_keeps_its_moment)
         .assert_reached(&["sql: a repeatable read met a later commit"]);
-    catch_bug(Bug::AnchorIsIgnored, 0..2, a_reader_keeps_its_moment);
+    catch_bug(Bug("AnchorIsIgnored"), 0..2, a_reader_keeps_its_moment);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn no_value_passes_for_one_of_another_type() {
 #[test]
 fn a_mistyped_value_is_refused_on_every_way_in() {
     simulate(0..1, |world| async move {
-        world.plant(Bug::MistypedValue);
+        world.plant(Bug("MistypedValue"));
         let (cluster, mut connection, _) = crate::pair(&world).await;
         let schema = "CREATE TABLE t (id int PRIMARY KEY, x float8 DEFAULT random());
             INSERT INTO t SELECT g, 0 FROM generate_series(1, 1000) g;

@@ -62,7 +62,8 @@ fn a_call_inherits_nothing_from_the_one_before() {
 
 #[test]
 fn a_worker_that_keeps_settings_is_caught() {
-    let message = catch_bug(Bug::WorkerKeepsSettings, 0..4, sessions_that_differ_share_the_workers);
+    let message =
+        catch_bug(Bug("WorkerKeepsSettings"), 0..4, sessions_that_differ_share_the_workers);
     assert!(message.contains("another's settings"), "{message}");
 }
 

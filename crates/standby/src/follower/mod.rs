@@ -245,7 +245,7 @@ impl Follower {
     /// The segments among `bytes` that have yet to be applied.
     fn those_that_follow(&self, mut bytes: Bytes) -> Result<Vec<Segment>> {
         let (mut segments, mut link) = (Vec::new(), self.bookmark.applied);
-        let is_blind = self.database.runtime().planted(Bug::StandbyIgnoresLinks);
+        let is_blind = self.database.runtime().planted(Bug("StandbyIgnoresLinks"));
         while !bytes.is_empty() {
             let segment = Segment::take(&mut bytes).map_err(|flaw| {
                 refused(format_args!("the segment after number {} {flaw}", link.number))
@@ -291,7 +291,7 @@ impl Follower {
         let (membership, followed) = (self.database.membership(), self.bookmark.followed);
         let lives = segments.last().expect("there are some").latest_lives().clone();
         if membership.view().is_clear_of(&lives)
-            || self.database.runtime().planted(Bug::StandbyRepeatsMembers)
+            || self.database.runtime().planted(Bug("StandbyRepeatsMembers"))
         {
             return Ok(());
         }

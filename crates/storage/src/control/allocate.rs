@@ -140,7 +140,7 @@ impl Control {
         let anywhere = space.plan(geometry, count, copies)?;
         if pairs.len() == geometry.pairs.len()
             || count == 0
-            || self.node.runtime.planted(Bug::AllocateOnHalfAPair)
+            || self.node.runtime.planted(Bug("AllocateOnHalfAPair"))
         {
             return Ok(anywhere);
         }

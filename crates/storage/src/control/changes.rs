@@ -228,7 +228,7 @@ impl Control {
         let node = &self.node;
         // A member admitted after this view can only be given the shorter map.
         let (view, news) = (node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
-        if node.runtime.planted(Bug::NoQuarantine) {
+        if node.runtime.planted(Bug("NoQuarantine")) {
             node.tell_all(&view, news);
         } else {
             node.ask_all::<()>(&view, news).await?;

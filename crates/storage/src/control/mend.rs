@@ -82,7 +82,7 @@ impl Control {
         let among =
             |candidates: Vec<&Candidate>| mended_votes((view, &geometry), overdue, &candidates);
         let votes = among(candidates.iter().map(|(_, it)| it).collect())?;
-        if self.node.runtime.planted(Bug::VotesStayAbroad) && !is_rescue(view, &votes) {
+        if self.node.runtime.planted(Bug("VotesStayAbroad")) && !is_rescue(view, &votes) {
             return None;
         }
         let keeps_headroom = |(needed, it): &&(u64, Candidate)| {
@@ -141,7 +141,7 @@ impl Control {
             tracing::warn!(?overdue, "the data of absent disks is being copied to the others");
         } else if self.goal().is_none()
             && has_a_pair_within_a_zone(view)
-            && !self.node.runtime.planted(Bug::MirrorsIgnoreZones)
+            && !self.node.runtime.planted(Bug("MirrorsIgnoreZones"))
         {
             self.reshape_without((me, Reshape::default()), &overdue, reshaping).await?;
         }
@@ -203,7 +203,7 @@ impl Control {
         if !is_vouched_for {
             self.node.runtime.probe("storage: an absent disk may have the last sound copy");
         }
-        Ok(is_vouched_for || self.node.runtime.planted(Bug::TimerGivesUpLastCopy))
+        Ok(is_vouched_for || self.node.runtime.planted(Bug("TimerGivesUpLastCopy")))
     }
 
     async fn examine(&self, file: &File, index: u64) -> Result<bool, Error> {

@@ -124,7 +124,7 @@ impl Control {
         let runtime = &self.node.runtime;
         let moving = || self.catalog.read(|catalog| catalog.moving_file().cloned());
         if let Some(file) = moving().filter(|file| file.is_switching()) {
-            if !runtime.planted(Bug::MoveEndsEarly) {
+            if !runtime.planted(Bug("MoveEndsEarly")) {
                 self.tell_of_map(file.id).await?;
             }
             // Should the switch be lost with a disk that is rolled back, the old copies are needed.
@@ -265,7 +265,7 @@ impl Mover<'_> {
                         pieces.push_back(Piece { was_damaged: true, ..*piece });
                         continue;
                     }
-                    if chunks != 0 && !node.runtime.planted(Bug::MoveIgnoresRaces) {
+                    if chunks != 0 && !node.runtime.planted(Bug("MoveIgnoresRaces")) {
                         node.runtime.probe("storage: a move raced with a write");
                         pieces.push_back(Piece { chunks, races: piece.races + 1, ..*piece });
                     } else {

@@ -67,7 +67,7 @@ impl Control {
         // A former seat has counted for blocks up to its last moment, and may have the only sound copy of one.
         let loses_a_copy = |file: &Arc<FileMap>| !file.extents.disks().is_subset(&holders);
         if self.list().iter().filter(|file| file.is_ring()).any(loses_a_copy)
-            && !node.runtime.planted(Bug::SeatLeavesWithItsRings)
+            && !node.runtime.planted(Bug("SeatLeavesWithItsRings"))
         {
             self.require_whole_logs(view).await?;
         }

@@ -168,7 +168,7 @@ impl File {
         let (Ok(view), Some(map)) = (self.node.disks.view(), self.cached.map()) else {
             return false;
         };
-        let birth = match self.node.runtime.planted(Bug::TimerGivesUpLastCopy) {
+        let birth = match self.node.runtime.planted(Bug("TimerGivesUpLastCopy")) {
             true => Some(view.epoch),
             false => map
                 .tenure

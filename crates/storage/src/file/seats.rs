@@ -124,7 +124,7 @@ impl File {
             run.iter().for_each(|(number, edition)| register.encode(*number, edition, &mut data));
             writes.push((run[0].0 * BLOCK, Bytes::from(data)));
         }
-        if self.node.runtime.planted(Bug::RegisterSkipsAVoteDisk) {
+        if self.node.runtime.planted(Bug("RegisterSkipsAVoteDisk")) {
             let (mut puts, skipped) = (Vec::new(), self.node.disks.view()?.vote_disks().last());
             for (offset, data) in writes {
                 self.for_each_put(&access, (offset, data), false, |_, put| puts.push(put));

@@ -449,7 +449,7 @@ impl Disks {
         priority: Priority,
     ) -> Result<Box<Answers>, Error> {
         let mut answers = self.read_seats(span, |_| false, priority).await?;
-        if self.runtime.planted(Bug::ResyncFromOneVoteDisk) {
+        if self.runtime.planted(Bug("ResyncFromOneVoteDisk")) {
             answers.groups_needed = 1;
         }
         Ok(answers.into())

@@ -29,7 +29,11 @@ impl Disks {
     /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4).
     pub fn groups_needed(&self, seats: &[VoteSeat]) -> usize {
         let online = span_of(seats.iter().filter(|seat| seat.online).map(|seat| seat.group));
-        if online == 1 || self.runtime.planted(Bug::OneVoteDiskIsBelieved) { 1 } else { GROUPS_MIN }
+        if online == 1 || self.runtime.planted(Bug("OneVoteDiskIsBelieved")) {
+            1
+        } else {
+            GROUPS_MIN
+        }
     }
 
     /// Repeats `write`, which skips the disks that are offline, until a quorum has been there throughout.

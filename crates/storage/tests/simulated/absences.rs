@@ -61,7 +61,7 @@ fn it_is_not_believed_if_the_disk_has_gone_back() {
 #[test]
 fn a_block_that_a_resync_has_put_back_is_not_believed() {
     simulate(0..2, |world| async move {
-        world.plant(Bug::SlowDevice);
+        world.plant(Bug("SlowDevice"));
         let scene = prepare(&world, BLOCK).await;
         let cluster = &scene.cluster;
         scene.write(2).await;

@@ -177,5 +177,5 @@ fn the_faults_of_the_budget_give_what_its_table_allows() {
 fn any_damage_to_a_register_beside_one_liar_is_never_silent() {
     let hunt = |world| scenario(world, true);
     simulate(0..30, hunt).assert_reached(&["test: something could not be read"]);
-    catch_bug_by(Bug::OneVoteDiskIsBelieved, &["Silent"], 0..1000, hunt);
+    catch_bug_by(Bug("OneVoteDiskIsBelieved"), &["Silent"], 0..1000, hunt);
 }

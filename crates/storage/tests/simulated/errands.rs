@@ -95,7 +95,7 @@ fn an_errand_undoes_no_write_whichever_of_its_two_members_dies() {
         simulate(0..6, |world| end_a_member_during_an_errand(world, victim));
     }
     let failure =
-        catch_bug(Bug::ResyncOvertakesErrands, 0..6, |it| end_a_member_during_an_errand(it, 1));
+        catch_bug(Bug("ResyncOvertakesErrands"), 0..6, |it| end_a_member_during_an_errand(it, 1));
     assert!(failure.contains("the mirrors differ"), "{failure}");
 }
 

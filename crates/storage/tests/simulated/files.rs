@@ -250,7 +250,7 @@ async fn extents_go_to_whole_pairs(world: World) {
 fn new_extents_go_to_whole_pairs_and_compactions_to_no_others() {
     simulate(0..2, extents_go_to_whole_pairs);
     let failure = conclave_simulator::catch_bug(
-        conclave_runtime::Bug::AllocateOnHalfAPair,
+        conclave_runtime::Bug("AllocateOnHalfAPair"),
         0..1,
         extents_go_to_whole_pairs,
     );

@@ -435,7 +435,7 @@ fn no_timer_gives_up_the_last_sound_copy() {
     for is_of_checksums in [false, true] {
         let scenario = move |world| rot_beside_an_absent_disk(world, is_of_checksums);
         simulate(0..4, scenario);
-        let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..4, scenario);
+        let failure = catch_bug(Bug("TimerGivesUpLastCopy"), 0..4, scenario);
         assert!(failure.contains("the last copy was given up"), "{failure}");
     }
 }
@@ -580,6 +580,6 @@ async fn go_back_without_a_mirror(world: World) {
 #[test]
 fn a_disk_without_a_mirror_that_lacks_one_members_write_is_taken_back_only_by_a_cold_start() {
     simulate(0..12, go_back_without_a_mirror);
-    let failure = catch_bug(Bug::IgnoreReceipts, 0..4, go_back_without_a_mirror);
+    let failure = catch_bug(Bug("IgnoreReceipts"), 0..4, go_back_without_a_mirror);
     assert!(failure.contains("no log is replayed"), "{failure}");
 }

@@ -327,10 +327,10 @@ fn a_disk_that_has_yet_to_catch_up_is_no_second_witness() {
 #[test]
 fn each_shortcut_with_the_metadata_is_caught() {
     for failure in [
-        catch_bug(Bug::OneVoteDiskIsBelieved, 0..1, only_the_liar_can_tell),
-        catch_bug(Bug::DamagedMetadataDenies, 0..1, only_the_liar_can_tell),
+        catch_bug(Bug("OneVoteDiskIsBelieved"), 0..1, only_the_liar_can_tell),
+        catch_bug(Bug("DamagedMetadataDenies"), 0..1, only_the_liar_can_tell),
         catch_bug(
-            Bug::StaleMetadataDenies,
+            Bug("StaleMetadataDenies"),
             0..1,
             a_disk_that_missed_the_change_agrees_with_the_liar,
         ),

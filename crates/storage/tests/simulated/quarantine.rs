@@ -27,7 +27,7 @@ fn no_write_lands_in_another_file() {
 
 #[test]
 fn without_the_quarantine_one_does() {
-    assert!(catch_bug(Bug::NoQuarantine, 0..20, scenario).contains("landed in another file"));
+    assert!(catch_bug(Bug("NoQuarantine"), 0..20, scenario).contains("landed in another file"));
 }
 
 async fn scenario(world: World) {

@@ -142,9 +142,12 @@ fn a_bad_sector_that_has_missed_a_write_does_not_heal_into_a_second_witness() {
 #[test]
 fn each_shortcut_with_registers_is_caught() {
     for (failure, expected) in [
-        (catch_bug(Bug::RegisterSkipsAVoteDisk, 0..5, one_liar_and_three_rotten_disks), "is lost"),
-        (catch_bug(Bug::OneVoteDiskIsBelieved, 0..1, only_the_liar_is_sound), "one disk is"),
-        (catch_bug(Bug::ResyncFromOneVoteDisk, 0..1, only_the_liar_is_sound), "a resync has"),
+        (
+            catch_bug(Bug("RegisterSkipsAVoteDisk"), 0..5, one_liar_and_three_rotten_disks),
+            "is lost",
+        ),
+        (catch_bug(Bug("OneVoteDiskIsBelieved"), 0..1, only_the_liar_is_sound), "one disk is"),
+        (catch_bug(Bug("ResyncFromOneVoteDisk"), 0..1, only_the_liar_is_sound), "a resync has"),
     ] {
         assert!(failure.contains(expected), "{failure}");
     }

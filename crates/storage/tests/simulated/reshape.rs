@@ -229,8 +229,8 @@ fn no_write_is_lost_and_no_read_is_stale_whoever_fails_at_whichever_step() {
 #[test]
 fn a_move_that_ignores_races_or_ends_early_is_caught() {
     for failure in [
-        catch_bug(Bug::MoveIgnoresRaces, 0..200, racing_writer),
-        catch_bug(Bug::MoveEndsEarly, 0..200, late_reader),
+        catch_bug(Bug("MoveIgnoresRaces"), 0..200, racing_writer),
+        catch_bug(Bug("MoveEndsEarly"), 0..200, late_reader),
     ] {
         assert!(failure.contains("stale"), "{failure}");
     }

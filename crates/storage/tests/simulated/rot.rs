@@ -218,7 +218,7 @@ fn what_an_earlier_database_left_on_a_disk_does_not_pass_for_newer() {
         let cluster = Cluster::start(&world, Shape::new(2, 4), settings()).await;
         let group = cluster.group(1).await;
         // As if no whole pair had room.
-        world.plant(conclave_runtime::Bug::AllocateOnHalfAPair);
+        world.plant(conclave_runtime::Bug("AllocateOnHalfAPair"));
         let create = async || {
             let file = group.create("file", 1 << 20, LABELLED).await.unwrap();
             file.write(0, sealed_block(1), Priority::Read).await.unwrap();

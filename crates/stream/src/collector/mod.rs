@@ -195,11 +195,11 @@ impl Collector {
         self.note_shown(files[files.len() - 1], &tip).await?;
         if tip.link.number > 0 {
             self.runtime().probe("stream: a collector took over");
-            if self.runtime().planted(Bug::StreamForgetsSpool) {
+            if self.runtime().planted(Bug("StreamForgetsSpool")) {
                 return Err(Break::Lost.into());
             }
         }
-        if self.runtime().planted(Bug::StreamForgetsAttachments) {
+        if self.runtime().planted(Bug("StreamForgetsAttachments")) {
             tip.attached.clear();
         }
         self.state.update(|state| state.live = Some(Live { spool, tip, files }));
@@ -314,7 +314,7 @@ impl Collector {
         self.append(output, &segment, span).await?;
         self.runtime().probe("stream: a segment was written");
         self.with_live(|live| live.tip.pass(&segment, span));
-        if self.runtime().planted(Bug::StreamForgetsSpills) {
+        if self.runtime().planted(Bug("StreamForgetsSpills")) {
             for (_, run) in &segment.header.attached[segment.attached().len()..] {
                 self.with_live(|live| live.tip.attached.remove(&run.id));
             }

@@ -204,7 +204,8 @@ impl Collector {
     }
 
     async fn leap_to(&self, position: u64) -> Result<()> {
-        let position = if self.runtime().planted(Bug::CollectorCannotLeap) { 0 } else { position };
+        let position =
+            if self.runtime().planted(Bug("CollectorCannotLeap")) { 0 } else { position };
         if position > 0 && self.survey(crate::Reach::AsItIs).await?.offset < position {
             self.change(|register| register.skip_to(position)).await?;
             self.state.update(|state| state.least_offset = state.least_offset.max(position));

@@ -65,7 +65,7 @@ impl Collector {
             let span = segment.span().map_err(|_| Break::Lost)?;
             tip.pass(
                 &segment,
-                if self.runtime().planted(Bug::FeedPositionsRestart) { 0 } else { span },
+                if self.runtime().planted(Bug("FeedPositionsRestart")) { 0 } else { span },
             );
             if let Some(shown) = shown.filter(|it| has_gap && it.segment == tip.link.number) {
                 tip.offset = shown.offset;

@@ -49,7 +49,7 @@ impl Committer<'_> {
         let growth = self.measure_growth(proposal, latched, timestamp);
         let (mut edits, mut only_deletes) = (Vec::with_capacity(proposal.writes.len()), true);
         let (first_want, is_hasty) =
-            (proposal.reads.len(), shared.runtime.planted(Bug::SlotOutlivesVersion));
+            (proposal.reads.len(), shared.runtime.planted(Bug("SlotOutlivesVersion")));
         proposal.writes.for_each(|write| {
             let want = first_want + edits.len();
             let tombstone =
@@ -86,7 +86,7 @@ impl Committer<'_> {
     fn needs_tombstone(self, proposal: &Proposal, write: &Pending, leaf: &Leaf) -> bool {
         let may_be_patched = proposal.patched.iter().any(|it| it.0 == write.tree)
             && leaf.marks().copied > Generation::NONE
-            && !self.shared().runtime.planted(Bug::PatchDropsTombstones);
+            && !self.shared().runtime.planted(Bug("PatchDropsTombstones"));
         may_be_patched || self.0.needs_tombstone(write.tree, leaf, write.key)
     }
 
@@ -114,7 +114,7 @@ impl Committer<'_> {
             }
             let old = match Entry::of(&latched.leaf(want), write.key) {
                 Entry::Decided(value) => Some(value),
-                Entry::InRuns(_) if shared.runtime.planted(Bug::BeforeImageIgnoresRuns) => {
+                Entry::InRuns(_) if shared.runtime.planted(Bug("BeforeImageIgnoresRuns")) => {
                     Some(None)
                 }
                 Entry::InRuns(_) => read.value(write.tree, write.key),

@@ -67,7 +67,7 @@ impl Committer<'_> {
     pub async fn confirm_membership(self) -> Result<Confirmation> {
         let shared = self.shared();
         let asked_at = Timestamp(shared.pages.clock().now());
-        if !shared.runtime.planted(Bug::NoMembershipCheckOnReads) {
+        if !shared.runtime.planted(Bug("NoMembershipCheckOnReads")) {
             shared.pages.confirm().await?;
         }
         Ok(Confirmation(asked_at))

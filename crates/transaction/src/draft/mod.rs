@@ -186,7 +186,7 @@ impl Transaction {
     /// It does not apply to the forks that there are. Returns those that were excused until now.
     pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {
         let draft = self.attempt.draft.as_mut().expect("it is a draft");
-        if self.database.0.runtime.planted(Bug::ExcuseCoversWorkers) {
+        if self.database.0.runtime.planted(Bug("ExcuseCoversWorkers")) {
             draft.footprint.lock().overlooked = trees.to_vec();
         }
         std::mem::replace(&mut draft.excused, trees.to_vec())
@@ -260,7 +260,7 @@ impl Transaction {
     pub fn flush_beneath_patches(&self) -> impl Future<Output = Result<()>> + use<> {
         let (database, patches) = (self.database.clone(), self.final_patches());
         async move {
-            if database.0.runtime.planted(Bug::PatchOverUnflushedLeaves) {
+            if database.0.runtime.planted(Bug("PatchOverUnflushedLeaves")) {
                 return Ok(());
             }
             // A transaction may have hundreds, and each has a batch of keys in memory meanwhile.

@@ -212,7 +212,7 @@ impl Transaction {
         for wave in trees.chunks(LOOK_UPS_AT_ONCE) {
             let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(round, tree)));
             if try_join_all(checks).await?.contains(&false)
-                && !self.database.0.runtime.planted(Bug::DraftIgnoresChanges)
+                && !self.database.0.runtime.planted(Bug("DraftIgnoresChanges"))
             {
                 return Err(self.declare_stale());
             }
@@ -244,7 +244,7 @@ impl Transaction {
             }
             for claim in &claims {
                 if claim.patch.has_any(&self.database, &keys).await?
-                    && !self.database.0.runtime.planted(Bug::PatchIgnoresLateKeys)
+                    && !self.database.0.runtime.planted(Bug("PatchIgnoresLateKeys"))
                 {
                     return Ok(false);
                 }

@@ -144,7 +144,7 @@ impl ManifestRows<'_> {
         if let Some(coverage) = coverage {
             let shared = &self.0.database.0;
             if !recent.admit(coverage, header.generation)
-                && !shared.runtime.planted(Bug::FlushIgnoresRivals)
+                && !shared.runtime.planted(Bug("FlushIgnoresRivals"))
             {
                 return Ok(None);
             } else if coverage.after < header.generation {
@@ -160,7 +160,7 @@ impl ManifestRows<'_> {
         header.revision = header.revision.next();
         let notice = Notice { tree, header, edit };
         self.write_edit(&notice, recent).await?;
-        if self.0.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
+        if self.0.database.0.runtime.planted(Bug("NoticeBeforeCommit")) {
             self.0.database.announce(News::Edited(notice.clone())).await;
         }
         self.0.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");

@@ -209,7 +209,7 @@ impl Keeping {
 
     pub fn holds_back(&self, timestamp: Timestamp) -> bool {
         timestamp.0 >= self.hold_from.load(Ordering::SeqCst)
-            && !self.runtime.planted(Bug::AnswersLeaveDuringOpening)
+            && !self.runtime.planted(Bug("AnswersLeaveDuringOpening"))
     }
 
     /// Bounded by the patience of the snapshots that were prepared before `timestamp` was taken.
@@ -263,7 +263,7 @@ impl Keeping {
                     let is_too_old = state.too_old.contains(&id);
                     return ready(if is_too_old { Reply::TooOld } else { Reply::GivenUp }).boxed();
                 };
-                let ignores_patches = self.runtime.planted(Bug::SnapshotsIgnorePatches);
+                let ignores_patches = self.runtime.planted(Bug("SnapshotsIgnorePatches"));
                 let patched = state.before_images.since(cut, tree, Mark::all(), Vec::new());
                 let page = state.before_images.since(cut, tree, range.clone(), keys);
                 return Box::pin(async move {

@@ -430,7 +430,7 @@ impl Snapshot {
             return Ok((rows, false));
         }
         self.note_change(tree);
-        let earliest = if self.runtime.planted(Bug::BeforeImagesAskedOnce) {
+        let earliest = if self.runtime.planted(Bug("BeforeImagesAskedOnce")) {
             changed
         } else {
             let (mut earliest, _) = self.earliest_before_images(question).await?;

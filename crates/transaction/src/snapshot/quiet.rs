@@ -54,7 +54,7 @@ impl Snapshot {
         let too_early = quiet.asked.load(SeqCst);
         let mut answered = quiet.answered.lock().await;
         let is_hasty =
-            *answered > 0 && self.runtime.planted(conclave_runtime::Bug::QuietTreeStaysQuiet);
+            *answered > 0 && self.runtime.planted(conclave_runtime::Bug("QuietTreeStaysQuiet"));
         if *answered > too_early || is_hasty {
             self.runtime.probe("snapshot: one question stood for several reads");
             return true;

@@ -58,7 +58,7 @@ impl Transaction {
     async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
         // The question leaves now, so the two waits overlap.
-        let asked = (!shared.runtime.planted(Bug::NoMembershipCheckOnReads))
+        let asked = (!shared.runtime.planted(Bug("NoMembershipCheckOnReads")))
             .then(|| shared.membership.confirm());
         if let Some(validated) = &validated {
             // A hot row changes hands once for each write of the log, so it sets the pace.

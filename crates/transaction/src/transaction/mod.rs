@@ -511,7 +511,7 @@ impl Transaction {
             self.drop_pieces(tree, key, 0)?;
             return with_age(value, age, |stored| self.write(tree, key, Some(stored)));
         };
-        let lost = usize::from(self.database.0.runtime.planted(Bug::LongValueLacksAPiece));
+        let lost = usize::from(self.database.0.runtime.planted(Bug("LongValueLacksAPiece")));
         for (piece_key, piece) in overflow::cut(key, value).skip(lost) {
             with_age(piece, age, |stored| self.write(tree, &piece_key, Some(stored)))?;
         }

@@ -67,7 +67,7 @@ impl Transaction {
     /// Must precede every validation and every answer.
     pub(crate) fn require_premise(&self) -> Result<()> {
         let stands =
-            self.premise_stands() || self.database.0.runtime.planted(Bug::PremiseIsJudgedOnce);
+            self.premise_stands() || self.database.0.runtime.planted(Bug("PremiseIsJudgedOnce"));
         if stands { Ok(()) } else { Err(Error::Conflict) }
     }
 }

@@ -45,7 +45,7 @@ async fn a_page_arrives_after_a_proof(world: World) {
 fn a_proof_of_membership_does_not_cover_a_later_page() {
     simulate(0..4, a_page_arrives_after_a_proof);
     let symptoms = ["without a proof"];
-    catch_bug_by(Bug::NoMembershipCheckOnReads, &symptoms, 0..20, a_page_arrives_after_a_proof);
+    catch_bug_by(Bug("NoMembershipCheckOnReads"), &symptoms, 0..20, a_page_arrives_after_a_proof);
 }
 
 /// One client counts through two instances in turn, in these trees, while a third opens snapshots.
@@ -89,7 +89,7 @@ async fn a_snapshot_opens_between_two_commits(world: World) {
 #[test]
 fn a_snapshot_has_all_that_was_answered_before_what_it_has() {
     simulate(0..4, a_snapshot_opens_between_two_commits);
-    let (bug, symptoms) = (Bug::AnswersLeaveDuringOpening, ["without the one before"]);
+    let (bug, symptoms) = (Bug("AnswersLeaveDuringOpening"), ["without the one before"]);
     catch_bug_by(bug, &symptoms, 0..100, a_snapshot_opens_between_two_commits);
 }
 
@@ -105,14 +105,14 @@ async fn a_row_changes_twice_between_two_answers(world: World) {
 #[test]
 fn a_snapshot_does_not_take_a_later_before_image_for_the_first() {
     simulate(0..4, a_row_changes_twice_between_two_answers);
-    let (bug, symptoms) = (Bug::BeforeImagesAskedOnce, ["a snapshot has changed"]);
+    let (bug, symptoms) = (Bug("BeforeImagesAskedOnce"), ["a snapshot has changed"]);
     catch_bug_by(bug, &symptoms, 0..100, a_row_changes_twice_between_two_answers);
 }
 
 #[test]
 fn a_long_value_that_has_lost_a_piece_is_damage_and_no_conflict() {
     simulate(0..2, |world| async move {
-        world.plant(Bug::LongValueLacksAPiece);
+        world.plant(Bug("LongValueLacksAPiece"));
         let cluster = start(&world, 1).await;
         let database = cluster.next_life(1).await.layers;
         let tree = create_tree(&database).await;
@@ -153,7 +153,7 @@ fn a_remembered_row_is_forgotten_when_its_leaf_changes_or_leaves() {
     simulate(0..4, the_first_row_changes);
     for writer in 0..2 {
         let seeds = writer..writer + 1;
-        catch_bug_by(Bug::BiasIsNotRevoked, &["an old row"], seeds, the_first_row_changes);
+        catch_bug_by(Bug("BiasIsNotRevoked"), &["an old row"], seeds, the_first_row_changes);
     }
 }
 
@@ -174,5 +174,5 @@ async fn a_neighbour_comes_between_read_and_commit(world: World) {
 fn a_write_finds_its_slot_again_if_the_leaf_has_changed() {
     let run = a_neighbour_comes_between_read_and_commit;
     simulate(0..4, run);
-    catch_bug_by(Bug::SlotOutlivesVersion, &["went astray"], 0..4, run);
+    catch_bug_by(Bug("SlotOutlivesVersion"), &["went astray"], 0..4, run);
 }

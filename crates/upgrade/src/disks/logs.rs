@@ -219,7 +219,7 @@ impl Ring<'_> {
         let mut tracks = vec![self.read_ring(first, WINDOW).await?];
         let hedge_logs = self.group.catalog.named(&format!("db/sidings-{}", self.node))?;
         let length = hedge_logs.size / BLOCK / 2;
-        if !self.disks.runtime.planted(Bug::UpgradeIgnoresHedgeLogs) {
+        if !self.disks.runtime.planted(Bug("UpgradeIgnoresHedgeLogs")) {
             for base in [0, length] {
                 tracks.push(self.read_track((hedge_logs, base, length), first, WINDOW).await?);
             }

@@ -138,7 +138,7 @@ async fn prepare(
     let old = metadata::read(&disks, &view.storage_root, notes).await?;
     old.catalog.require_at_rest()?;
     let mut logs = logs::find(&disks, &old).await?;
-    logs.retain(|_| !runtime.planted(Bug::UpgradeDropsLogs));
+    logs.retain(|_| !runtime.planted(Bug("UpgradeDropsLogs")));
     let plan = Plan::make(&old, logs, &view, &deployment.config)?;
     registers::convert_all(&plan.registers, (&disks, &old), &plan.import).await?;
     for ring in &plan.rings {

@@ -46,7 +46,7 @@ impl Notes {
                 highest.0.insert(topic, note.max(highest.on(topic)));
             }
         }
-        highest.0.retain(|_, _| !disks.runtime.planted(Bug::UpgradeIgnoresNotes));
+        highest.0.retain(|_, _| !disks.runtime.planted(Bug("UpgradeIgnoresNotes")));
         Ok(highest)
     }
 

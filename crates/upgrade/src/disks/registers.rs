@@ -108,7 +108,7 @@ impl Register<'_> {
         let mut bytes = Vec::new();
         for (number, mut copies) in numbers.clone().zip(group.read(disks, self.old, numbers).await?)
         {
-            if disks.runtime.planted(Bug::UpgradeBelievesOneCopy) {
+            if disks.runtime.planted(Bug("UpgradeBelievesOneCopy")) {
                 copies = vec![copies[0].clone(); 2];
             }
             let block = self.newest(number, &copies)?;

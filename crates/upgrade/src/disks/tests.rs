@@ -314,7 +314,7 @@ async fn upgrade_with_logs_to_carry(world: World) {
 fn logs_that_were_carried_are_recovered_without_any_one_disk() {
     simulate(0..5, upgrade_with_logs_to_carry);
     catch_bug_by(
-        Bug::UpgradeDropsLogs,
+        Bug("UpgradeDropsLogs"),
         &["lacks what was logged"],
         0..5,
         upgrade_with_logs_to_carry,
@@ -376,7 +376,7 @@ async fn upgrade_beside_a_bad_disk(world: World) {
 fn one_bad_disk_changes_nothing() {
     simulate(0..16, upgrade_beside_a_bad_disk);
     catch_bug_by(
-        Bug::UpgradeBelievesOneCopy,
+        Bug("UpgradeBelievesOneCopy"),
         &["page 0 has no sound copy"],
         0..32,
         upgrade_beside_a_bad_disk,
@@ -407,7 +407,7 @@ async fn upgrade_with_a_commit_in_a_hedge_log(world: World) {
 fn a_commit_that_is_only_in_a_hedge_log_is_not_dropped() {
     simulate(0..8, upgrade_with_a_commit_in_a_hedge_log);
     catch_bug_by(
-        Bug::UpgradeIgnoresHedgeLogs,
+        Bug("UpgradeIgnoresHedgeLogs"),
         &["NotClean"],
         0..8,
         upgrade_with_a_commit_in_a_hedge_log,
@@ -477,7 +477,7 @@ fn a_write_that_a_lone_copy_dropped_is_noticed() {
     let run = upgrade_after_a_lone_copy_dropped_a_write;
     simulate(0..6, run);
     for seed in 0..6 {
-        catch_bug_by(Bug::UpgradeIgnoresNotes, &["unnoticed: Some(Ok("], seed..seed + 1, run);
+        catch_bug_by(Bug("UpgradeIgnoresNotes"), &["unnoticed: Some(Ok("], seed..seed + 1, run);
     }
 }
 

@@ -87,7 +87,7 @@ impl Connection {
                     let admitted = engine.admit_to_feed().await;
                     // What it has sent while it was being written to has yet to be looked at.
                     let silence = if self.socket.backlog() == 0 { runtime.now() - heard_at } else { Duration::ZERO };
-                    if admitted.is_err() && !runtime.planted(Bug::FeedOutlivesRight) {
+                    if admitted.is_err() && !runtime.planted(Bug("FeedOutlivesRight")) {
                         return Ok(admitted);
                     } else if silence > SILENCE_MAX {
                         let reason = "terminating connection due to replication timeout";

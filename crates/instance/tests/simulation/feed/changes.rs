@@ -104,7 +104,7 @@ async fn small_changes(world: World) {
 #[test]
 fn changes_come_as_their_statements_made_them() {
     simulate(0..3, small_changes);
-    catch_bug_by(Bug::ChangesSurviveRollback, &["differs"], 0..1, small_changes);
+    catch_bug_by(Bug("ChangesSurviveRollback"), &["differs"], 0..1, small_changes);
 }
 
 async fn large_changes(world: World) {
@@ -155,13 +155,13 @@ fn large_work_comes_as_rows() {
         "transaction: a change log spilled",
     ]);
     catch_bug_by(
-        Bug::BulkLogsNoChanges,
+        Bug("BulkLogsNoChanges"),
         &["the feed is wrong", "without telling how"],
         0..1,
         large_changes,
     );
     catch_bug_by(
-        Bug::StreamForgetsSpills,
+        Bug("StreamForgetsSpills"),
         &["is lost, as a part of the stream"],
         0..1,
         large_changes,
@@ -185,7 +185,7 @@ async fn batches(world: World) {
 fn a_batch_takes_its_changes_to_the_hub() {
     simulate(0..2, batches);
     catch_bug_by(
-        Bug::BatchLeavesChangesBehind,
+        Bug("BatchLeavesChangesBehind"),
         &["changes table \"counts\" without telling how"],
         0..4,
         batches,

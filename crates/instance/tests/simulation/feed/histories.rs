@@ -82,7 +82,7 @@ async fn a_client_outlives_its_history(world: World) {
 fn a_position_from_before_the_disks_were_put_back_is_refused() {
     simulate(0..4, a_client_outlives_its_history);
     catch_bug_by(
-        Bug::CollectorCannotLeap,
+        Bug("CollectorCannotLeap"),
         &["passes for its own"],
         0..1,
         a_client_outlives_its_history,
@@ -189,7 +189,7 @@ fn a_copy_whose_control_node_cannot_leap_makes_no_slot() {
         let Sites { first, second, .. } = &Sites::start(&world).await;
         run(first, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
         switch_over(first, second).await;
-        world.plant(Bug::CollectorCannotLeap);
+        world.plant(Bug("CollectorCannotLeap"));
         assert!(follower(second).begin(1, 2).await.is_err_and(|it| it.is("55000")));
     });
 }

@@ -133,7 +133,7 @@ fn a_commit_comes_after_all_that_were_answered_before_it_began() {
     simulate(0..12, commits_follow_each_other)
         .assert_reached(&["stream: a tick had several segments"]);
     catch_bug_by(
-        Bug::StreamIgnoresTimes,
+        Bug("StreamIgnoresTimes"),
         &["has swapped commits"],
         0..2,
         commits_follow_each_other,
@@ -182,7 +182,7 @@ async fn a_session_commits_here_and_there(world: World) {
 fn a_sessions_commits_keep_their_order_whatever_the_clocks_say() {
     simulate(0..4, a_session_commits_here_and_there);
     catch_bug_by(
-        Bug::ForwardWithoutClock,
+        Bug("ForwardWithoutClock"),
         &["has swapped"],
         0..4,
         a_session_commits_here_and_there,
@@ -270,7 +270,7 @@ async fn all_stop_and_their_clocks_go_back(world: World) {
 fn identifiers_of_transactions_rise_through_a_stop_of_everything() {
     simulate(0..4, all_stop_and_their_clocks_go_back);
     catch_bug_by(
-        Bug::IdentifiersIgnoreCeiling,
+        Bug("IdentifiersIgnoreCeiling"),
         &["do not rise"],
         0..1,
         all_stop_and_their_clocks_go_back,
@@ -380,5 +380,5 @@ fn a_new_primarys_positions_and_identifiers_rise_even_if_its_clock_is_years_behi
         assert!(ids.borrow().is_sorted_by(|a, b| a < b), "{ids:?}");
     };
     simulate(0..2, test);
-    catch_bug_by(Bug::CopyRepeatsPositions, &["they have fallen"], 0..1, test);
+    catch_bug_by(Bug("CopyRepeatsPositions"), &["they have fallen"], 0..1, test);
 }

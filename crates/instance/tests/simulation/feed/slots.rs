@@ -44,7 +44,7 @@ async fn slots_begin_under_load(world: World) {
 #[test]
 fn a_slot_begins_exactly_at_its_snapshot() {
     simulate(0..6, slots_begin_under_load);
-    catch_bug_by(Bug::SlotBeginsLate, &["differs"], 0..2, slots_begin_under_load);
+    catch_bug_by(Bug("SlotBeginsLate"), &["differs"], 0..2, slots_begin_under_load);
 }
 
 async fn a_slot_outlives_all_instances(world: World) {
@@ -82,14 +82,19 @@ async fn a_slot_outlives_all_instances(world: World) {
 fn a_slot_keeps_just_what_its_client_has_yet_to_confirm() {
     simulate(0..3, a_slot_outlives_all_instances);
     catch_bug_by(
-        Bug::SlotConfirmsWhatWasSent,
+        Bug("SlotConfirmsWhatWasSent"),
         &["is not kept"],
         0..1,
         a_slot_outlives_all_instances,
     );
-    catch_bug_by(Bug::FeedPositionsRestart, &["is not kept"], 0..1, a_slot_outlives_all_instances);
     catch_bug_by(
-        Bug::SlotKeepsOldDefinitions,
+        Bug("FeedPositionsRestart"),
+        &["is not kept"],
+        0..1,
+        a_slot_outlives_all_instances,
+    );
+    catch_bug_by(
+        Bug("SlotKeepsOldDefinitions"),
         &["is malformed"],
         0..1,
         a_slot_outlives_all_instances,
@@ -237,7 +242,7 @@ async fn roles_try_to_read(world: World) {
 #[test]
 fn only_a_role_with_the_right_reads_the_feed() {
     simulate(0..2, roles_try_to_read);
-    catch_bug_by(Bug::FeedOutlivesRight, &["outlived the right"], 0..1, roles_try_to_read);
+    catch_bug_by(Bug("FeedOutlivesRight"), &["outlived the right"], 0..1, roles_try_to_read);
 }
 
 #[test]

@@ -76,7 +76,7 @@ async fn a_reader_outlasts_a_rise(world: World) {
 fn a_snapshot_keeps_the_rows_that_are_retired_after_it() {
     simulate(0..4, a_reader_outlasts_a_rise)
         .assert_reached(&["retention: a horizon waited for a snapshot"]);
-    catch_bug(Bug::ExpiryIgnoresSnapshots, 0..4, a_reader_outlasts_a_rise);
+    catch_bug(Bug("ExpiryIgnoresSnapshots"), 0..4, a_reader_outlasts_a_rise);
 }
 
 /// Rows that would be kept for long are replaced by older ones, which expire before a merge has met both.
@@ -105,7 +105,7 @@ async fn older_rows_replace_newer_ones(world: World) {
 #[test]
 fn an_expired_row_goes_on_hiding_the_one_that_it_replaced() {
     simulate(0..4, older_rows_replace_newer_ones);
-    let failure = catch_bug(Bug::ExpiryLeavesNoTombstone, 0..20, older_rows_replace_newer_ones);
+    let failure = catch_bug(Bug("ExpiryLeavesNoTombstone"), 0..20, older_rows_replace_newer_ones);
     assert!(failure.contains("deleted rows are back"), "{failure}");
 }
 

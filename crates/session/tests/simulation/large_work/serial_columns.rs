@@ -121,7 +121,7 @@ fn a_migration_that_repeats_its_deadlock_is_caught() {
         };
         let test = move |world| migrate_beside_writers(world, case);
         simulate(0..2, test);
-        let failure = catch_bug(Bug::MigrationRepeatsItsDeadlock, 0..2, test);
+        let failure = catch_bug(Bug("MigrationRepeatsItsDeadlock"), 0..2, test);
         assert!(
             failure.contains("did not happen within") || failure.contains("40P01"),
             "{failure}"

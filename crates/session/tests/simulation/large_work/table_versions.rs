@@ -142,7 +142,7 @@ async fn what_was_used_changes(world: World) {
 #[test]
 fn an_open_transaction_notices_every_change_of_what_it_has_used() {
     simulate(0..2 * RELATED.len() as u64, what_was_used_changes);
-    catch_bug(Bug::SchemaChangesAreIgnored, 0..RELATED.len() as u64, what_was_used_changes);
+    catch_bug(Bug("SchemaChangesAreIgnored"), 0..RELATED.len() as u64, what_was_used_changes);
 }
 
 /// It has seen a row from after the change, so it must not be shown the schema from before.
@@ -168,7 +168,7 @@ async fn what_has_changed_is_used(world: World) {
 #[test]
 fn a_transaction_that_has_outlived_a_change_sees_it_when_it_comes_to_matter() {
     simulate(0..10, what_has_changed_is_used);
-    catch_bug(Bug::PremiseIsJudgedOnce, 0..5, what_has_changed_is_used);
+    catch_bug(Bug("PremiseIsJudgedOnce"), 0..5, what_has_changed_is_used);
 }
 
 #[test]
@@ -266,7 +266,7 @@ async fn the_origin_is_behind(world: World) {
 #[test]
 fn a_hub_declines_only_the_work_whose_objects_have_changed() {
     simulate(0..6, the_origin_is_behind);
-    catch_bug(Bug::HubTrustsOldPlans, 0..2, the_origin_is_behind);
+    catch_bug(Bug("HubTrustsOldPlans"), 0..2, the_origin_is_behind);
 }
 
 #[test]

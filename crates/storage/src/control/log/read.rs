@@ -60,7 +60,7 @@ pub(in crate::control) async fn read(
         let has_missed_nothing = (disk.behind.zip(unwritten_since))
             .is_some_and(|(behind, since)| behind.since >= since && !behind.rolled_back);
         let may_deny =
-            seat.online || has_missed_nothing || node.runtime.planted(Bug::StaleMetadataDenies);
+            seat.online || has_missed_nothing || node.runtime.planted(Bug("StaleMetadataDenies"));
         let is_read = seat.online || disk.in_group() && unwritten_since.is_some();
         is_read.then(|| Copy { disk: seat.disk, group: seat.group, may_deny, bytes: Vec::new() })
     });
@@ -210,7 +210,7 @@ impl Half<'_> {
         let is_filler = |at| {
             self.header(copy, at).filter(|it| it.checkpoint == checkpoint).map(|it| it.is_filler())
         };
-        let if_damaged = self.node.runtime.planted(Bug::DamagedMetadataDenies);
+        let if_damaged = self.node.runtime.planted(Bug("DamagedMetadataDenies"));
         is_filler(0) == Some(false) && is_filler(offset).unwrap_or(if_damaged)
     }
 }
