@@ -19,10 +19,12 @@ impl Level {
     pub const V0_4: Self = Self(4);
     /// Likewise for release 0.5.
     pub const V0_5: Self = Self(5);
+    /// Likewise for release 0.6.
+    pub const V0_6: Self = Self(6);
     /// The oldest that this release can serve at, and so roll from.
     pub const OLDEST: Self = Self::V0_3;
     /// That of this release.
-    pub const CURRENT: Self = Self::V0_5;
+    pub const CURRENT: Self = Self::V0_6;
 
     /// Names the release that brought it.
     pub fn release(self) -> String {
