@@ -14,6 +14,7 @@ use crate::{Bug, Device, Instant, Listener, Sleep, Stream, ThreadUsage};
 /// One process's world. Each method is described on [`crate::Runtime`].
 pub trait Host: Send + Sync {
     fn now(&self) -> Instant;
+    fn raw_now(&self) -> Instant;
     fn wall_clock(&self) -> SystemTime;
     fn sleep_until(&self, deadline: Instant) -> Sleep;
     fn spawn(&self, task: BoxFuture<'static, ()>);

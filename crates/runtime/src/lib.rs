@@ -72,6 +72,7 @@ impl Runtime {
     }
 
     /// The time on this process's monotonic clock. It keeps running while the process is paused.
+    /// NTP may make it run a tenth too fast or too slow, so it is only for timeouts and statistics.
     #[inline]
     pub fn now(&self) -> Instant {
         self.host.now()
@@ -80,6 +81,13 @@ impl Runtime {
     /// The same, for a waker to call. The simulator cannot say while it is itself doing the waking.
     pub fn now_in_waker(&self) -> Option<Instant> {
         self.host.now_in_waker()
+    }
+
+    /// The time on the machine's oscillator (`CLOCK_MONOTONIC_RAW`), whose rate no daemon changes. It is for
+    /// whatever must keep pace with other machines. Compare it only with its own readings, and set no timer by it.
+    #[inline]
+    pub fn raw_now(&self) -> Instant {
+        self.host.raw_now()
     }
 
     /// The time of day. It may jump either way, so nothing but display may depend on it.

@@ -48,12 +48,17 @@ impl Host for SimulatedHost {
         Some(self.world.try_lock()?.clock_of(self.life.process))
     }
 
+    fn raw_now(&self) -> Instant {
+        self.world.lock().raw_clock_of(self.life.process)
+    }
+
     fn wall_clock(&self) -> SystemTime {
         let state = self.world.lock();
         let start = START_SECONDS + state.processes[self.life.process].wall_clock_error_seconds;
-        SystemTime::UNIX_EPOCH
-            + Duration::from_secs(start.max(0) as u64)
-            + (state.now - Instant::default())
+        let since_1970 = (start.max(0) as u64 * 1_000_000_000 + state.now.as_nanos())
+            .saturating_add_signed(state.slewed_nanos_of(self.life.process));
+        let running = SystemTime::UNIX_EPOCH + Duration::from_nanos(since_1970);
+        state.processes[self.life.process].stopped_wall_clock.unwrap_or(running)
     }
 
     fn sleep_until(&self, deadline: Instant) -> Sleep {
@@ -179,6 +184,7 @@ impl Future for SimulatedSleep {
             .get_or_insert_with(|| state.timers.insert(Timer { life, serial: 0, waker: None }));
         // With no waker, the timer is new or was disturbed by a jump of the clock.
         if state.timers[slot].waker.replace(context.waker().clone()).is_none() {
+            let remaining = state.processes[life.process].slew.true_length(remaining);
             let time = state.now + remaining + state.draw(Duration::ZERO..TIMER_GRAIN);
             state.timers[slot].serial = state.schedule(time, Event::Timer { slot });
         }

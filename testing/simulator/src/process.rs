@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 use std::task::Wake;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use conclave_runtime::{Instant, Runtime, ThreadUsage};
 use futures::future::BoxFuture;
@@ -54,6 +54,27 @@ pub(crate) struct ProcessState {
     /// Since when that clock has stood still.
     suspended_at: Option<Instant>,
     pub(crate) wall_clock_error_seconds: i64,
+    pub(crate) slew: Slew,
+    /// What its time of day shows, if that stands still.
+    pub(crate) stopped_wall_clock: Option<SystemTime>,
+}
+
+/// What NTP does to the monotonic clock and the time of day, and not to the raw clock.
+#[derive(Default)]
+pub(crate) struct Slew {
+    parts_per_million: i64,
+    /// When that rate was set, by the raw clock.
+    since: Instant,
+    /// What earlier rates had gained by then.
+    gained_nanos: i64,
+}
+
+impl Slew {
+    /// How long the slewed clocks take to advance by `length`.
+    pub(crate) fn true_length(&self, length: Duration) -> Duration {
+        let nanos = length.as_nanos() * 1_000_000 / (1_000_000 + self.parts_per_million) as u128;
+        Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX))
+    }
 }
 
 impl ProcessState {
@@ -71,6 +92,8 @@ impl ProcessState {
             clock_lead,
             suspended_at: None,
             wall_clock_error_seconds: 0,
+            slew: Slew::default(),
+            stopped_wall_clock: None,
         }
     }
 
@@ -104,8 +127,29 @@ impl State {
     }
 
     pub(crate) fn clock_of(&self, process: usize) -> Instant {
+        let raw = self.raw_clock_of(process).as_nanos();
+        Instant::from_nanos(raw.saturating_add_signed(self.slewed_nanos_of(process)))
+    }
+
+    pub(crate) fn slewed_nanos_of(&self, process: usize) -> i64 {
+        let Slew { parts_per_million, since, gained_nanos } = self.processes[process].slew;
+        if parts_per_million == 0 {
+            return gained_nanos;
+        }
+        let elapsed = (self.raw_clock_of(process) - since).as_nanos() as i128;
+        gained_nanos + (elapsed * i128::from(parts_per_million) / 1_000_000) as i64
+    }
+
+    pub(crate) fn raw_clock_of(&self, process: usize) -> Instant {
         let process = &self.processes[process];
         process.suspended_at.unwrap_or(self.now) + process.clock_lead
+    }
+
+    fn disturb_timers_of(&mut self, process: usize) {
+        for (_, timer) in self.timers.iter_mut().filter(|(_, timer)| timer.life.process == process)
+        {
+            wake(timer.waker.take());
+        }
     }
 
     fn restart_clock_of(&mut self, process: usize) {
@@ -265,16 +309,31 @@ impl Process {
         self.world.lock().processes[self.index].wall_clock_error_seconds += seconds;
     }
 
-    /// Moves its monotonic clock forwards, so that its timers fire early by everyone else's clock.
+    /// Has its time of day stand still for good.
+    pub fn stop_wall_clock(&self) {
+        self.announce("has its time of day stopped");
+        let now = self.runtime().wall_clock();
+        self.world.lock().processes[self.index].stopped_wall_clock = Some(now);
+    }
+
+    /// Moves its monotonic and its raw clock forwards, so that its timers fire early by everyone else's clock.
     pub fn jump_monotonic_clock(&self, forwards: Duration) {
         self.announce("has its monotonic clock moved forwards");
         let mut state = self.world.lock();
         state.processes[self.index].clock_lead += forwards;
-        for (_, timer) in
-            state.timers.iter_mut().filter(|(_, timer)| timer.life.process == self.index)
-        {
-            wake(timer.waker.take());
-        }
+        state.disturb_timers_of(self.index);
+    }
+
+    /// Has its monotonic clock and its time of day run so much too fast from now on, or too slow if that is
+    /// negative. Its raw clock is left alone, as by NTP. This outlasts a restart.
+    pub fn slew_clocks(&self, parts_per_million: i64) {
+        assert!(parts_per_million.abs() <= 100_000, "Linux slews by a tenth at the most");
+        self.announce("has its clocks slewed");
+        let mut state = self.world.lock();
+        let (since, gained_nanos) =
+            (state.raw_clock_of(self.index), state.slewed_nanos_of(self.index));
+        state.processes[self.index].slew = Slew { parts_per_million, since, gained_nanos };
+        state.disturb_timers_of(self.index);
     }
 
     /// Resumes it, or starts it again if it is dead and has a program.

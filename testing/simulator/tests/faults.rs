@@ -135,6 +135,21 @@ fn a_jump_of_the_monotonic_clock_fires_timers_early() {
 }
 
 #[test]
+fn a_slew_moves_timers_and_the_time_of_day_but_not_the_raw_clock() {
+    simulate(0..2, |world| async move {
+        let (process, percent) = (world.process("node"), [8, -8][world.seed() as usize % 2]);
+        let runtime = process.boot();
+        let (raw, day) = (runtime.raw_now(), runtime.wall_clock());
+        let sleeper = runtime.spawn_owned(runtime.sleep((100 + percent) as u32 * SECOND));
+        process.slew_clocks(percent * 10_000);
+        sleeper.await.unwrap();
+        let by_day = runtime.wall_clock().duration_since(day).unwrap();
+        let lengths = [world.elapsed(), runtime.raw_now() - raw, by_day];
+        assert_eq!(lengths.map(|it| it.as_secs_f64().round() as i64), [100, 100, 100 + percent]);
+    });
+}
+
+#[test]
 fn a_power_cut_keeps_what_is_durable_and_tears_the_rest() {
     let coverage = simulate(0..40, |world| async move {
         let process = world.process("disk");

@@ -51,6 +51,7 @@ pub(crate) fn run<F: Future>(
             handle: handle.clone(),
             pool,
             origin: std::time::Instant::now(),
+            raw_origin: raw_clock(),
             threads: threads.max(1),
             bugs: bugs_from_environment(),
             trap: trap_from_environment(),
@@ -70,6 +71,11 @@ pub(crate) fn run<F: Future>(
     let output = executor.block_on(start(executor.handle(), None)?);
     executor.shutdown_timeout(SHUTDOWN_LIMIT);
     Ok(output)
+}
+
+fn raw_clock() -> Instant {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicRaw);
+    Instant::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
 
 fn bugs_from_environment() -> Vec<String> {
@@ -92,6 +98,7 @@ struct RealHost {
     /// Without it, there is one thread, and tokio runs the tasks.
     pool: Option<Arc<Pool>>,
     origin: std::time::Instant,
+    raw_origin: Instant,
     threads: usize,
     bugs: Vec<String>,
     trap: Option<PathBuf>,
@@ -135,6 +142,10 @@ impl Host for RealHost {
         Instant::default() + self.origin.elapsed()
     }
 
+    fn raw_now(&self) -> Instant {
+        Instant::default() + (raw_clock() - self.raw_origin)
+    }
+
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
     }
@@ -173,6 +184,7 @@ impl Host for RealHost {
             handle,
             pool: None,
             origin: self.origin,
+            raw_origin: self.raw_origin,
             threads: 1,
             bugs: self.bugs.clone(),
             trap: self.trap.clone(),
