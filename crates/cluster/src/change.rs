@@ -100,8 +100,6 @@ pub enum Refusal {
     InstanceLacksLevel(NodeId, Level),
     #[error("disk {0} is not in use with a release that has level {1}; start one, or remove it")]
     DiskLacksLevel(DiskId, Level),
-    #[error("the cluster is still at the level of release 0.3; see `conclave upgrade finalize`")]
-    NotFinalized,
     #[error("the cluster's role or timeline has changed meanwhile")]
     RoleChanged,
     #[error("disk {0} has no site, and the others have; give it one")]

@@ -1,4 +1,5 @@
 //! What happened in recent epochs, for operators and for the rests of nodes. Safety depends on none of it.
+//! The epoch of an upgrade with a stop is kept for good: see [`EpochSummary::upgraded_from`].
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -24,6 +25,15 @@ pub struct EpochSummary {
 impl EpochSummary {
     pub fn proposed_at(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.proposed_at_millis)
+    }
+
+    /// The level from which this epoch has upgraded a stopped cluster. That level and the new one are noted in a row,
+    /// since release 0.5 must be able to read the record, and so no event can be added.
+    pub fn upgraded_from(&self) -> Option<Level> {
+        self.events.windows(2).find_map(|pair| match *pair {
+            [Event::LevelRaised(from), Event::LevelRaised(_)] => Some(from),
+            _ => None,
+        })
     }
 
     pub(crate) fn slow_evictions(&self) -> impl Iterator<Item = (NodeId, Slowness)> {
@@ -156,7 +166,7 @@ impl fmt::Display for Event {
             Self::StorageRootChanged => write!(formatter, "the storage metadata moved"),
             Self::Draining(member) => write!(formatter, "instance {member} began to drain"),
             Self::LevelRaised(level) => {
-                write!(formatter, "the cluster was upgraded to level {level}")
+                write!(formatter, "the cluster had reached level {level}")
             }
             Self::RoleChanged(Role::Primary) => write!(formatter, "the cluster was promoted"),
             Self::RoleChanged(Role::Demoted) => write!(formatter, "the cluster was demoted"),

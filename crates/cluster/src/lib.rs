@@ -165,8 +165,8 @@ pub enum Error {
     )]
     UnknownFormat(u8),
     #[error(
-        "the disks are those of {}. Nothing on them was changed: stop that release cleanly, and run \
-         `conclave upgrade`",
+        "the disks are those of {}, and this program does not serve at their level. No data was changed: \
+         stop every instance cleanly, and run `conclave upgrade`",
         .0.release()
     )]
     NeedsUpgrade(conclave_types::Level),

@@ -8,7 +8,7 @@ use conclave_disk::{Endpoint, Stamp};
 use conclave_mesh::Mesh;
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transport::Credentials;
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 
 use crate::agent::Agent;
 use crate::evidence::DiskEvidence;
@@ -24,7 +24,15 @@ pub async fn join(runtime: &Runtime, config: &Config, node: NodeId) -> Result<Me
     if !config.nodes.contains_key(&node) {
         return Err(Error::UnknownNode(node));
     }
-    Membership::obtain(runtime, config, node, None).await
+    let membership = Membership::obtain(runtime, config, node, None).await?;
+    // Members of release 0.5 admit this one at levels that only they can serve.
+    match membership.view().level {
+        level if level < Level::OLDEST => {
+            membership.leave().await;
+            Err(Error::NeedsUpgrade(level))
+        }
+        _ => Ok(membership),
+    }
 }
 
 /// Shown to the simulator's checkers each time that a member is given a view.
@@ -292,6 +300,11 @@ impl Membership {
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };
         self.agent().know(|knowledge| knowledge.note_timing(epoch, timing));
+    }
+
+    /// The level that the disks had before `conclave upgrade` raised them, if it has.
+    pub fn upgraded_from(&self) -> Option<Level> {
+        self.history().iter().find_map(EpochSummary::upgraded_from)
     }
 
     /// The recent epochs, oldest first.

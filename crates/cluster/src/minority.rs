@@ -29,8 +29,8 @@ const EPOCHS_SKIPPED: u64 = 10_000;
 pub enum Unopenable {
     #[error("no formatted disk answers; start the disk servers that are left")]
     NoDisks,
-    #[error("the cluster is still at the level of release 0.3, which cannot be opened in this way")]
-    NotFinalized,
+    #[error("the disks are those of {}; open the site with that release, and then upgrade", .0.release())]
+    NeedsUpgrade(Level),
     #[error(
         "a majority of the vote disks answers, so nothing has to be opened; see `conclave status`"
     )]
@@ -121,8 +121,8 @@ fn choose_disks(
     let old = blank_or_old(surveys, view);
     let is_sound = |disk: &DiskId| surveys[disk].is_ok() && !old.contains(disk);
     let is_lax = runtime.planted(Bug("StaleSiteOpens"));
-    if view.level < Level::V0_4 {
-        return Err(Unopenable::NotFinalized);
+    if view.level < Level::OLDEST {
+        return Err(Unopenable::NeedsUpgrade(view.level));
     } else if view.vote_disks().filter(is_sound).count() >= view.vote_majority() {
         return Err(Unopenable::HasMajority);
     }

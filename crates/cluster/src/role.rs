@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use conclave_types::{Incarnation, Level, Member, NodeId};
+use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{FORMATTER, Record};
@@ -101,9 +101,6 @@ impl Record {
 impl RoleChange {
     pub(crate) fn edit(&self, draft: &mut Record) -> Result<(), Refusal> {
         let before = draft.view.clone();
-        if before.level < Level::V0_4 {
-            return Err(Refusal::NotFinalized);
-        }
         let (id, named) = (before.timeline.id, before.demotion.map(|it| it.successor));
         match (self, before.role()) {
             (&Self::Demote { timeline, successor }, Role::Primary)

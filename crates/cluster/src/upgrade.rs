@@ -1,4 +1,5 @@
-//! Taking the disks of an earlier release to this release's level, while no instance runs.
+//! Taking the disks of an earlier release to the oldest level that this one serves, while no instance runs.
+//! Only the finalization of a serving cluster goes further, since its checks may have to wait for the operator.
 
 use bytes::Bytes;
 use conclave_runtime::Runtime;
@@ -11,7 +12,7 @@ use crate::{Config, Error, Event, Membership, NodeState, ProposeError, Timeline,
 /// Makes the caller the only member of a stopped cluster of [`Level::LEGACY`], as node [`FORMATTER`].
 /// To the old program its epochs are one more cold start, until [`Membership::finish_upgrade`].
 ///
-/// At [`Level::V0_2`] there is nothing to convert, so the epoch that admits the caller raises the level.
+/// From [`Level::V0_2`] on there is nothing to convert, so the epoch that admits the caller raises the level.
 pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let deadline = runtime.now() + PATIENCE;
     let level = loop {
@@ -24,10 +25,10 @@ pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membe
     };
     let joining = Membership::obtain(runtime, config, FORMATTER, None);
     let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
-    if level == Level::V0_2 {
+    let view = membership.view();
+    if level != Level::LEGACY && view.level >= Level::OLDEST {
         return Ok(membership);
     }
-    let view = membership.view();
     // The ballot may have carried an earlier attempt's last step, which no disk had shown.
     if view.level != Level::LEGACY {
         return Err(Error::NothingToUpgrade);
@@ -65,8 +66,16 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<L
     running.map_or(Ok(view.level), |(&node, _)| Err(Error::StillRunning(node)))
 }
 
+impl Record {
+    pub(crate) fn raise_to_oldest_level(&mut self) {
+        let before = std::mem::replace(&mut self.view.level, Level::OLDEST);
+        self.note(Event::LevelRaised(before));
+        self.note(Event::LevelRaised(Level::OLDEST));
+    }
+}
+
 impl Membership {
-    /// Ends what [`join_to_upgrade`] began. One epoch brings this release's level, and `storage_root`.
+    /// Ends what [`join_to_upgrade`] began. One epoch brings [`Level::OLDEST`], and `storage_root`.
     pub async fn finish_upgrade(&self, storage_root: Bytes) -> Result<(), ProposeError> {
         let finish = move |draft: &mut Record, evidence: &_| {
             if draft.view.level != Level::LEGACY {
@@ -76,11 +85,10 @@ impl Membership {
             if let Some(disk) = draft.view.disks_away().next() {
                 return Err(crate::Refusal::DiskChanged(disk));
             }
-            draft.view.level = Level::CURRENT;
+            draft.raise_to_oldest_level();
             draft.view.timeline = Timeline::first(&draft.view);
             // Each has all that the upgrade has written, in whichever epoch.
             draft.view.found_seats_as_of(Epoch(0));
-            draft.note(Event::LevelRaised(Level::CURRENT));
             let (expected, new) = (draft.view.storage_root.clone(), storage_root.clone());
             crate::Change::SetStorageRoot { expected, new }.apply(draft, evidence)
         };
@@ -142,7 +150,7 @@ mod tests {
                 Err(error) => assert!(matches!(error, Error::NothingToUpgrade), "{error}"),
             }
             let view = world.within(PATIENCE, join()).await.unwrap().view();
-            assert!(view.level == Level::CURRENT && view.storage_root == ROOT);
+            assert!(view.level == Level::OLDEST && view.storage_root == ROOT);
             assert!(view.seats().iter().all(|seat| seat.online) && view.timeline.id != 0);
         });
     }

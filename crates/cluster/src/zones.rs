@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use conclave_types::{DiskId, Level, NodeId};
+use conclave_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
@@ -95,8 +95,6 @@ impl Record {
         let view = &self.view;
         if view.zones == *zones {
             return Ok(());
-        } else if view.level < Level::V0_4 {
-            return Err(Refusal::NotFinalized);
         }
         let mut with_data = BTreeSet::new();
         for (&id, disk) in view.disks.iter().filter(|_| !zones.is_empty()) {
@@ -133,18 +131,16 @@ mod tests {
     #[test]
     fn every_disk_needs_a_zone_and_the_data_needs_two() {
         let first = fixture::first_record(1, 3, &[]);
-        let set = |of_disks: &[u16], level| {
+        let set = |of_disks: &[u16]| {
             let (mut draft, mut zones) =
                 (first.successor(&fixture::hindsight(Default::default())), Zones::default());
-            draft.view.level = level;
             for (disk, &zone) in draft.view.disks.values().zip(of_disks) {
                 zones.put_group(disk.failure_group, zone);
             }
             draft.set_zones(&zones)
         };
-        assert_eq!(set(&[1, 2], Level::V0_4), Err(Refusal::NoZone(DiskId(3))));
-        assert_eq!(set(&[1, 1, 1], Level::V0_4), Err(Refusal::OneDataZone));
-        assert_eq!(set(&[1, 2, 3], Level::OLDEST), Err(Refusal::NotFinalized));
-        assert_eq!(set(&[1, 2, 3], Level::V0_4), Ok(()));
+        assert_eq!(set(&[1, 2]), Err(Refusal::NoZone(DiskId(3))));
+        assert_eq!(set(&[1, 1, 1]), Err(Refusal::OneDataZone));
+        assert_eq!(set(&[1, 2, 3]), Ok(()));
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use conclave_runs::{Compaction, Edit, Levels, Pace, Purpose, RunId};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result, TreeId};
-use conclave_types::{Level, Member};
+use conclave_types::Member;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
@@ -48,9 +48,7 @@ impl Compactor {
                 // Several at once could each take a part of the headroom, and all fail.
                 members.truncate(1);
             }
-            // A member of release 0.3 looks only at the trees that it is dealt whole.
-            let are_shared = self.membership().view().level >= Level::V0_4;
-            let sharers = if are_shared { members.len().max(1) } else { 1 };
+            let sharers = members.len().max(1);
             let mut trees = Vec::from_iter(manifests.into_iter().enumerate());
             trees.sort_by_key(|(_, (_, manifest))| std::cmp::Reverse(manifest.levels.depth()));
             let mut spared_depths = BTreeMap::new();

@@ -130,7 +130,7 @@ enum Command {
     /// Keep a second cluster up to date, read from it, and let it take the first one's place.
     #[command(subcommand)]
     Standby(standby::Command),
-    /// After `down`, bring the disks of release 0.2, or of 0.1 (20d960c), to this release.
+    /// After `down`, bring the disks of a release before 0.5 to a level that this release serves.
     ///
     /// Disk servers of this machine are started if need be. If it is interrupted, run it again. Until
     /// it has succeeded the old release can still use the disks, and afterwards it cannot.

@@ -9,7 +9,6 @@ use conclave_instance::config::Config;
 use conclave_instance::sites::SiteStatus;
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::Runtime;
-use conclave_types::Level;
 
 use crate::table::{or_dash, table};
 use crate::{WrongUsage, print};
@@ -71,7 +70,6 @@ pub async fn change(
     let before = view.zones.clone();
     edit(&mut view.zones);
     if view.zones != before {
-        ensure!(view.level >= Level::V0_4, Refusal::NotFinalized);
         Session::attach(runtime, deployment, None).await?.set_zones(view.zones.clone()).await?;
     }
     Ok(view)

@@ -23,10 +23,12 @@ pub fn run(directory: &Directory) -> Result<()> {
         match outcome.context("cannot upgrade")? {
             Outcome::Upgraded => print(format_args!("Upgraded the disks in {seconds:.1} s.\n"))?,
             Outcome::NothingToDo => {
-                return print("The disks have this release's formats already.\n");
+                return print("This release can serve these disks already.\n");
             }
         }
-        print("Start it with `conclave up`, or with `conclave instance ID` on each machine.\n")
+        print(
+            "Start it with `conclave up`, or with `conclave instance ID` on each machine.\nThen run `conclave upgrade finalize`.\n",
+        )
     })?
 }
 

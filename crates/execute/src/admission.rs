@@ -9,7 +9,6 @@ use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_runtime::Task;
 use conclave_syntax::ast::{QueryBody, Statement};
-use conclave_types::Level;
 use conclave_value::SqlError;
 
 use crate::work::Work;
@@ -20,8 +19,6 @@ use crate::{Canceller, Engine};
 pub struct Admission {
     pub database: String,
     pub is_for_maintenance: bool,
-    /// Its channels and advisory locks are not the ledger's.
-    pub is_apart: bool,
     /// Those that administrators have stored.
     pub defaults: Vec<(String, String)>,
     pub may_read_feed: bool,
@@ -85,31 +82,8 @@ impl Engine {
         }
         let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
         let is_for_maintenance = database != name;
-        let is_apart =
-            is_for_maintenance && self.database().membership().view().level >= Level::V0_5;
         let may_read_feed = crate::feed::may_read_feed(&catalog, role);
-        Ok(Admission {
-            database: database.into(),
-            is_for_maintenance,
-            is_apart,
-            defaults,
-            may_read_feed,
-        })
-    }
-
-    /// For a session of the maintenance database that is not apart. Later ones will be, and would not heed its locks.
-    pub fn end_once_others_are_apart(&self, session: &Canceller) -> Task<Option<bool>> {
-        let (membership, session) = (self.database().membership().clone(), session.clone());
-        let reason = || {
-            error!(ADMIN_SHUTDOWN, "terminating connection because the cluster's upgrade is final")
-        };
-        self.runtime().spawn_owned(async move {
-            let mut view = membership.view();
-            while view.level < Level::V0_5 {
-                view = membership.view_after(view.epoch).await.ok()?;
-            }
-            Some(session.terminate_with(reason))
-        })
+        Ok(Admission { database: database.into(), is_for_maintenance, defaults, may_read_feed })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use conclave_plan::catalog::{Catalog, Object, Rights, require_feed_at};
+use conclave_plan::catalog::{Catalog, Object, Rights};
 use conclave_plan::plan::Plan;
 use conclave_plan::replication::{FeedFunction, Slots, in_doubt, require_plugin};
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail, not_serving};
@@ -56,7 +56,6 @@ impl Engine {
     }
 
     pub fn slots(&self) -> Result<&dyn Slots> {
-        require_feed_at(self.database().membership().view().level)?;
         self.feed().slots.get().map(Box::as_ref).ok_or_else(not_serving)
     }
 

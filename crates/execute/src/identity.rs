@@ -19,7 +19,7 @@ use crate::work::Work;
 pub struct Identity {
     pub user: User,
     pub database: String,
-    /// See [`crate::Admission::is_apart`].
+    /// Whether it is of the maintenance database, whose channels and advisory locks are not the ledger's.
     pub is_apart: bool,
     pub canceller: Canceller,
     pub deadline: Arc<Deadline>,

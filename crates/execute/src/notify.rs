@@ -16,7 +16,7 @@ use std::sync::Arc;
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_transaction::{Cursor, Direction, Error, Intent, Rows, Transaction, TreeId};
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +151,7 @@ async fn skip_trimmed(engine: &Engine, channels: &BTreeMap<String, u64>, start: 
     }
 }
 
-/// From where on all that was trimmed up to `cut` has been noted. A member below level 5 notes nothing.
+/// From where on all that was trimmed up to `cut` has been noted. Releases before 0.5 noted nothing.
 async fn noted_since(transaction: &mut Transaction, cut: u64, intent: Intent) -> Flow<u64> {
     let noted = transaction.get(TreeId::ROOT, NOTED_KEY, intent).await?;
     let noted = noted.map(decode::<(u64, u64)>).transpose()?;
@@ -173,10 +173,6 @@ pub(crate) fn notify(executor: &mut Executor, channel: &str, payload: &str) -> F
         conclave_plan::stop::unsupported!("NOTIFY in a read-only transaction");
     }
     executor.refuse_if_read_only("NOTIFY")?;
-    conclave_plan::catalog::require_finalized(
-        executor.engine.database().membership().view().level,
-        "NOTIFY",
-    )?;
     executor.work.expect_writes();
     executor.leave_snapshot()?;
     executor.work.note_effect(&(channel, payload));
@@ -233,14 +229,12 @@ async fn append(engine: &Engine, transaction: &mut Transaction, all: &Notificati
     }
     transaction.put(TreeId::ROOT, END_KEY, &codec::encode(&end))?;
     if end > QUEUE_BYTES {
-        let takes_notes = engine.database().membership().view().level >= Level::V0_5;
-        trim(transaction, start.saturating_sub(QUEUE_BYTES), end - QUEUE_BYTES, takes_notes)
-            .await?;
+        trim(transaction, start.saturating_sub(QUEUE_BYTES), end - QUEUE_BYTES).await?;
     }
     Ok(())
 }
 
-async fn trim(transaction: &mut Transaction, from: u64, cut: u64, takes_notes: bool) -> Flow<()> {
+async fn trim(transaction: &mut Transaction, from: u64, cut: u64) -> Flow<()> {
     let ([low, high], mut losses) = ([from, cut].map(key_at), BTreeMap::new());
     let mut cursor =
         Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Write);
@@ -254,13 +248,11 @@ async fn trim(transaction: &mut Transaction, from: u64, cut: u64, takes_notes: b
             transaction.delete(TreeId::ROOT, key)?;
         }
     }
-    if takes_notes {
-        let since = noted_since(transaction, from, Intent::Write).await?;
-        transaction.put(TreeId::ROOT, NOTED_KEY, &codec::encode(&(since, cut)))?;
-        for (key, position) in losses {
-            transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
-            transaction.put(TreeId::ROOT, &key, &codec::encode(&position))?;
-        }
+    let since = noted_since(transaction, from, Intent::Write).await?;
+    transaction.put(TreeId::ROOT, NOTED_KEY, &codec::encode(&(since, cut)))?;
+    for (key, position) in losses {
+        transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
+        transaction.put(TreeId::ROOT, &key, &codec::encode(&position))?;
     }
     Ok(())
 }

@@ -96,13 +96,8 @@ impl Work {
             strategy: Strategy::default(),
             attempt: Attempt::new(catalog, configuration),
         };
-        work.follow_level();
         work.follow_path();
         work
-    }
-
-    fn follow_level(&mut self) {
-        self.context.is_ctid_just_the_key = self.transaction.level() < conclave_types::Level::V0_5;
     }
 
     /// Makes it what [`Self::new`] would, in the same memory. Its transaction must be renewed too.
@@ -133,7 +128,6 @@ impl Work {
         *locks = TransactionLocks::default();
         (*request, *strategy, *step_bytes, *nesting, *charge, *draft) = Default::default();
         answers.clear();
-        self.follow_level();
         self.follow_path();
     }
 

@@ -125,6 +125,6 @@ async fn relations_in(feed: &Feed, snapshot: &ExportedSnapshot) -> Flow<Relation
     let version = read_version(&mut transaction).await?;
     let catalog = Catalog::default().catch_up(&mut transaction, version).await?;
     let tables = catalog.tables().filter_map(|table| table.relation());
-    let all = tables.chain(Relation::roster(&catalog, transaction.level()));
+    let all = tables.chain([Relation::roster(&catalog)]);
     Ok(Arc::new(all.map(|it| (it.oid, it.into())).collect()))
 }

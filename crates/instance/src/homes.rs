@@ -36,7 +36,7 @@ pub struct GroupStatus {
     pub restraint: Option<Restraint>,
 }
 
-/// Ends a group in a message. Release 0.3 has an `Option<Restraint>` there, and no group is divided at its level.
+/// Ends a group in a message.
 #[derive(Serialize, Deserialize)]
 enum Remark {
     None,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use conclave_backup::{Manifest, Progress, Store};
-use conclave_cluster::Refusal;
 use conclave_runtime::{Runtime, Watched};
 use conclave_standby::{Error, Order, Peer, Reply, require_level_of_standbys, take_base};
 use conclave_types::Level;
@@ -60,9 +59,9 @@ pub async fn finalize_after_standbys(
     let (level, config) =
         (deployment.credentials.newest_level(), deployment.cluster_config(&Default::default()));
     let seen = conclave_cluster::observe(runtime, &config).await?;
-    // A member of an earlier release knows no such question, and the cluster's own refusal names it.
+    // The cluster's own refusal names a member that runs an earlier release.
     let is_mixed = seen.nodes.values().any(|node| node.newest_level.is_some_and(|it| it < level));
-    if !is_mixed && seen.view.is_none_or(|view| (Level::V0_4..level).contains(&view.level)) {
+    if !is_mixed && seen.view.is_none_or(|view| (Level::OLDEST..level).contains(&view.level)) {
         let cluster = Cluster::new(runtime, deployment);
         require_level_of_standbys(runtime, &cluster, level, &Default::default()).await?;
     }
@@ -90,7 +89,9 @@ pub async fn create(
         "its disks hold a database, and a standby never overwrites one; make a new cluster with `conclave init`"
     );
     let level = observe(&primary.deployment).await?.view.map(|view| view.level);
-    ensure!(level.is_none_or(|level| level >= Level::V0_4), Refusal::NotFinalized);
+    if let Some(level) = level.filter(|&level| level < Level::OLDEST) {
+        anyhow::bail!("in the primary, {}", conclave_cluster::Error::NeedsUpgrade(level));
+    }
     let settings = &mut settings.clone();
     settings.cluster.first_level = level.unwrap_or(settings.cluster.first_level);
     let base = take_base(runtime, (primary, &name), store.clone(), &settings.backup, progress);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_types::BLOCK_SIZE;
 
 use crate::context::Context;
 use crate::error::Error;
@@ -24,8 +24,7 @@ pub async fn format(group: &DiskGroup) -> Result<(), Error> {
 /// Makes a data file of `size` bytes, and its witness.
 pub(crate) async fn create(group: &DiskGroup, size: u64) -> Result<(), conclave_storage::Error> {
     witness::create(group, size).await?;
-    let is_named = group.view()?.level >= Level::V0_5;
-    let Tag(tag) = if is_named { Tag::naming(group.identity()) } else { Tag::NAMELESS };
+    let Tag(tag) = Tag::naming(group.identity());
     group
         .create(DATA_FILE, size, Options::database_of(BlockFormat::Versioned { tag }))
         .await

@@ -534,15 +534,7 @@ impl Configuration {
     pub fn context_at(&self, now: i64) -> Context {
         let (zone, interval_style) = (self.zone.clone(), self.interval_style);
         let (date_order, encoding) = (self.date_order, self.encoding);
-        Context {
-            zone,
-            now,
-            interval_style,
-            date_order,
-            encoding,
-            is_called_with_name: false,
-            is_ctid_just_the_key: false,
-        }
+        Context { zone, now, interval_style, date_order, encoding, is_called_with_name: false }
     }
 
     #[inline]

@@ -99,7 +99,6 @@ pub struct Session {
     /// A failure has kept it from what was there before its transaction.
     has_unheard_backlog: bool,
     scout: Option<scout::Scout>,
-    _level_watch: Option<conclave_runtime::Task<Option<bool>>>,
     /// That of the last engine, for the time without one.
     clock: Option<Runtime>,
 
@@ -147,7 +146,7 @@ impl Session {
         admission: &Admission,
         options: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let Admission { database, is_apart, .. } = admission;
+        let Admission { database, is_for_maintenance, .. } = admission;
         let configuration = Arc::new(admission.configuration_for(&user, options)?);
         let canceller = Canceller::default();
         let activity = Activity::new(&user, database, &canceller);
@@ -160,7 +159,7 @@ impl Session {
             listing: None,
             user,
             database: database.to_owned(),
-            is_apart: *is_apart,
+            is_apart: *is_for_maintenance,
             canceller,
             startup: configuration.clone(),
             drawn: Drawn::default(),
@@ -183,7 +182,6 @@ impl Session {
             has_more_to_hear: false,
             has_unheard_backlog: false,
             scout: None,
-            _level_watch: None,
             clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
@@ -224,8 +222,6 @@ impl Session {
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
             self.clock = Some(engine.runtime().clone());
             engine.watch(&self.identity.deadline);
-            self._level_watch = (self.configuration.is_for_maintenance && !self.identity.is_apart)
-                .then(|| engine.end_once_others_are_apart(&self.identity.canceller));
         }
         self.identity.pid()
     }

@@ -27,7 +27,7 @@ pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Engine {
         engine.tenancies().clone(),
         engine.downgrade(),
     ));
-    if engine.database().membership().view().level < conclave_types::Level::V0_5 {
+    if engine.database().membership().upgraded_from().is_some() {
         runtime.spawn(keep_vintages(runtime.clone(), engine.downgrade()));
     }
     runtime.spawn(server.clone().expire_hosted_sessions(runtime.clone()));

@@ -48,7 +48,7 @@ pub(crate) async fn sweep_temporary_schemas(
     }
 }
 
-/// Runs until the upgrade is final. It acts on that at once, since the instance may be restarted next.
+/// Runs until the vintages are stored, which a standby can do only once it is promoted.
 pub(crate) async fn keep_vintages(runtime: conclave_runtime::Runtime, engine: WeakEngine) {
     while let Some(engine) = engine.upgrade() {
         let membership = engine.database().membership();

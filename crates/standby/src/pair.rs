@@ -180,14 +180,10 @@ impl Pair {
 
     /// A standby that stored the rows of a later level could not go back to its earlier release.
     pub(crate) async fn require_level(&self, refusal: fn(String) -> Error) -> Result<Level> {
-        let level_of = |peer| self.level_of(peer);
-        let answer = level_of(&*self.standby).await.ok();
-        let own = answer.unwrap_or(Level::V0_4);
-        if own < Level::CURRENT && level_of(&*self.primary).await.is_ok_and(|theirs| theirs > own) {
+        let own = self.level_of(&*self.standby).await?;
+        if own < Level::CURRENT && self.level_of(&*self.primary).await? > own {
             let name = self.standby.name();
-            // Silence may be a failure, and not an earlier release.
-            let error = if answer.is_some() { refusal } else { Error::ForNow };
-            return Err(error(format!(
+            return Err(refusal(format!(
                 "cluster {name} cannot follow the other until `conclave upgrade finalize` has been run there"
             )));
         }

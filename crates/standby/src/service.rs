@@ -63,13 +63,13 @@ pub(crate) enum Command {
     Trees,
     /// Answered with a [`digest::Digest`], unless the tree is gone.
     Digest(Question),
-    /// For a few seconds. Below level 5 it does nothing, and an earlier release hangs up.
+    /// For a few seconds.
     HoldLargeCommits,
-    /// Answered with the cluster's level. An earlier release hangs up.
+    /// Answered with the cluster's level.
     Level,
-    /// The standby of this name has this level. Likewise.
+    /// The standby of this name has this level.
     NoteLevel(String, Level),
-    /// Answered with the name of a standby that is not known to have this level, if there is one. Likewise.
+    /// Answered with the name of a standby that is not known to have this level, if there is one.
     FindStandbyBelow(Level),
 }
 
@@ -89,7 +89,7 @@ pub(crate) enum Errand {
     Watch(TreeId, KeyRange),
     /// Ends a watch. Answered with those of the keys that were not written during it, unless it has been lost.
     Unwritten(u64, Vec<Vec<u8>>),
-    /// Refused unless it could begin a stream of its own. An earlier release hangs up.
+    /// Refused unless it could begin a stream of its own.
     TryRoom,
 }
 
@@ -228,7 +228,6 @@ impl Service {
             Command::Follow { successor, start, lives, reader } => {
                 codec::encode(&self.follow(successor, start, lives, reader).await?)
             }
-            Command::HoldLargeCommits if view.level < Level::V0_5 => Vec::new(),
             Command::HoldLargeCommits => {
                 codec::encode(&call_all(self.membership(), Call::HoldLargeCommits).await?)
             }
@@ -265,12 +264,7 @@ impl Service {
     }
 
     async fn propose(&self, change: RoleChange) -> Result<Epoch> {
-        match self.membership().propose(Change::Role(change)).await {
-            Err(error @ ProposeError::Refused(conclave_cluster::Refusal::NotFinalized)) => {
-                Err(refused(error))
-            }
-            view => view.map(|it| it.epoch).map_err(for_now),
-        }
+        self.membership().propose(Change::Role(change)).await.map(|it| it.epoch).map_err(for_now)
     }
 
     async fn order<T: DeserializeOwned>(&self, order: conclave_stream::Order) -> Result<T> {

@@ -45,10 +45,8 @@ impl Pair {
         let stopped = match (old.role, new.role) {
             (Role::Primary, Role::Standby) if is_heir => {
                 let reversed = self.reversed();
-                if self.insist(|| reversed.require_level(Error::Refused)).await? >= Level::V0_5 {
-                    self.insist(|| self.errand::<Progress>(old.timeline.id, Errand::TryRoom))
-                        .await?;
-                }
+                self.insist(|| reversed.require_level(Error::Refused)).await?;
+                self.insist(|| self.errand::<Progress>(old.timeline.id, Errand::TryRoom)).await?;
                 self.close_in(old.timeline.id).await?;
                 self.hand_over(old, new).await?
             }

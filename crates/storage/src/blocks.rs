@@ -26,7 +26,7 @@ pub static MISSED: [u8; BLOCK_SIZE] = [0xd7; BLOCK_SIZE];
 
 /// So many blocks at the start of a ring say that its owner has yet to write them, on a disk that is about to get a vote.
 pub const RING_HEAD_BLOCKS: u64 = 5;
-/// They hold this over and over, from level 5 on. Zeros could as well be damage.
+/// They hold this over and over. Zeros could as well be damage.
 pub(crate) const UNTOUCHED: &[u8; 16] = b"untouched seat. ";
 
 /// Whether these blocks of a ring's head are as they were before their disk got its vote.

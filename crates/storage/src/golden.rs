@@ -1,7 +1,7 @@
 //! The stored bytes of format 6. If one of these tests fails, existing disks can no longer be read.
 
 use conclave_cluster::Stamp;
-use conclave_types::{DiskId, Epoch, Level, codec};
+use conclave_types::{DiskId, Epoch, codec};
 
 use crate::metadata::absences::Absence;
 use crate::metadata::catalog::{Catalog, Contents, Intent, NewExtents, Record, RequestId};
@@ -132,7 +132,7 @@ fn every_kind_of_record_and_the_checkpoint_that_they_lead_to() {
     );
 }
 
-/// Before level 5 the birth is left out, and the layout is the same.
+/// Releases before 0.5 left the birth out, and the layout is the same.
 #[test]
 fn a_checkpoint_has_the_birth_of_a_run_or_none() {
     let (options, request) =
@@ -143,10 +143,7 @@ fn a_checkpoint_has_the_birth_of_a_run_or_none() {
     catalog.apply(&Record::Create { request, name: "r".to_owned(), options, size: 1, extents });
     let new = "010101010101017202010202000101000101020100020000010007000000000000000001000001000100000000";
     let old = "0101010101010172020102020001010001010201000200000000000000000001000001000100000000";
-    assert_eq!(
-        [Level::V0_5, Level::V0_4].map(|it| hex(&catalog.contents().encode(it))),
-        [new, old]
-    );
+    assert_eq!(hex(&catalog.contents().encode()), new);
     let birth_in = |checkpoint: &str| {
         let byte = |at| u8::from_str_radix(&checkpoint[at..at + 2], 16).unwrap();
         let bytes = Vec::from_iter((0..checkpoint.len()).step_by(2).map(byte));
@@ -172,9 +169,9 @@ fn attested_versions_follow_the_rest_of_a_checkpoint() {
     let record = Record::Attest(FileId(2), vec![(3, Some(9)), (4, None)]);
     assert_eq!(hex(&codec::encode(&record)), "1102020301090400");
     let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
-    assert_eq!(catalog.contents().encode(Level::V0_5), codec::encode(catalog.contents()));
+    assert_eq!(catalog.contents().encode(), codec::encode(catalog.contents()));
     catalog.apply(&record);
-    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode(Level::V0_5));
+    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode());
     assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "01020309");
     assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
 }
@@ -182,10 +179,10 @@ fn attested_versions_follow_the_rest_of_a_checkpoint() {
 #[test]
 fn the_renewal_of_sums_follows_the_attested_versions() {
     assert_eq!(hex(&codec::encode(&Record::SumsRenewed)), "12");
-    let mut catalog = Catalog::new(4096, Contents::first(Level::V0_4)).unwrap();
-    assert!(!catalog.contents().has_new_sums && Contents::first(Level::V0_5).has_new_sums);
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    assert!(!catalog.contents().has_new_sums);
     catalog.apply(&Record::SumsRenewed);
-    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode(Level::V0_5));
+    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode());
     assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "0001");
     assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
 }

@@ -75,7 +75,6 @@
 //! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
 //! confirms its membership before it lets such data out.
 
-mod births;
 mod blocks;
 mod check;
 mod control;

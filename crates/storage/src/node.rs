@@ -8,13 +8,12 @@ use std::time::Duration;
 use conclave_cluster::{Membership, Need, View};
 use conclave_mesh::Channel;
 use conclave_runtime::{Runtime, Watched};
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use crate::births::{self, Census};
 use crate::errand::Errands;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
@@ -45,7 +44,6 @@ pub(crate) struct Node {
     pub errands: Errands,
     /// See [`crate::File::note_loss`].
     pub losses: Mutex<BTreeSet<(String, u64)>>,
-    pub census: Census,
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
@@ -125,7 +123,6 @@ impl Node {
             maps: MapCache::default(),
             errands: Errands::default(),
             losses: Mutex::default(),
-            census: Census::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
             last_writes: Mutex::default(),
@@ -136,10 +133,6 @@ impl Node {
             root,
         });
         node.adopt(&view, true)?;
-        if view.level < Level::V0_5 {
-            let censuses = births::take_censuses(node.clone());
-            runtime.spawn(async move { drop(censuses.await) });
-        }
         runtime.spawn(Running(node.clone()).run(view));
         Ok(node)
     }

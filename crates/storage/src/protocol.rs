@@ -51,7 +51,7 @@ pub(crate) enum ControlRequest {
     Label(FileId, Range<u64>),
     /// `u64`: about how many bytes are left to move.
     Reshape(Reshape),
-    /// `()`, once the catalog agrees. It is sent in a writer's turn. From level 5 on, like the next.
+    /// `()`, once the catalog agrees. It is sent in a writer's turn.
     Attest(FileId, Attestation),
     /// `Vec<Option<u64>>`: the attested version of each of these blocks of a file of checksums.
     Attested(FileId, Range<u64>),
@@ -84,7 +84,7 @@ pub(crate) enum MemberRequest {
     Bequeath { disk: DiskId, bequest: Bequest },
     /// `bool`: whether, as far as this member knows, every log can do without one more seat.
     SeatMayMove,
-    /// `Option<bool>`: see `Node::run_errand`. From level 4 on.
+    /// `Option<bool>`: see `Node::run_errand`.
     Copy(crate::errand::Errand),
 }
 

@@ -5,7 +5,7 @@
 
 use conclave_pages::Pages;
 use conclave_storage::Error;
-use conclave_types::{Incarnation, Level, NodeId};
+use conclave_types::{Incarnation, NodeId};
 
 use crate::{Result, Rings, for_now};
 
@@ -16,11 +16,11 @@ pub(crate) async fn note(pages: &Pages, node: NodeId) -> Result<()> {
     let (group, lives) = (pages.group(), pages.logs().lives().await.map_err(for_now)?);
     let last =
         lives.iter().filter(|it| it.member.node == node).map(|it| it.member.incarnation).max();
-    let Some(last) = last.filter(|_| pages.membership().view().level >= Level::V0_5) else {
+    let Some(last) = last else {
         return Ok(());
     };
     let name = format!("{PREFIX}{}-{}", node.0, last.0);
-    match group.create(&name, 0, group.options_for_records().map_err(for_now)?).await {
+    match group.create(&name, 0, group.options_for_records()).await {
         Ok(_) | Err(Error::AlreadyExists(_)) => Ok(()),
         Err(error) => Err(for_now(error)),
     }
@@ -28,13 +28,11 @@ pub(crate) async fn note(pages: &Pages, node: NodeId) -> Result<()> {
 
 /// Must follow the listing of the `rings`.
 pub(crate) async fn look_up(pages: &Pages, rings: &mut Rings) -> Result<()> {
-    if pages.membership().view().level >= Level::V0_5 {
-        let names = pages.group().names(PREFIX).await.map_err(for_now)?;
-        for (node, ring) in rings {
-            let prefix = format!("{PREFIX}{}-", node.0);
-            let lives = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-            ring.discarded = Some(Incarnation(lives.fold(0, u64::max)));
-        }
+    let names = pages.group().names(PREFIX).await.map_err(for_now)?;
+    for (node, ring) in rings {
+        let prefix = format!("{PREFIX}{}-", node.0);
+        let lives = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+        ring.discarded = Some(Incarnation(lives.fold(0, u64::max)));
     }
     Ok(())
 }

@@ -4,12 +4,12 @@
 //! a frame, and blocks 2 and 3 the same again. They are written one after the other, so a pair that is torn leaves
 //! the other. Each part of block 4 has what was shown.
 //!
-//! Below level 5 there is only a mirrored file of two blocks, which get the frame in turn.
+//! Releases before 0.5 had a mirrored file of two blocks, which get the frame in turn. That serves until the vote disks have room.
 
 use conclave_storage::{
     DiskGroup, Edition, Error, File, Heard, Options, PART_BYTES, Priority, Purpose, Verdict,
 };
-use conclave_types::{BLOCK_SIZE, Level, codec};
+use conclave_types::{BLOCK_SIZE, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
@@ -81,7 +81,7 @@ impl RegisterFile {
 
     pub async fn save(&mut self, group: &DiskGroup, register: &mut Register) -> Result<(), Error> {
         register.version += 1;
-        if self.file.is_none() && group.view()?.level >= Level::V0_5 {
+        if self.file.is_none() {
             let (group, size) =
                 (group.for_purpose(Purpose::Rescuing), (BLOCK_OF_SHOWN + 1) * BLOCK);
             self.file = match open_or_create(&group, NAME, size, Options::register(TAG)).await {

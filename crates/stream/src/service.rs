@@ -9,7 +9,7 @@ use conclave_mesh::Channel;
 use conclave_runs::{Listed, Rank, Run, RunId, RunMeta};
 use conclave_storage::Flaws;
 use conclave_transaction::{Database, TreeId};
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +55,7 @@ pub struct Delivery {
 pub(crate) enum Call {
     Tick(Round),
     Order(Order),
-    /// Only from [`Level::V0_5`] on.
-    TellTime {
-        has_stepped: bool,
-    },
+    TellTime { has_stepped: bool },
 }
 
 /// One incarnation's handle on the change stream. Cheap to clone.
@@ -106,9 +103,6 @@ impl Stream {
         let (reader, outcome) = match request {
             Request::Order(Order::Subscribe { .. }) if !self.database.is_primary() => {
                 return Err(Error::Refused("it is not the primary".into()));
-            }
-            Request::Order(order) if order.level() > membership.view().level => {
-                return Err(Error::Refused("its upgrade is not final".into()));
             }
             Request::Order(order) => return Ok(self.order(order).await?.into()),
             Request::Read { reader, after, place } => {
@@ -235,10 +229,6 @@ pub async fn check_file(database: &Database, name: &str, repair: bool) -> Result
 
 /// The run with this `id`, if a reader has yet to copy it. No tree need list it any more.
 pub async fn kept_run(database: &Database, id: RunId) -> Result<Option<Arc<Run>>> {
-    let view = database.membership().view();
-    if view.level < Level::V0_5 && view.control != database.me() {
-        return Ok(None);
-    }
     let meta: Option<RunMeta> = ask(database.membership(), Order::FindRun(id)).await?;
     let levels =
         database.runs().no_runs().replaced_by(meta.map(|meta| Listed { rank: Rank::BOTTOM, meta }));

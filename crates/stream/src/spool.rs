@@ -118,7 +118,7 @@ impl Appender {
             offset: 0,
         };
         let name = place.file.name();
-        let options = group.options_for_records().map_err(for_now)?;
+        let options = group.options_for_records();
         let file = group.create(&name, size, options).await.map_err(for_now)?;
         Self { file, place }.append(&frame).await
     }

@@ -11,18 +11,18 @@ number_type! {
 impl Level {
     /// That of release 0.1, which cannot run beside any other.
     pub const LEGACY: Self = Self(1);
-    /// That of release 0.2, whose stored formats this one reads, but whose messages it does not.
+    /// That of release 0.2. Like those of levels 3 and 4, its stored formats are read, but its messages are not.
     pub const V0_2: Self = Self(2);
     /// That of release 0.3.
     pub const V0_3: Self = Self(3);
-    /// What release 0.4 has added to the messages and formats is used only from this level on.
+    /// That of release 0.4.
     pub const V0_4: Self = Self(4);
-    /// Likewise for release 0.5.
+    /// That of release 0.5.
     pub const V0_5: Self = Self(5);
-    /// Likewise for release 0.6.
+    /// What release 0.6 has added to the messages and formats is used only from this level on.
     pub const V0_6: Self = Self(6);
-    /// The oldest that this release can serve at, and so roll from.
-    pub const OLDEST: Self = Self::V0_3;
+    /// The oldest that this release can serve at, and so roll from. An upgrade with a stop ends here.
+    pub const OLDEST: Self = Self::V0_5;
     /// That of this release.
     pub const CURRENT: Self = Self::V0_6;
 

@@ -3,7 +3,7 @@
 //! Only this crate knows the formats that are no longer written. Its decoders are frozen,
 //! and are tested on what the old programs themselves wrote.
 //!
-//! [`upgrade`] takes the disks of 0.2 or 20d960c across, in place (`disks`). [`Backup`] opens a backup of
+//! [`upgrade`] takes the disks of 20d960c and of 0.2 to 0.4 to level 5, in place (`disks`). [`Backup`] opens a backup of
 //! any release, and converts those of bd4fd95 and 4faee0d as they are restored (`backups`).
 //!
 //! # Invariants

@@ -121,6 +121,4 @@ pub struct Context {
     pub encoding: Encoding,
     /// The running routine was called with a `name`, so its variables have the collation "C".
     pub is_called_with_name: bool,
-    /// As in release 0.4, which may still run a client's next statement.
-    pub is_ctid_just_the_key: bool,
 }

@@ -193,6 +193,11 @@ impl World {
         self.lock().bugs.push(bug);
     }
 
+    /// Undoes [`Self::plant`].
+    pub fn uproot(&self, bug: Bug) {
+        self.lock().bugs.retain(|it| *it != bug);
+    }
+
     /// Calls `checker` for each event of type `E` that a live process gives to [`Runtime::observe`],
     /// and likewise for the simulator's own [`Probe`] and [`crate::BlocksWritten`]. A checker fails
     /// the run by panicking. It runs inside the code that it watches, and may inject faults.

@@ -39,10 +39,7 @@ impl Owner {
 pub(super) async fn claim(job: &Job, path: &str) -> Result<String> {
     job.earlier_draft().await?;
     let (store, database) = (&*job.store, job.survey().await?.database);
-    // Only a cluster of level 5 answers this. Until then an archiver of 0.4 may take over, which knows no tag.
-    let probe = crate::Request::Stream(Request::Order(Order::Closed));
-    let is_final = job.source.ask(probe, job.settings.patience).await.is_ok();
-    let fresh = Owner { database, tag: is_final.then(|| job.runtime.random() as u32) };
+    let fresh = Owner { database, tag: Some(job.runtime.random() as u32) };
     let files = store.list().await?;
     if !files.contains_key(FILE) {
         let first = Owner { tag: fresh.tag.filter(|_| !files.contains_key(END)), ..fresh };
@@ -76,11 +73,7 @@ pub async fn end_archive(
     if let Some(untagged) = path.strip_suffix('#').or(own.as_deref().filter(|&it| it == path)) {
         return forget(untagged.to_owned()).await;
     }
-    let Survey { status, .. } = match ask(Order::Survey(Reach::AsItIs)).await {
-        // A cluster of level 3 has no tags.
-        Err(_) if own.is_none() => return forget(path.to_owned()).await,
-        survey => decode(&survey?)?,
-    };
+    let Survey { status, .. } = decode(&ask(Order::Survey(Reach::AsItIs)).await?)?;
     let may_be_meant = |name: &&str| match &own {
         _ if *name == path => true,
         Some(own) => own == name,

@@ -193,7 +193,9 @@ impl Record {
         });
         let bytes = |history: &[EpochSummary]| codec::encode(history).len();
         while next.history.len() > HISTORY_LENGTH || bytes(&next.history) > HISTORY_BYTES {
-            next.history.remove(0);
+            // The meaning of old routines rests on the upgrade.
+            let is_kept = next.history.len() > 2 && next.history[0].upgraded_from().is_some();
+            next.history.remove(is_kept.into());
         }
         next
     }

@@ -63,10 +63,9 @@ pub(crate) fn judge(
         (record.view.founded, record.view.founding_id) = (record.epoch(), evidence.me.0);
         record.note(Event::ColdStart);
     }
-    // Only an upgrade is admitted at that level, and it has nothing to convert.
-    if base.view.level == Level::V0_2 {
-        record.view.level = Level::CURRENT;
-        record.note(Event::LevelRaised(Level::CURRENT));
+    // Only an upgrade can found a cluster at these levels, and it has nothing to convert.
+    if staying.is_empty() && (Level::V0_2..Level::OLDEST).contains(&base.view.level) {
+        record.raise_to_oldest_level();
     }
     if staying.is_empty() || has_restarted_voter(&base.view, &evidence.disks) {
         let last_stamp = disks::last_stamp(&base.view, &evidence.disks);

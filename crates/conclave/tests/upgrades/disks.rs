@@ -1,4 +1,4 @@
-//! The disks of 20d960c and 0.2.0 are upgraded in place, or refused and left as they are. Later ones just open.
+//! The disks of 20d960c to 0.4.1 are upgraded in place, or refused and left as they are. Later ones just open.
 
 use std::fs;
 use std::net::TcpStream;
@@ -9,6 +9,7 @@ use conclave_disk::RESERVED_BYTES;
 use conclave_fixtures::{Fixture, blocks_of, plain_files};
 use conclave_instance::config::DiskConfig;
 use conclave_testbed::{Options, Process, Testbed};
+use conclave_types::Level;
 
 use crate::{PROGRAM, assert_whole, launch_all};
 
@@ -208,96 +209,67 @@ fn an_upgrade_and_its_disks_can_be_killed_again_and_again() {
     assert_opens_whole(&cluster, &fixture, "clean");
 }
 
-#[test]
-fn the_disks_of_0_2_are_refused_by_name_until_they_are_upgraded() {
-    let (fixture, cluster) = adopt_from("0.2.0", "clean");
+fn assert_refused_until_upgraded(release: &'static str) {
+    let (fixture, cluster) = adopt_from(release, "clean");
     assert_refused(&cluster, &["up", "--detach"], "conclave upgrade");
     cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
-    assert_refused(&cluster, &["instance", "1"], "those of release 0.2");
+    assert_refused(&cluster, &["instance", "1"], &format!("those of release {}", &release[..3]));
     let before = data_of(&cluster);
     cluster.succeed(["upgrade"]);
     assert!(data_of(&cluster) == before, "something was converted");
     assert_opens_whole(&cluster, &fixture, "clean");
-    assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
+    assert_eq!(cluster.status().level, Some(Level::OLDEST));
+}
+
+fn assert_whole_once_finalized(release: &'static str) {
+    let (fixture, cluster) = adopt_from(release, "killed");
+    cluster.succeed(["upgrade"]);
+    launch_all(&cluster);
     cluster.succeed(["upgrade", "finalize"]);
+    cluster.restart_everything();
+    assert_eq!(cluster.status().level, Some(Level::CURRENT));
+    assert_opens_whole(&cluster, &fixture, "recovered");
 }
 
-#[test]
-fn the_disks_of_0_2_are_upgraded_after_kills() {
-    assert_upgrades_from("0.2.0", "killed", "recovered");
-}
-
-#[test]
-fn a_move_that_0_2_began_is_finished_after_the_upgrade() {
-    let (fixture, cluster) = adopt_from("0.2.0", "moving");
+fn assert_move_is_finished(release: &'static str) {
+    let (fixture, cluster) = adopt_from(release, "moving");
     cluster.succeed(["upgrade"]);
     launch_all(&cluster);
     cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
     assert_whole(&cluster, &fixture, "moved");
 }
 
-#[test]
-fn the_disks_of_0_3_open_as_they_are_and_keep_their_level_until_that_is_finalized() {
-    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
-        let (fixture, cluster) = adopt_from("0.3.0", name);
-        assert!(cluster.succeed(["upgrade"]).contains("already"));
-        assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(3)));
-        cluster.succeed(["upgrade", "finalize"]);
-        cluster.restart_everything();
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
-        cluster.succeed(["bench", "--quiet", "--accounts=200", "--steps=verify"]);
-        cluster.succeed(["check"]);
-    }
+macro_rules! upgrades_with_a_stop {
+    ($($module:ident: $release:literal),*) => {$(
+        mod $module {
+            #[test]
+            fn the_disks_are_refused_by_name_until_they_are_upgraded() {
+                super::assert_refused_until_upgraded($release);
+            }
+
+            #[test]
+            fn the_disks_are_upgraded_after_kills() {
+                super::assert_upgrades_from($release, "killed", "recovered");
+            }
+
+            #[test]
+            fn the_disks_are_whole_once_finalized() {
+                super::assert_whole_once_finalized($release);
+            }
+
+            #[test]
+            fn a_move_is_finished_after_the_upgrade() {
+                super::assert_move_is_finished($release);
+            }
+        }
+    )*};
 }
 
-#[test]
-fn a_move_that_0_3_began_is_finished() {
-    let (fixture, cluster) = adopt_from("0.3.0", "moving");
-    launch_all(&cluster);
-    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
-    assert_whole(&cluster, &fixture, "moved");
-}
+upgrades_with_a_stop!(from_0_2_0: "0.2.0", from_0_3_0: "0.3.0", from_0_4_0: "0.4.0", from_0_4_1: "0.4.1");
 
 #[test]
-fn the_disks_of_0_4_open_as_they_are() {
-    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
-        let (fixture, cluster) = adopt_from("0.4.0", name);
-        assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
-    }
-}
-
-#[test]
-fn a_move_that_0_4_began_is_finished() {
-    let (fixture, cluster) = adopt_from("0.4.0", "moving");
-    launch_all(&cluster);
-    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
-    assert_whole(&cluster, &fixture, "moved");
-}
-
-#[test]
-fn the_disks_of_0_4_1_open_as_they_are_and_are_whole_once_finalized() {
-    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
-        let (fixture, cluster) = adopt_from("0.4.1", name);
-        assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(4)));
-
-        let (fixture, cluster) = adopt_from("0.4.1", name);
-        launch_all(&cluster);
-        cluster.succeed(["upgrade", "finalize"]);
-        cluster.restart_everything();
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
-        assert_whole(&cluster, &fixture, answers);
-    }
-}
-
-#[test]
-fn a_move_that_0_4_1_began_is_finished() {
-    let (fixture, cluster) = adopt_from("0.4.1", "moving");
-    launch_all(&cluster);
-    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
-    assert_whole(&cluster, &fixture, "moved");
+fn the_disks_of_0_5_are_whole_once_finalized() {
+    assert_whole_once_finalized("0.5.0");
 }
 
 #[test]
@@ -305,7 +277,7 @@ fn the_disks_of_0_5_open_as_they_are() {
     for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
         let (fixture, cluster) = adopt_from("0.5.0", name);
         assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(conclave_types::Level(5)));
+        assert_eq!(cluster.status().level, Some(Level::OLDEST));
     }
 }
 

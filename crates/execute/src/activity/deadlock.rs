@@ -41,7 +41,7 @@ struct Waiter {
     place: Place,
 }
 
-/// What members tell of each wait from level 5 on.
+/// What members tell of each wait.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Place {
     is_at_origin: bool,

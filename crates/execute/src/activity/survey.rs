@@ -10,7 +10,7 @@ use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::stop::{Flow, fail};
 use conclave_transaction::LockKind;
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -63,13 +63,13 @@ enum Answer {
     Report(Vec<Report>, Vec<LockWait>),
     Locks(Vec<Listed>),
     Noted,
-    Waits(Waits),
+    /// Releases before 0.5 sent it. It keeps the positions of those that follow.
+    Retired,
     NoSuchSession,
     Denied,
     Signalled,
     Awaited(Option<Waiter>),
     Rest(Duration),
-    /// From level 5 on.
     PlacedWaits(Vec<Place>, Waits),
 }
 
@@ -111,10 +111,7 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
     }
     if let Question::Waits = question {
         let mut waits = Waits::of(engine);
-        return match engine.database().membership().view().level >= Level::V0_5 {
-            true => Answer::PlacedWaits(waits.take_places(), waits),
-            false => Answer::Waits(waits),
-        };
+        return Answer::PlacedWaits(waits.take_places(), waits);
     }
     let Question::Signal { pid, signal, sender } = question else {
         return Answer::Report(engine.reports(), engine.locks().waits());
@@ -221,7 +218,6 @@ async fn ask_briefly(engine: &Engine, question: &Question) -> impl Iterator<Item
 /// Who waits for whom, on the members that answer soon. A cycle through another is found later.
 pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
     let waits = |answer| match answer {
-        Answer::Waits(waits) => Some(waits),
         Answer::PlacedWaits(places, waits) => Some(waits.with_places(places)),
         _ => None,
     };

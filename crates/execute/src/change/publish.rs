@@ -5,7 +5,7 @@ use conclave_plan::replication::{Record, Relation};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
 use conclave_transaction::{ChangeSpiller, SpilledChanges};
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use conclave_value::Value;
 
 use super::Changer;
@@ -103,7 +103,6 @@ impl Work {
 
     #[cold]
     fn log_unlogged(&mut self, table: Option<Oid>) -> Flow<()> {
-        let table = table.filter(|_| self.transaction.level() >= Level::V0_5);
         self.log_record(&table.map_or(Record::UNPUBLISHED_CHANGE, Record::Unlogged))
     }
 
@@ -118,11 +117,8 @@ impl Work {
         restarts_identity: bool,
     ) -> Flow<()> {
         // It writes no row, by which the feed could tell that a table which is not published has changed.
-        if self.transaction.level() >= Level::V0_4 {
-            let mut unpublished =
-                tables.iter().filter(|it| !it.is_temporary() && !it.is_published());
-            unpublished.try_for_each(|it| self.log_unlogged(Some(it.oid)))?;
-        }
+        let mut unpublished = tables.iter().filter(|it| !it.is_temporary() && !it.is_published());
+        unpublished.try_for_each(|it| self.log_unlogged(Some(it.oid)))?;
         match Vec::from_iter(tables.iter().filter(|it| it.is_published()).map(|it| it.oid)) {
             tables if tables.is_empty() => Ok(()),
             tables => self.log_record(&Record::Truncate { tables, cascades, restarts_identity }),
@@ -131,8 +127,7 @@ impl Work {
 
     /// Must follow each statement that changes a publication.
     pub(crate) fn publish_roster(&mut self) -> Flow<()> {
-        let roster = Relation::roster(&self.attempt.catalog, self.transaction.level());
-        roster.map_or(Ok(()), |it| self.log_record(&Record::Relation(it.into())))
+        self.log_record(&Record::Relation(Relation::roster(&self.attempt.catalog).into()))
     }
 
     /// Must follow each change of the catalog.
@@ -149,8 +144,7 @@ impl Work {
             _ => None,
         };
         // Its rows may only have been copied, so the feed passes over a new tree.
-        if tree(new).is_some() && tree(new) != tree(old) && self.transaction.level() >= Level::V0_5
-        {
+        if tree(new).is_some() && tree(new) != tree(old) {
             self.begin_marking()?;
         }
         match (relation(old), relation(new)) {
@@ -164,8 +158,7 @@ impl Work {
                 if let (Some(Object::Table(old)), Some(Object::Table(new))) = (old, new)
                     && new.retained_from().is_some()
                     && old.horizon() != new.horizon()
-                    && !new.is_temporary()
-                    && self.transaction.level() >= Level::V0_4 =>
+                    && !new.is_temporary() =>
             {
                 self.log_unlogged(Some(new.oid))
             }

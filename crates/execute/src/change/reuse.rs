@@ -124,24 +124,9 @@ impl<'a> Recipe<'a> {
         ) = statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
         let mut buffer = codec::encode(&(statement, positions, drawn));
-        let Context {
-            zone,
-            now,
-            interval_style,
-            date_order,
-            encoding,
-            is_called_with_name,
-            is_ctid_just_the_key,
-        } = &work.context;
-        let context = (
-            zone,
-            now,
-            interval_style,
-            date_order,
-            encoding,
-            is_called_with_name,
-            is_ctid_just_the_key,
-        );
+        let Context { zone, now, interval_style, date_order, encoding, is_called_with_name } =
+            &work.context;
+        let context = (zone, now, interval_style, date_order, encoding, is_called_with_name);
         let session = (context, work.attempt.configuration.as_statements_see_it());
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
         if !executor.engine.runtime().planted(Bug("ReuseLoadByTables")) {

@@ -175,9 +175,6 @@ impl<'a> Changer<'_, 'a> {
 impl<'a> Executor<'a> {
     #[inline]
     fn check_row<'r>(&self, table: &Table, row: &'r [Value]) -> Flow<TypedRow<'r>> {
-        if self.work.transaction.level() < conclave_types::Level::V0_4 {
-            self.interrupts().run(|| table.require_former_row(row, &self.work.context))??;
-        }
         Ok(self.interrupts().run(|| check_row(table, row, &self.work.context))??)
     }
 

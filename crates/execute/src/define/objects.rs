@@ -15,14 +15,10 @@ use super::Definer;
 use crate::Engine;
 use crate::locks::hold::change_holds;
 
-/// Stores what this instance has seen of routines before the upgrade was final. Returns whether that is done for good.
+/// Stores the vintages of an earlier release's routines, so that backups and standbys have them. Returns whether it could.
 pub async fn store_vintages(engine: &Engine) -> bool {
-    if engine.database().membership().view().level < Level::V0_5 {
-        // One that has no client would otherwise never see them.
-        _ = engine.current_catalog().await;
-        return false;
-    }
-    engine.latest_catalog().storing_of_vintages().is_empty()
+    let Ok(catalog) = engine.current_catalog().await else { return false };
+    catalog.storing_of_vintages().is_empty()
         || change_holds(engine, Catalog::storing_of_vintages).await.is_ok()
 }
 

@@ -194,9 +194,8 @@ impl Definer<'_, '_> {
             };
             matches!(kind, ast::ExprKind::Column { .. })
         };
-        let mut included =
+        let included =
             create.included.iter().map(|name| old.column(name)).collect::<Result<Vec<_>>>()?;
-        included.retain(|_| self.executor.work.transaction.level() >= conclave_types::Level::V0_4);
         if expressions.iter().any(|it| it.bound.base() == Type::Json) {
             fail!(UNDEFINED_OBJECT, "data type json has no default operator class");
         }

@@ -8,7 +8,7 @@
 use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::LockMode;
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,17 +21,15 @@ use crate::work::Work;
 pub struct Writes {
     changes: u64,
     deferred: u64,
-    /// Of the rows' values alone, which is all that members compare below level 5.
-    values: u64,
 }
 
 /// The sums of the statements that have been answered.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct AnsweredWrites {
-    /// For other members. Below level 5 it is of the values, and absent if some are deferred.
+    /// For other members.
     shared: Option<u64>,
-    /// Below level 5, that of the values up to the last step that has drawn.
-    values_with_draws: Option<u64>,
+    /// Always absent. It keeps its place in the message.
+    retired: Option<u64>,
     /// Present if this member has given the answers.
     #[serde(skip)]
     own: Option<u64>,
@@ -73,10 +71,9 @@ impl Writes {
         Self { changes: hash_of_change(table, old, new), ..Self::default() }
     }
 
-    pub(crate) fn include(&mut self, Self { changes, deferred, values }: Self) {
+    pub(crate) fn include(&mut self, Self { changes, deferred }: Self) {
         self.changes = self.changes.wrapping_add(changes);
         self.deferred = self.deferred.wrapping_add(deferred);
-        self.values = self.values.wrapping_add(values);
     }
 }
 
@@ -104,7 +101,6 @@ impl Work {
         if is_deferred && old.is_some() {
             writes.deferred = std::mem::take(&mut writes.changes);
         }
-        writes.values = hash_of(&columns(table, row, |at| !row[at].is_null()));
         self.attempt.effects.order.writes.include(writes);
     }
 
@@ -154,27 +150,15 @@ impl Work {
 
     /// For a transaction that stays open, and whose answers are about to leave.
     pub(super) fn settle_writes(&mut self) {
-        let (own, order) = (Some(self.sum_of_writes()), &self.attempt.effects.order);
-        let answered = &mut self.locks.choices.writes;
-        *answered = AnsweredWrites { shared: own, own, ..AnsweredWrites::default() };
-        if self.transaction.level() < Level::V0_5 {
-            let are_final = !self.transaction.notes().has_deferred_rows();
-            answered.shared = are_final.then_some(order.writes.values);
-            answered.values_with_draws = order.writes_with_draws.map(|it| it.values);
-        }
+        let own = Some(self.sum_of_writes());
+        self.locks.choices.writes =
+            AnsweredWrites { shared: own, own, ..AnsweredWrites::default() };
     }
 
     /// For a replay that has come to the new steps.
     pub(super) fn require_answered_writes(&self) -> Flow<()> {
-        let (then, order) = (self.locks.choices.writes, &self.attempt.effects.order);
-        let has_same_values = || {
-            let is_former = self.transaction.level() < Level::V0_5;
-            then.shared.map_or(is_former, |it| it == order.writes.values)
-                && (then.values_with_draws)
-                    .is_none_or(|it| Some(it) == order.writes_with_draws.map(|it| it.values))
-        };
-        let is_same = then.own.or(then.shared).unwrap_or(0) == self.sum_of_writes()
-            || (then.own.is_none() && has_same_values());
+        let then = self.locks.choices.writes;
+        let is_same = then.own.or(then.shared).unwrap_or(0) == self.sum_of_writes();
         if is_same { Ok(()) } else { Err(Stop::Retry(Retry::Diverged)) }
     }
 
@@ -204,8 +188,7 @@ mod tests {
 
     #[test]
     fn golden_bytes_of_answered_writes() {
-        let writes =
-            AnsweredWrites { shared: Some(7), values_with_draws: None, own: Some(8), midway: 9 };
+        let writes = AnsweredWrites { shared: Some(7), retired: None, own: Some(8), midway: 9 };
         assert_eq!(codec::encode(&writes), b"\x01\x07\0");
     }
 }

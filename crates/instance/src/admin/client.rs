@@ -151,7 +151,6 @@ impl Session {
         self.call(Request::Backup(request), patience).await
     }
 
-    /// Only a cluster of [`Level::V0_4`] takes these.
     pub async fn order_standby(
         &mut self,
         order: conclave_standby::Order,
@@ -224,7 +223,7 @@ impl Session {
         self.call(Request::RaiseLevel { level, instances }, REPEATABLE_PATIENCE).await
     }
 
-    /// Gives the cluster its zones. Only an instance of release 0.4 or later knows this request.
+    /// Gives the cluster its zones.
     pub async fn set_zones(&mut self, zones: conclave_cluster::Zones) -> Result<(), Error> {
         self.call(Request::SetZones(zones), REPEATABLE_PATIENCE).await
     }

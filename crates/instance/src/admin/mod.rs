@@ -96,7 +96,7 @@ pub(crate) struct Report {
     /// Likewise.
     pub stream: Option<conclave_stream::Status>,
     pub disk_waits: Vec<conclave_cluster::DiskWait>,
-    /// From level 5 on these follow the report, as a message of their own.
+    /// These follow the report, as a message of their own.
     #[serde(skip)]
     pub standstills: Vec<conclave_cluster::Standstill>,
 }

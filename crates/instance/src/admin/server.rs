@@ -174,8 +174,7 @@ fn standstills_in(phase: &Phase) -> Vec<conclave_cluster::Standstill> {
         Phase::Opening(membership) => membership,
         Phase::Serving(stack) | Phase::Draining(stack) => &stack.membership,
     };
-    let may_tell = membership.view().level >= conclave_types::Level::V0_5;
-    if may_tell { membership.standstills() } else { Vec::new() }
+    membership.standstills()
 }
 
 /// A connection that belongs to one incarnation.

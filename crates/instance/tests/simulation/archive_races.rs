@@ -314,7 +314,7 @@ fn an_archiver_and_a_relay_that_the_cluster_has_outgrown_end_and_say_why() {
     simulate(0..1, async |world: World| {
         let (mut cluster, runtime) = (start(&world, 1, |_| {}).await, world.runtime());
         let credentials = &mut cluster.deployment.credentials;
-        *credentials = credentials.posing_as(conclave_types::Level::V0_4);
+        *credentials = credentials.posing_as(conclave_types::Level::OLDEST);
         let pair = crate::standbys::pair_of(&runtime, &cluster, &cluster);
         let place = (Arc::new(MemoryStore::default()) as _, "a".to_owned());
         let archiver = conclave_backup::Archiver::new(

@@ -12,8 +12,7 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, Level, NodeId, codec};
 
-use crate::connection::Connection;
-use crate::drains::{Clients, ask, code, connect, start_on};
+use crate::drains::{Clients, start_on};
 use crate::run::{PATIENCE, SECOND};
 
 const OLD: Level = Level::OLDEST;
@@ -92,7 +91,7 @@ fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
         let mut old = cluster.deployment.clone();
         old.credentials = old.credentials.posing_as(OLD);
         let status = Status::collect(&world.runtime(), &old, &Default::default()).await.unwrap();
-        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.5 (level 5)");
+        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.6 (level 6)");
         assert!(status.disks.iter().all(|it| is_named(&it.other_release)));
         assert!(status.serving.is_none() && is_named(&status.instances[0].other_release));
 
@@ -130,42 +129,6 @@ fn a_newcomer_gives_up_for_no_later_release_that_lacks_its_secret() {
     });
 }
 
-/// Only the user's `hashtext` gives 7.
-#[test]
-fn a_function_keeps_its_calls_from_a_built_in_one_that_comes_later() {
-    const CREATE: &str = "
-        CREATE OR REPLACE FUNCTION hashtext(text) RETURNS int LANGUAGE sql AS 'SELECT 7';
-        CREATE OR REPLACE FUNCTION bucket() RETURNS int LANGUAGE plpgsql
-            AS $$ BEGIN RETURN hashtext('a'); END $$";
-    async fn run(cluster: &SimulatedCluster, instance: u16, sql: &str) -> Vec<Vec<i64>> {
-        let mut reply = ask(&mut connect(cluster, instance).await.unwrap(), sql).await;
-        assert_eq!(code(&reply), None, "{sql}");
-        reply.results.pop().unwrap_or_default()
-    }
-    async fn assert_kept(cluster: &SimulatedCluster) {
-        for instance in 1..=3 {
-            assert_eq!(run(cluster, instance, "SELECT hashtext('a'), bucket()").await, [[7, 7]]);
-        }
-    }
-    simulate(0..2, |world| async move {
-        let cluster = start(&world).await;
-        run(&cluster, 1, CREATE).await;
-        assert_kept(&cluster).await;
-        roll(&cluster, &processes(&cluster), NEW).await;
-        assert_eq!(finalize(&cluster).await, Ok(NEW));
-        assert_kept(&cluster).await;
-        world.sleep(SECOND / 10).await;
-        cluster.nodes().iter().for_each(|it| drop(it.restart()));
-        settle(&cluster).await;
-        assert_kept(&cluster).await;
-        run(&cluster, 2, CREATE).await;
-        assert_kept(&cluster).await;
-        let later = "CREATE FUNCTION hashint4(int) RETURNS int LANGUAGE sql AS 'SELECT 7';
-            SELECT hashint4(1) - pg_catalog.hashint4(1)";
-        assert_eq!(run(&cluster, 3, later).await, [[0]]);
-    });
-}
-
 async fn finalize_too_soon(world: World) {
     let cluster = start(&world).await;
     let (last, name) = match world.seed() % 2 {
@@ -195,113 +158,6 @@ fn one_process_that_is_old_or_down_keeps_the_way_back_open() {
 }
 
 #[test]
-fn predictions_are_sent_along_only_once_every_hub_can_read_them() {
-    simulate(0..2, |world| async move {
-        let cluster = start(&world).await;
-        for level in [OLD, NEW] {
-            if level == NEW {
-                roll(&cluster, &processes(&cluster), NEW).await;
-                assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-            }
-            let mut connection = connect(&cluster, 2).await.unwrap();
-            for _ in 0..10 {
-                let call =
-                    "UPDATE counts SET n = n + 1 WHERE id = length(upper('a' || 'b' || 'c'))";
-                assert_eq!(ask(&mut connection, call).await.error, None);
-            }
-            let count = world.probe_count("sql: a chain took its predictions along");
-            assert_eq!(count > 0, level == NEW);
-        }
-    });
-}
-
-#[test]
-fn no_definition_that_the_old_release_could_not_load_is_stored_before_the_upgrade_is_final() {
-    simulate(0..1, |world| async move {
-        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = OLD).await;
-        let mut session = connect(&cluster, 1).await.unwrap();
-        let former = "CREATE TYPE side AS ENUM ('debit', 'credit');
-            CREATE TABLE limits (n numeric, digest text CHECK (digest <> ''), until date DEFAULT 'infinity');
-            CREATE INDEX ON limits (n) WHERE until = 'infinity';
-            CREATE TABLE rates (rate float8, is_own bool); CREATE USER bank;
-            ALTER ROLE bank SET DateStyle = 'ISO, MDY';
-            CREATE VIEW former AS SELECT pg_size_pretty(1::bigint), convert_to('a', 'UTF8');
-            ALTER TABLE limits RENAME TO bounds";
-        assert_eq!(ask(&mut session, former).await.error, None);
-        let new = [
-            "ALTER TABLE bounds ENABLE ROW LEVEL SECURITY",
-            "ALTER TABLE bounds ADD CHECK (hashtext(digest) <> 0)",
-            "ALTER TABLE bounds ADD CHECK (n < 'infinity')",
-            "ALTER TABLE bounds ADD most numeric DEFAULT 'inf'",
-            "ALTER TABLE counts ADD CHECK (n::xid8 >= 0)",
-            "ALTER TABLE bounds ADD CHECK (digest::pg_lsn > '0/0')",
-            "ALTER TABLE bounds ADD CHECK (octet_length(convert_to(digest, 'LATIN1')) < 35)",
-            "ALTER TABLE rates ALTER is_own SET DEFAULT pg_has_role(current_user, 'bank', 'member')",
-            "CREATE INDEX ON rates ((-rate::numeric))",
-            "CREATE DOMAIN finite AS numeric CHECK (VALUE < 'Infinity')",
-            "CREATE VIEW a AS SELECT count(*) FROM bounds GROUP BY ()",
-            "CREATE VIEW b AS SELECT n FROM bounds WHERE n < 'Infinity'",
-            "CREATE VIEW c AS SELECT pg_size_pretty(n) FROM bounds",
-            "ALTER ROLE bank SET client_encoding = 'LATIN1'",
-            "ALTER ROLE bank SET DateStyle = 'ISO, DMY'",
-        ];
-        for sql in new {
-            assert_eq!(code(&ask(&mut session, sql).await), Some("55000"), "{sql}");
-        }
-        assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-        for sql in new {
-            assert_eq!(ask(&mut session, sql).await.error, None, "{sql}");
-        }
-    });
-}
-
-#[test]
-fn a_body_that_the_old_release_cannot_run_is_refused_before_the_upgrade_is_final() {
-    simulate(0..1, |world| async move {
-        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = OLD).await;
-        let sql = "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT hashint4(1)'";
-        let reply = ask(&mut connect(&cluster, 1).await.unwrap(), sql).await;
-        assert_eq!(code(&reply), Some("55000"), "it was stored");
-        let mut connection = connect(&cluster, 1).await.unwrap();
-        let mut create = async |body: &str| {
-            let sql = format!("CREATE OR REPLACE PROCEDURE p() LANGUAGE plpgsql AS $$ {body} $$");
-            code(&ask(&mut connection, &sql).await).map(str::to_owned)
-        };
-        let old = "DECLARE commit text; BEGIN commit := 'ctid'; /* hashtext(1); NOTIFY c */ END";
-        assert_eq!(create(old).await, None);
-        for expected in [Some("55000"), None] {
-            for body in [
-                "BEGIN COMMIT; END",
-                "BEGIN IF true THEN NOTIFY c; END IF; END",
-                "BEGIN PERFORM ctid FROM counts; END",
-                "DECLARE c CURSOR FOR SELECT 1; BEGIN END",
-                "DECLARE n int; BEGIN FOR n IN EXECUTE 'SELECT 1' LOOP END LOOP; END",
-            ] {
-                assert_eq!(create(body).await.as_deref(), expected, "{body}");
-            }
-            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-        }
-    });
-}
-
-#[test]
-fn a_ctid_from_before_the_upgrade_was_final_is_refused() {
-    simulate(0..1, |world| async move {
-        let cluster = start_on(&world, (1, 3), |it| it.cluster.first_level = Level::V0_4).await;
-        let mut connection = connect(&cluster, 1).await.unwrap();
-        let note =
-            "DO 'BEGIN PERFORM set_config(''noted.row'', min(ctid)::text, false) FROM counts; END'";
-        let find = "SELECT count(*) FROM counts WHERE ctid = current_setting('noted.row')";
-        assert_eq!(ask(&mut connection, note).await.error, None);
-        assert_eq!(ask(&mut connection, find).await.results, [[[1]]]);
-        assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-        assert_eq!(code(&ask(&mut connection, find).await), Some("0A000"));
-        assert_eq!(ask(&mut connection, note).await.error, None);
-        assert_eq!(ask(&mut connection, find).await.results, [[[1]]]);
-    });
-}
-
-#[test]
 fn golden_bytes_of_a_group_in_a_report() {
     let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";
     for (end, ranges, restraint) in [
@@ -317,76 +173,4 @@ fn golden_bytes_of_a_group_in_a_report() {
         );
         assert_eq!(codec::encode(&group), bytes);
     }
-}
-
-#[test]
-fn no_chain_has_an_argument_that_the_old_release_could_not_decode() {
-    simulate(0..1, |world| async move {
-        let cluster = start_on(&world, (2, 3), |it| it.cluster.first_level = OLD).await;
-        let mut connection = connect(&cluster, 2).await.unwrap();
-        for level in [OLD, NEW] {
-            let count = || world.probe_count("sql: a call was too new for a chain");
-            let before = count();
-            for _ in 0..10 {
-                let call = "UPDATE counts SET n = n + 1 WHERE id = 1 AND n::numeric < 'Infinity'";
-                assert_eq!(ask(&mut connection, call).await.error, None);
-            }
-            assert_eq!(count() > before, level == OLD);
-            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-        }
-    });
-}
-
-/// Its origin describes its result, so a hub of the other release would send bytes of other types.
-#[test]
-fn no_statement_leaves_its_origin_whose_types_the_old_release_gives_otherwise() {
-    simulate(0..1, |world| async move {
-        let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = Level::V0_4).await;
-        let mut connections =
-            [connect(&cluster, 1).await, connect(&cluster, 2).await].map(Result::unwrap);
-        let create =
-            "CREATE FUNCTION f(anyelement) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT 1';
-            CREATE FUNCTION f(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
-            CREATE VIEW narrow AS SELECT nullif(2::real, 1) AS r";
-        assert_eq!(ask(&mut connections[0], create).await.error, None);
-        let moves = || world.probe_count("sql: an interactive transaction moved to the hub");
-        let add = "UPDATE counts SET n = n + 1 WHERE id = 1";
-        for level in [Level::V0_4, NEW] {
-            for result in ["n", "f('a'::varchar)", "nullif(n::real, 0)", "(TABLE narrow)", "counts"]
-            {
-                for round in 0..200 {
-                    assert_eq!(ask(&mut connections[round % 2], add).await.error, None);
-                }
-                let before = moves();
-                for connection in &mut connections {
-                    for sql in
-                        [&format!("BEGIN; {add}; {add} AND n < 0 RETURNING {result}"), "ROLLBACK"]
-                    {
-                        assert_eq!(ask(connection, sql).await.error, None);
-                    }
-                }
-                assert_eq!(moves() > before, result == "n" || level == NEW, "{result}");
-            }
-            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
-        }
-    });
-}
-
-#[test]
-fn no_session_of_the_maintenance_database_keeps_a_lock_that_later_ones_do_not_see() {
-    simulate(0..2, |world| async move {
-        let cluster = start_on(&world, (2, 6), |it| it.cluster.first_level = Level::V0_4).await;
-        let (runtime, mut deployment) = (world.runtime(), cluster.deployment.clone());
-        deployment.config.database = "postgres".into();
-        let open = async |instance| Connection::open(&runtime, &deployment, instance, 0).await;
-        let (mut ledger, mut old) = (connect(&cluster, 1).await.unwrap(), open(1).await.unwrap());
-        assert_eq!(ask(&mut old, "SELECT pg_try_advisory_lock(1)::int").await.error, None);
-        assert_eq!(finalize(&cluster).await, Ok(NEW));
-        world.sleep(SECOND).await;
-        let mut new = open(2).await.unwrap();
-        assert_eq!(ask(&mut new, "SELECT pg_try_advisory_lock(1)::int").await.error, None);
-        let holders =
-            ask(&mut ledger, "SELECT pid FROM pg_locks WHERE locktype = 'advisory'").await;
-        assert_eq!(holders.results[0].len(), 1);
-    });
 }

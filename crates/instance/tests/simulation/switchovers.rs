@@ -13,7 +13,7 @@ use conclave_runtime::{Bug, Task, Watched};
 use conclave_simulator::{Probe, Process, World, catch_bug, catch_bug_by, simulate};
 use conclave_standby::{Error, Order, Pair, Peer, promote};
 use conclave_stream::{Break, Delivery, Kind, Request, Segment};
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
@@ -636,24 +636,5 @@ fn a_standby_that_falls_too_far_behind_is_broken_and_stops_no_commit() {
         );
         world.sleep(SECOND).await;
         assert!(clients.finish(first).await < SECOND);
-    });
-}
-
-#[test]
-fn a_cluster_whose_upgrade_is_not_final_gets_no_standby() {
-    simulate(0..1, async |world: World| {
-        let first = drains::start_with(&world, 1, |it| it.cluster.first_level = Level::V0_3).await;
-        let (runtime, settings) = (world.runtime(), Settings::varied(&world, 128));
-        let second = SimulatedCluster::second(&world, Layout::default(), settings.clone());
-        let source = Arc::new(conclave_instance::backup::Cluster::new(&runtime, &first.deployment));
-        let (store, progress) =
-            (Arc::new(conclave_backup::MemoryStore::default()), Watched::default());
-        let creating = conclave_instance::standby::create(
-            &runtime,
-            (&second.deployment, &settings),
-            (source, store),
-            &progress,
-        );
-        assert!(creating.await.unwrap_err().to_string().contains("upgrade finalize"));
     });
 }

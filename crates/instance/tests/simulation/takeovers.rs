@@ -246,7 +246,7 @@ async fn start_tight(world: &World, room: u64, change: fn(&mut Settings)) -> [Si
     demand_equality(first, second).await;
     let fill = move |it: conclave_instance::Stack| async move {
         let size = it.group.status().await?.free_bytes() / 2 - room;
-        it.group.create("db/stream/ballast", size, it.group.options_for_records()?).await.map(drop)
+        it.group.create("db/stream/ballast", size, it.group.options_for_records()).await.map(drop)
     };
     crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
     [first, second].map(Clone::clone)
@@ -426,7 +426,7 @@ fn a_large_commit_beside_a_switchover_is_never_applied_while_writes_are_stopped(
 #[test]
 fn a_standby_has_its_primarys_level_and_takes_no_rows_of_a_later_one() {
     simulate(0..2, async |world: World| {
-        let level = conclave_types::Level::V0_4;
+        let level = conclave_types::Level::OLDEST;
         let first =
             &crate::archive_rules::start(&world, 1, |it| it.cluster.first_level = level).await;
         let (layout, settings) = (
@@ -469,7 +469,7 @@ fn no_space_counts_as_free_once_the_disks_take_no_more() {
             Layout { instances: 1, disks: 4, disk_size: ByteSize(32 << 20), ..Layout::default() };
         let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
         let fill = async |conclave_instance::Stack { group, .. }| {
-            group.create("db/stream/ballast", 0, group.options_for_records()?).await?;
+            group.create("db/stream/ballast", 0, group.options_for_records()).await?;
             for extents in 1.. {
                 if group.extend("db/stream/ballast", extents << 16).await.is_err() {
                     break;
@@ -500,7 +500,7 @@ fn deletes_that_do_not_fit_leave_a_standby_readable() {
         let fill = async |conclave_instance::Stack { group, .. }| {
             let status = group.status().await?;
             let size = (status.free_bytes() - status.headroom_bytes()) / 2 - (512 << 10);
-            group.create("db/stream/more", size, group.options_for_records()?).await.map(drop)
+            group.create("db/stream/more", size, group.options_for_records()).await.map(drop)
         };
         crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
         let _relay = keep_relaying(first, second, false);

@@ -1,4 +1,4 @@
-//! Faults of the change stream whose mends need the formats of level 5. Each is tried at that level and below it.
+//! Faults of the change stream that must be withstood while an upgrade is not final.
 
 use conclave_backup::{Goal, Route};
 use conclave_instance::Stack;
@@ -40,13 +40,7 @@ async fn restore_after_all_clocks_were_ahead(world: World, level: Level) {
 
 #[test]
 fn a_restore_lacks_no_commit_after_all_clocks_were_ahead() {
-    simulate(0..1, |world| restore_after_all_clocks_were_ahead(world, Level::V0_5));
-}
-
-#[test]
-#[should_panic(expected = "it lacks commits")]
-fn known_issue_below_level_5_a_restore_lacks_no_commit_after_all_clocks_were_ahead() {
-    simulate(0..1, |world| restore_after_all_clocks_were_ahead(world, Level::V0_4));
+    simulate(0..1, |world| restore_after_all_clocks_were_ahead(world, Level::OLDEST));
 }
 
 async fn drop_the_write_of_a_new_reader(world: World, level: Level) {
@@ -76,13 +70,7 @@ async fn drop_the_write_of_a_new_reader(world: World, level: Level) {
 
 #[test]
 fn a_slot_outlasts_a_dropped_write_beside_an_absent_disk() {
-    simulate(0..1, |world| drop_the_write_of_a_new_reader(world, Level::V0_5));
-}
-
-#[test]
-#[should_panic(expected = "the slot is lost")]
-fn known_issue_below_level_5_a_slot_outlasts_a_dropped_write_beside_an_absent_disk() {
-    simulate(0..1, |world| drop_the_write_of_a_new_reader(world, Level::V0_4));
+    simulate(0..1, |world| drop_the_write_of_a_new_reader(world, Level::OLDEST));
 }
 
 async fn change_a_table_between_two_publications(world: World, level: Level) {
@@ -104,11 +92,5 @@ async fn change_a_table_between_two_publications(world: World, level: Level) {
 
 #[test]
 fn no_change_between_two_publications_of_one_name_is_passed_over() {
-    simulate(0..1, |world| change_a_table_between_two_publications(world, Level::V0_5));
-}
-
-#[test]
-#[should_panic(expected = "it is passed over")]
-fn known_issue_below_level_5_no_change_between_two_publications_of_one_name_is_passed_over() {
-    simulate(0..1, |world| change_a_table_between_two_publications(world, Level::V0_4));
+    simulate(0..1, |world| change_a_table_between_two_publications(world, Level::OLDEST));
 }

@@ -142,24 +142,6 @@ fn an_archive_does_not_go_over_to_the_fast_clock_of_a_newcomer() {
 }
 
 #[test]
-fn below_level_5_a_clock_that_was_ahead_is_forgotten_once_the_others_have_reached_it() {
-    simulate(0..1, async |world: World| {
-        let cluster =
-            &start(&world, 3, |it| it.cluster.first_level = conclave_types::Level::V0_4).await;
-        let (archive, mut record) = (Archive::begin(cluster).await, Record::default());
-        for step in [3, -3, 0, 0] {
-            cluster.node(3).jump_wall_clock(step);
-            record.extend(cluster).await;
-        }
-        archive.catch_up().await;
-        for index in 70..73 {
-            let goal = Goal::At(record.0[index]);
-            assert_eq!(answer_at(&world, &archive, goal, SUM).await, [index as i64 + 1]);
-        }
-    });
-}
-
-#[test]
 fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
     simulate(0..2, async |world: World| {
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;

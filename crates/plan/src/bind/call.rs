@@ -168,7 +168,6 @@ impl Binder<'_> {
         arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
         let types = types_of(&arguments);
         let built_in = resolve_function(name, &types);
-        self.note_overloads(call, &types);
         if let Some(candidate) = self.choose_routine_for(call, &arguments)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
@@ -185,7 +184,6 @@ impl Binder<'_> {
         }
         require_built_in(call, &types)?;
         self.require_one_meaning(name, &types)?;
-        self.trace(|trace| trace.note_built_in(name, &arguments));
         match (name, &types[..]) {
             ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
@@ -249,17 +247,6 @@ impl Binder<'_> {
             && !conclave_value::is_built_in(unqualified(&call.name))
             && !self.is_in_view;
         self.catalog.declared(fits.then_some(&name)?).ok().filter(|it| it.base.labels().is_some())
-    }
-
-    /// Releases before 0.5 chose otherwise beside a polymorphic function, and for a whole row.
-    pub(super) fn note_overloads(&mut self, call: &FunctionCall, types: &[Type]) {
-        let named = self.catalog.visible_routines(&call.name);
-        let has_row = types.iter().any(|it| it.element().unwrap_or(*it) == Type::Record);
-        let name = unqualified(&call.name);
-        self.is_typed_anew |= named.iter().any(|it| has_row || it.is_polymorphic())
-            && (named.len() > 1
-                || resolve_function(name, types).is_ok()
-                || other_form(name, types).is_some());
     }
 
     /// Whether a call that both fit means the user's routine, and not the built-in function.

@@ -39,7 +39,6 @@ impl Binder<'_> {
         names: &Names,
         after: impl Iterator<Item = &'e mut Expression>,
     ) -> Result<Node> {
-        self.trace(|trace| trace.novelty_count += 1);
         let whole = Grouping {
             input,
             keys: self.allocate(keys.len()).zip(keys).collect(),

@@ -179,7 +179,6 @@ impl Binder<'_> {
         let group =
             self.aggregate(&FunctionCall { name: "array_agg".to_owned(), ..call.clone() })?;
         let given = group.base().element().expect("it is an array");
-        self.note_overloads(call, &[given]);
         let Some((routine, wanted)) = self.choose_aggregate(call, given)? else {
             fail!(UNDEFINED_FUNCTION, "function {}({given}) does not exist", call.name);
         };

@@ -449,7 +449,7 @@ impl<'a> Binder<'a> {
         let is_for_client = self.variables.is_none();
         for (field, output) in fields.iter_mut().zip(outputs).filter(|_| is_for_client) {
             if let Some(named) = self.named_type(output) {
-                (field.declared, self.is_typed_anew) = (named.into(), true);
+                field.declared = named.into();
             }
         }
         fields

@@ -526,7 +526,6 @@ impl Binder<'_> {
         let is_moment = matches!(left.base(), Type::Date | Type::Timestamp);
         // Keys have been made from formulas that did convert these.
         let is_narrow = matches!(left.base(), Type::Float4 | Type::Name) && !self.is_in_formula;
-        self.is_typed_anew |= is_narrow;
         let are_integers = left.base().is_integer() && right.base().is_integer();
         let unconverted = (is_moment || is_narrow || are_integers).then(|| left.clone());
         let equality = self.equality(left, right)?;

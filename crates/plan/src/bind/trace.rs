@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 
 use conclave_syntax::ast::FromItem;
 use conclave_syntax::{ast, quote_identifier as quote};
-use conclave_value::{DeclaredType, Encoding, Modifier, Result, Type, Value};
+use conclave_value::{DeclaredType, Modifier, Result, Type, Value};
 
 use super::Binder;
 use super::operands::{Operand, Operands};
 use super::scope::{Name, Names, Relation, Scope};
-use crate::catalog::{Catalog, Column, Formula, Object, Oid, Table, View, added_at};
+use crate::catalog::{Catalog, Column, Formula, Object, Oid, Table, View};
 use crate::plan::{Expression, Grouping, Node};
 use crate::stop::{fail, unsupported};
 
@@ -26,8 +26,6 @@ pub struct Trace {
     pub inexact_calls: Vec<String>,
     /// The positions of each cast to the type that its operand has anyway, and of that operand.
     pub idle_casts: Vec<[u32; 2]>,
-    /// How many calls and groupings it has that release 0.3 lacks.
-    pub novelty_count: usize,
     /// Present only if they are asked for.
     operands: Option<Operands>,
 }
@@ -103,17 +101,6 @@ impl Trace {
         {
             self.literals.push(Literal { position, text: text.to_string(), base });
         }
-    }
-
-    pub(super) fn note_built_in(&mut self, name: &str, arguments: &[Expression]) {
-        let is_utf8 = |it: &Expression| {
-            it.as_constant().and_then(Value::as_str).map(Encoding::named)
-                == Some(Ok(Encoding::Utf8))
-        };
-        self.novelty_count += usize::from(match name {
-            "convert_to" | "convert_from" => !arguments.last().is_some_and(is_utf8),
-            _ => added_at(name, &super::scalar::types_of(arguments)).is_some(),
-        });
     }
 
     pub(super) fn note_use(&mut self, value: &Expression, base: Type) {

@@ -23,7 +23,7 @@ mod vintage;
 
 use std::sync::Arc;
 
-pub use self::level::{require_finalized, require_former_values};
+pub use self::level::require_finalized;
 pub use absences::{ABSENCES_MAX, Absence};
 use arc_swap::{ArcSwapOption, Guard};
 pub use basis::Basis;
@@ -38,7 +38,7 @@ pub use lookups::Change;
 pub use names::*;
 pub use objects::*;
 use parking_lot::Mutex;
-pub use publication::{Publication, Publishing, require_feed_at};
+pub use publication::{Publication, Publishing};
 pub use retention::{Retention, age_of_value};
 pub(crate) use rights::schemas_of;
 pub use rights::{Need, Rights, RoleId, permission_denied};

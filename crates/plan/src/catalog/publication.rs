@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use conclave_types::Level;
 use conclave_value::{Result, Type};
 use serde::{Deserialize, Serialize};
 
@@ -93,28 +92,4 @@ impl Catalog {
         }
         Ok(())
     }
-}
-
-impl Object {
-    /// Whether it is stored in a form that came with the feed.
-    pub(super) fn concerns_the_feed(&self) -> bool {
-        match self {
-            Self::Publication(_) => true,
-            Self::Role(role) => role.can_replicate,
-            Self::Table(table) if table.publishing != Publishing::default() => true,
-            _ => self.types().iter().any(|it| it.element().unwrap_or(*it) == Type::Lsn),
-        }
-    }
-}
-
-pub fn require_feed_at(level: Level) -> Result<()> {
-    let error = || {
-        error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "logical replication needs the upgrade to {} to be final",
-            Level::V0_4.release()
-        )
-        .with_hint("Run `conclave upgrade finalize`.")
-    };
-    if level >= Level::V0_4 { Ok(()) } else { Err(error()) }
 }

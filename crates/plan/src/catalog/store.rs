@@ -130,10 +130,9 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
     prepare(&mut object).map(|()| object)
 }
 
-/// As a cluster at this level knows it.
-fn load_object(bytes: &[u8], level: Level) -> Flow<Object> {
+fn load_object(bytes: &[u8], upgraded_from: Option<Level>) -> Flow<Object> {
     let mut object = decode_object(bytes)?;
-    object.note_level(level);
+    object.assume_vintage(upgraded_from);
     Ok(object)
 }
 
@@ -179,7 +178,7 @@ impl Catalog {
         let contents = Arc::make_mut(&mut catalog.contents);
         for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
             let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
-            objects.try_for_each(|(key, value)| add_row(contents, key, value, Level::CURRENT))?;
+            objects.try_for_each(|(key, value)| add_row(contents, key, value, None))?;
         }
         contents.last_oid = decode_last_oid(head);
         Ok(catalog)
@@ -229,10 +228,10 @@ impl Catalog {
         let (mut changed, mut contents) = (BTreeSet::new(), Contents::clone(&self.contents));
         scan(transaction, cursor, |_, value| decode(value).map(|key| _ = changed.insert(key)))
             .await?;
-        let (mut changes, level) = (Vec::new(), transaction.level());
+        let (mut changes, upgraded_from) = (Vec::new(), transaction.upgraded_from());
         for key in changed {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
-            changes.push((key, value.map(|it| load_object(it, level)).transpose()?));
+            changes.push((key, value.map(|it| load_object(it, upgraded_from)).transpose()?));
         }
         contents.advance(version, changes);
         Ok(contents)
@@ -240,18 +239,24 @@ impl Catalog {
 }
 
 async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
-    let (mut contents, level) = (Contents::default(), transaction.level());
+    let (mut contents, upgraded_from) = (Contents::default(), transaction.upgraded_from());
     for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
         let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
-        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, level)).await?;
+        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, upgraded_from))
+            .await?;
     }
     Ok(contents)
 }
 
-fn add_row(contents: &mut Contents, key: &[u8], value: &[u8], level: Level) -> Flow<()> {
+fn add_row(
+    contents: &mut Contents,
+    key: &[u8],
+    value: &[u8],
+    upgraded_from: Option<Level>,
+) -> Flow<()> {
     match key.starts_with(VOID_HOLDS) {
         true => Ok(()),
-        false => load_object(value, level).map(|it| contents.set(it.key(), Some(it))),
+        false => load_object(value, upgraded_from).map(|it| contents.set(it.key(), Some(it))),
     }
 }
 
@@ -281,23 +286,11 @@ pub async fn write_change(
         if let Object::Table(table) = object {
             catalog.settle_publishing(Arc::make_mut(table))?;
         }
-        if object.concerns_the_feed() {
-            super::require_feed_at(transaction.level())?;
-        }
         give_oids(catalog, object)?;
-        object.note_level(transaction.level());
+        object.store_vintage();
         prepare(object)?;
     }
     catalog.admit(&edit)?;
-    if let Edit::Put(object) = &edit
-        && transaction.level() < Level::V0_4
-        && object.needs_release_0_4(catalog)
-    {
-        super::require_finalized(
-            transaction.level(),
-            &format!("this definition of {}", object.title()),
-        )?;
-    }
     if let Edit::Put(Object::Table(table)) = &edit {
         catalog.admit_retention(table)?;
     }

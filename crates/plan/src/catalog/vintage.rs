@@ -1,8 +1,8 @@
 //! Keeps a built-in function that a release adds from taking the calls of a user's function of that name.
 //!
 //! In PostgreSQL the built-in one comes first. Here it does only if it was there when the user's was made. So each
-//! routine has a *vintage*: the level whose built-in functions come before it. Below level 5 that is the cluster's
-//! own, since earlier releases serve beside this one. From then on it is stored.
+//! routine has a *vintage*: the level whose built-in functions come before it. Releases before 0.5 stored none.
+//! For their routines it is the level from which `conclave upgrade` has raised the cluster, and is stored at the next start.
 
 use std::sync::Arc;
 
@@ -14,10 +14,10 @@ use crate::system::{self, SystemRelation};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Vintage {
-    /// It is below level 5, and was first seen after that: as in a backup, which does not name its release.
+    /// Below level 5, as in a backup that does not name its release.
     #[default]
     Unknown,
-    /// It was seen at this level, which has yet to be stored.
+    /// Known, but not yet stored.
     Seen(Level),
     Stored(Level),
 }
@@ -58,14 +58,22 @@ impl Routine {
 }
 
 impl Object {
-    /// For one that has been read or is to be written while the cluster has this level.
-    pub(super) fn note_level(&mut self, level: Level) {
-        let Self::Routine(routine) = self else { return };
-        Arc::make_mut(routine).vintage = match routine.vintage {
-            Vintage::Unknown | Vintage::Seen(_) if level < Level::V0_5 => Vintage::Seen(level),
-            Vintage::Seen(seen) => Vintage::Stored(seen),
-            _ => return,
-        };
+    /// For an object that has been read in a cluster which a stop has [upgraded from](conclave_transaction::Transaction::upgraded_from) this `level`.
+    pub(super) fn assume_vintage(&mut self, level: Option<Level>) {
+        if let (Self::Routine(routine), Some(level)) = (self, level)
+            && routine.vintage == Vintage::Unknown
+        {
+            Arc::make_mut(routine).vintage = Vintage::Seen(level);
+        }
+    }
+
+    /// For an object that is to be written.
+    pub(super) fn store_vintage(&mut self) {
+        if let Self::Routine(routine) = self
+            && let Vintage::Seen(level) = routine.vintage
+        {
+            Arc::make_mut(routine).vintage = Vintage::Stored(level);
+        }
     }
 }
 
@@ -85,7 +93,7 @@ impl Catalog {
             .filter(|_| !(is_open && self.is_name_taken(&self.resolve(name))))
     }
 
-    /// What stores the vintages on which the meaning of a call depends, once the level allows that.
+    /// What stores the vintages on which the meaning of a call depends.
     pub fn storing_of_vintages(&self) -> Vec<Edit> {
         let is_due = |it: &&Arc<Routine>| {
             let name = conclave_syntax::ast::unqualified(&it.name);

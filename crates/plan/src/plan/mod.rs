@@ -88,7 +88,7 @@ pub struct Plan {
     pub locked: Vec<Arc<Table>>,
     /// Another instance would read its literals otherwise.
     pub(crate) is_local: bool,
-    /// Releases before 0.5 may give its results or parameters other types.
+    /// Release 0.5 may give its results or parameters other types.
     pub(crate) is_typed_anew: bool,
     pub slot_count: usize,
     pub uses: Uses,
@@ -382,7 +382,7 @@ impl Plan {
     /// Whether it can run on an instance that has neither the session nor the client.
     /// Whether its client could be told types by one release, and be sent the bytes of another.
     pub fn may_be_misread_at(&self, level: Level) -> bool {
-        self.is_typed_anew && level < Level::V0_5
+        self.is_typed_anew && level < Level::V0_6
     }
 
     pub fn is_forwardable(&self) -> bool {

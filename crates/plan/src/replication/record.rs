@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use conclave_transaction::TreeId;
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use conclave_value::{Context, DeclaredType, Value, row};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ pub enum Record<'a> {
     /// The table is published so from here on.
     Relation(Arc<Relation>),
     Unpublished(Oid),
-    /// From level 5 on: rows of this table, which is in no publication, have changed at this place. It is logged only
+    /// Rows of this table, which is in no publication, have changed at this place. It is logged only
     /// where the commit's trees would not show that.
     Unlogged(Oid),
 }
@@ -82,9 +82,8 @@ impl Relation {
 
     /// The *roster* stands for the catalog itself, and is in every publication. It is logged and stored like any
     /// other, and so tells which publications there are at each position, even if they have no table.
-    /// Earlier releases would not keep it up to date.
-    pub fn roster(catalog: &Catalog, level: Level) -> Option<Self> {
-        (level >= Level::V0_5).then(|| Self {
+    pub fn roster(catalog: &Catalog) -> Self {
+        Self {
             oid: Self::ROSTER,
             name: String::new(),
             tree: TreeId::ROOT,
@@ -92,7 +91,7 @@ impl Relation {
             attributes: Vec::new(),
             publications: catalog.publications().cloned().collect(),
             retained_from: None,
-        })
+        }
     }
 }
 
@@ -196,10 +195,7 @@ mod tests {
 
     #[test]
     fn golden_bytes_of_the_roster() {
-        let [former, own] =
-            [Level::V0_4, Level::V0_5].map(|it| Relation::roster(&Catalog::default(), it));
-        assert_eq!(former, None);
-        assert_eq!(codec::encode(&own.unwrap()), b"\0\0\x03\0\0\0\0\0");
+        assert_eq!(codec::encode(&Relation::roster(&Catalog::default())), b"\0\0\x03\0\0\0\0\0");
     }
 
     #[test]

@@ -45,7 +45,7 @@ pub enum Standing {
     #[default]
     Begun,
     Whole,
-    /// It holds nothing yet, and will stay open. It is let in when a whole one would be refused. From level 5 on.
+    /// It holds nothing yet, and will stay open. It is let in when a whole one would be refused.
     Opening,
 }
 

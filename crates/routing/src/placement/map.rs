@@ -59,7 +59,7 @@ impl<T: Copy + PartialEq> Ranges<T> {
 pub(super) struct Map {
     /// The trees that have one home, in order.
     whole: Vec<(TreeId, Member)>,
-    /// Those that have several, of which the hub may be one. Release 0.3 knows none, so they are announced beside the rest.
+    /// Those that have several, of which the hub may be one. They are announced beside the rest.
     #[serde(skip)]
     pub divided: DividedTrees,
 }

@@ -52,7 +52,7 @@ use conclave_pages::Lsn;
 use conclave_runtime::{Runtime, Task};
 use conclave_transaction::{AccessSet, Database, Hooks, RowSample};
 use conclave_tree::{Forest, Side, TreeId};
-use conclave_types::{KeyRange, Level, Member, codec};
+use conclave_types::{KeyRange, Member, codec};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,6 @@ enum Message {
     Referral(Hub),
     /// The sender's log has come this far, and may be cut here.
     Reached(Lsn),
-    /// These two are sent only from [`Level::V0_4`] on.
     SampledReport(Report, Samples),
     DividedAnnouncement {
         durable: Lsn,
@@ -392,9 +391,8 @@ impl Placement {
         } else {
             0
         });
-        let is_wanted = self.settings.split_rate.is_some()
-            && self.membership.view().level >= Level::V0_4
-            && (pipelines > 0 || !transactions.is_empty());
+        let is_wanted =
+            self.settings.split_rate.is_some() && (pipelines > 0 || !transactions.is_empty());
         let transaction_count = report.footprints.iter().map(|it| it.1).sum();
         is_wanted.then_some(Samples { transactions, transaction_count, sequels, pipelines })
     }

@@ -153,12 +153,6 @@ struct Surroundings<'a> {
     level: Level,
 }
 
-/// Whether a hub of release 0.3 can decode such a call.
-#[cold]
-fn suits_release_0_3(types: &[Type], values: &[Value]) -> bool {
-    types.iter().all(|it| it.element().unwrap_or(*it) != Type::Lsn)
-        && require_former_values(values).is_ok()
-}
 
 impl Session {
     /// Whether it is between transactions, so that [`Self::begin_chain`] may take what comes next.
@@ -335,10 +329,6 @@ impl Session {
             Interrupts::Nothing
                 .run(|| read_arguments((source, literals), types, context, values))
                 .ok()??;
-            if *level < Level::V0_4 && !suits_release_0_3(types, values) {
-                engine.runtime().probe("sql: a call was too new for a chain");
-                return None;
-            }
             // Only the first call is sure to begin at the time with which its arguments are read.
             (chain.call_count == 0 || !spells_now((source, literals), types)).then_some(())?;
             codec::encode_into(values, arguments);
@@ -534,8 +524,7 @@ impl Chain {
             statements: statements.collect(),
         };
         message.clear();
-        let has_wants = self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count
-            && engine.database().membership().look_at_view(|view| view.level >= Level::V0_4);
+        let has_wants = self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count;
         if has_wants {
             engine.runtime().probe("sql: a chain took its predictions along");
         }

@@ -14,7 +14,7 @@ use conclave_locks::Locker;
 use conclave_routing::Terms;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result};
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 
 use super::message::Message;
 
@@ -69,14 +69,12 @@ async fn after_cancel<F: Future + Unpin>(
     if let Ok(reply) = engine.runtime().timeout(CANCEL_LAG, &mut reply).await {
         return reply;
     }
-    if engine.database().membership().view().level >= Level::V0_5 {
-        let (router, cancel) =
-            (engine.router().clone(), Message::Cancel(identity.pid().0.cast_unsigned()));
-        let (mut carrier, cancel) = (engine.database().begin(), codec::encode(&cancel));
-        engine.runtime().spawn(async move {
-            drop(router.forward(&mut carrier, hub, &cancel, Terms::default()).await);
-        });
-    }
+    let (router, cancel) =
+        (engine.router().clone(), Message::Cancel(identity.pid().0.cast_unsigned()));
+    let (mut carrier, cancel) = (engine.database().begin(), codec::encode(&cancel));
+    engine.runtime().spawn(async move {
+        drop(router.forward(&mut carrier, hub, &cancel, Terms::default()).await);
+    });
     reply.await
 }
 

@@ -70,7 +70,7 @@ impl ForwardedRequest {
             _ => None,
         };
         let mut plans = steps.iter().filter_map(plan_of);
-        if level < Level::V0_5 && plans.clone().flatten().any(|it| it.may_be_misread_at(level)) {
+        if level < Level::V0_6 && plans.clone().flatten().any(|it| it.may_be_misread_at(level)) {
             return Err(Stop::Retry(Retry::Declined));
         } else if catalog.version == self.version {
             return Ok(());
@@ -251,8 +251,7 @@ impl Script {
     fn put_off(&mut self, engine: &Engine) -> Vec<u8> {
         self.steps.truncate(self.first);
         self.start_over(engine);
-        let tells =
-            self.work.locks.is_queued_to_commit && self.work.transaction.level() >= Level::V0_5;
+        let tells = self.work.locks.is_queued_to_commit;
         codec::encode(&if tells { Reply::QueuedToCommit } else { Reply::Queued })
     }
 

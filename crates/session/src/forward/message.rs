@@ -28,9 +28,9 @@ pub(crate) enum Message<'a> {
     Farewell(u64),
     /// Nothing may commit any more for the locker of this number.
     Abandon(u64),
-    /// From level 4 on: a chain in which each call is followed by its [wants](conclave_transaction::AccessSet::append_wants).
+    /// A chain in which each call is followed by its [wants](conclave_transaction::AccessSet::append_wants).
     PredictedChain(#[serde(borrow)] ChainHead<'a>),
-    /// From level 5 on: the session with this process id would rather not wait for what it has sent.
+    /// The session with this process id would rather not wait for what it has sent.
     Cancel(u32),
 }
 
@@ -218,7 +218,7 @@ pub(crate) enum Reply<'a> {
     Declined,
     /// Send it again with the texts of its statements, and if that was done, with all of them.
     Unacquainted,
-    /// From level 5 on: it is `Queued` for a lock that only its `COMMIT` needs.
+    /// It is `Queued` for a lock that only its `COMMIT` needs.
     QueuedToCommit,
 }
 

@@ -6,7 +6,6 @@ use conclave_plan::stop::{Abort, Flow, Stop, error};
 use conclave_routing::{Refusal, Standing, Terms};
 use conclave_runtime::Instant;
 use conclave_transaction::AccessSet;
-use conclave_types::Level;
 use conclave_value::SqlError;
 
 use crate::script::Script;
@@ -52,7 +51,6 @@ impl Script {
             && self.steps[..self.first].iter().all(uses_no_row)
             && self.new_steps().iter().any(|step| step.is_query() && !uses_no_row(step))
             && identity.locks.is_empty()
-            && self.work.transaction.level() >= Level::V0_5
     }
 
     /// On a hub that is behind, has an open transaction wait in line before it begins there. Returns whether it has.

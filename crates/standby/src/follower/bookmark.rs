@@ -6,7 +6,7 @@ use conclave_stream::{Cursors, Link, Time};
 use conclave_transaction::{
     Database, Error, Intent, RESERVED, TreeId, UNFINISHED_KEY, UNFINISHED_ROOT_KEY,
 };
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
 use super::RootChanges;
@@ -94,7 +94,7 @@ impl Bookmark {
         mut changes: RootChanges,
     ) -> Result<()> {
         match write_root(database, &changes, Some(self)).await {
-            Err(Error::TooLarge) if database.membership().view().level >= Level::V0_5 => {}
+            Err(Error::TooLarge) => {}
             outcome => return outcome.map_err(for_now),
         }
         database.runtime().probe("standby: the root tree was written in parts");

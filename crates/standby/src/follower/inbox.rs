@@ -6,11 +6,11 @@
 //! ```
 //!
 //! The numbers are little-endian, and the hash is XXH3. A file is written once, by one follower, and the bookmark says
-//! where its batch is. Below level 5 there is one file, and each batch overwrites the last.
+//! where its batch is. Releases before 0.5 had one file, in which each batch overwrote the last. That is still read.
 
 use bytes::{Buf, Bytes};
 use conclave_storage::{DiskGroup, Error, File, Flaws, Purpose, Records, Verdict, room_for_record};
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,7 +25,7 @@ const GROWTH_BYTES_MAX: u64 = 64 << 20;
 /// A new file has room for so many batches like its first.
 const BATCHES_PER_FILE: u64 = 16;
 
-/// Where a batch is. The default stands for the one file below level 5.
+/// Where a batch is. The default stands for the one file of releases before 0.5.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Place {
     file: u64,
@@ -87,10 +87,6 @@ impl Inbox {
         Self { group: group.clone(), last: None }
     }
 
-    fn is_written_once(&self) -> Result<bool> {
-        Ok(self.group.view().map_err(for_now)?.level >= Level::V0_5)
-    }
-
     /// Deletes all files but that of the batch which is `unfinished`.
     pub async fn clear(&mut self, unfinished: Option<Place>) -> Result<()> {
         self.last = None;
@@ -106,7 +102,7 @@ impl Inbox {
         let (group, name) = (&self.group, place.name());
         let file = match group.open_file(&name).await {
             Err(Error::NotFound(_)) => {
-                let options = group.options_for_records().map_err(for_now)?;
+                let options = group.options_for_records();
                 group.create(&name, size.next_multiple_of(group.extent_size()), options).await
             }
             file => file,
@@ -117,7 +113,7 @@ impl Inbox {
 
     pub async fn leave_bookmark(&mut self, bytes: &[u8]) -> Result<()> {
         self.clear(None).await?;
-        self.open(if self.is_written_once()? { Place::FIRST } else { Place::default() }, 1).await?;
+        self.open(Place::FIRST, 1).await?;
         self.append(bytes).await.map(drop)
     }
 
@@ -128,19 +124,17 @@ impl Inbox {
 
     /// Writes the first record of a batch. Another may be `unfinished`.
     pub async fn begin(&mut self, bytes: &[u8], unfinished: Option<Place>) -> Result<Place> {
-        let (room, is_written_once) =
-            (room_for_record(HEADER_BYTES + bytes.len()), self.is_written_once()?);
+        let room = room_for_record(HEADER_BYTES + bytes.len());
         match &mut self.last {
             Some((file, place)) if place.file != 0 && place.end + room <= file.size() => {
                 place.start = place.end
             }
-            _ if is_written_once => {
+            _ => {
                 self.clear(unfinished).await?;
                 let place = Place { file: self.group.runtime().random() | 2, start: 0, end: 0 };
                 self.open(place, (BATCHES_PER_FILE * room).min(GROWTH_BYTES_MAX / 4).max(room))
                     .await?;
             }
-            _ => self.open(Place::default(), room).await?,
         }
         self.append(bytes).await
     }
@@ -182,7 +176,7 @@ impl Inbox {
     /// Fails unless the disks would give a cluster that is short of room the first files of a spool.
     pub async fn try_room_for_spool(&self) -> Result<()> {
         let (group, name) = (self.group.for_purpose(Purpose::Tidying), format!("{PREFIX}-trial"));
-        let options = group.options_for_records().map_err(for_now)?;
+        let options = group.options_for_records();
         match group.create(&name, 2 * group.extent_size(), options).await {
             Ok(_) => {
                 // If this follower ends here, the next clears the file away with the rest of the inbox.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_types::{Level, Member};
+use conclave_types::Member;
 
 use super::moves::SWITCH_TURN;
 use super::{Control, persist};
@@ -41,9 +41,6 @@ impl Control {
         if news.is_empty() {
             return Ok(());
         }
-        // A member that has yet to hear of the level would write again without striking these out.
-        let view = self.node.disks.view_when(|view| view.level >= Level::V0_5).await?;
-        self.node.disks.await_adoption(view.epoch).await?;
         self.commit_for(writer, Record::Attest(file, news)).await
     }
 

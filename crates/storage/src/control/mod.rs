@@ -116,7 +116,7 @@ impl Control {
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
         if !control.catalog.read(|it| it.contents().has_new_sums) {
-            control.spawn(control.clone().renew_sums_once_final());
+            control.spawn(control.clone().renew_sums());
         }
         for file in shrinking {
             node.runtime.probe("storage: a new control node finished a quarantine");
@@ -163,8 +163,7 @@ impl Control {
 
     async fn checkpoint(&self, log: &mut Log) -> Result<(), Error> {
         self.node.runtime.probe("storage: a metadata checkpoint was written");
-        let level = self.node.disks.view()?.level;
-        log.checkpoint(self.catalog.read(|catalog| catalog.contents().encode(level))).await
+        log.checkpoint(self.catalog.read(|catalog| catalog.contents().encode())).await
     }
 
     fn geometry(&self) -> Result<Geometry, Error> {

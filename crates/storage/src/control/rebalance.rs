@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
-use conclave_types::{DiskId, Level, Member};
+use conclave_types::{DiskId, Member};
 use tokio::sync::MutexGuard;
 
 use super::Control;
@@ -401,7 +401,6 @@ impl Control {
 
     /// Visits every lane that may be moved. The files of the vote disks move only with a vote.
     fn for_each_lane(&self, mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors)) {
-        let may_skip_rows = self.node.membership.view().level >= Level::V0_5;
         for file in self.list().iter().filter(|it| it.options.placement == Placement::Pairs) {
             let unvouched = self.unvouched.lock();
             let held = Vec::from_iter(
@@ -411,7 +410,7 @@ impl Control {
             for (rows, lane) in file.extents.lanes() {
                 let mut start = 0;
                 for end in held.iter().filter_map(|index| rows.row_of(*index)).chain([rows.count]) {
-                    if start < end && (start == 0 || may_skip_rows) {
+                    if start < end {
                         let part = Rows { first: rows.index_of(start), count: end - start, ..rows };
                         visit(file, part, &lane.iter().map(|copy| copy.plus(start)).collect());
                     }

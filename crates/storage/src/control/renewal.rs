@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::View;
-use conclave_types::{DiskId, Level};
+use conclave_types::DiskId;
 
 use super::Control;
 use crate::check::check_extent;
@@ -20,11 +20,12 @@ const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_mins(10);
 
 impl Control {
-    pub(super) async fn renew_sums_once_final(self: Arc<Self>) -> Result<(), Error> {
+    pub(super) async fn renew_sums(self: Arc<Self>) -> Result<(), Error> {
         let (disks, runtime) = (&self.node.disks, &self.node.runtime);
-        let view = disks.view_when(|view| view.level >= Level::V0_5).await?;
-        // Only a write that has its turn by then can still make an old sum.
-        disks.await_adoption(view.epoch).await?;
+        if runtime.planted(crate::metadata::sums::OLD_SUMS) {
+            return Ok(());
+        }
+        // A turn that the earlier release left open may still have an old sum.
         let turns = self.catalog.read(|it| it.contents().intents.clone());
         let have_ended = |all: &Catalog| !turns.iter().any(|it| all.has_intent(it.request));
         self.catalog.wait_for(|all| have_ended(all).then_some(())).await;

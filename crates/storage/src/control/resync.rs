@@ -10,7 +10,7 @@ use std::time::Duration;
 use conclave_cluster::{Change, DiskState, ProposeError, Stamp, View};
 use conclave_disk::Priority;
 use conclave_runtime::Task;
-use conclave_types::{DiskId, Epoch, Level, codec};
+use conclave_types::{DiskId, Epoch, codec};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
@@ -361,9 +361,7 @@ impl Resync<'_> {
     /// Returns whether it could, and only once every write has ended or its writer is fenced.
     async fn have_copied(&self, window: &[Suspect], priority: Priority) -> Result<bool, Stop> {
         let (node, view) = (&self.control.node, self.view()?);
-        if view.level >= Level::V0_4
-            && window.iter().all(|it| it.is_mirrored && *it.blocks == Blocks::ALL && it.races == 0)
-        {
+        if window.iter().all(|it| it.is_mirrored && *it.blocks == Blocks::ALL && it.races == 0) {
             let patches = window.iter().map(|it| (it.file.id(), it.patch)).collect();
             let errand = Errand { target: Target { disk: self.disk, since: self.since }, patches };
             let request = codec::encode(&Request::ToMember(MemberRequest::Copy(errand)));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use conclave_cluster::{Change, ProposeError, View};
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::{BLOCK_SIZE, DiskId, Level};
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use super::rebalance::Halt;
 use super::{Control, Log};
@@ -111,9 +111,6 @@ impl Control {
         newcomers: &BTreeSet<DiskId>,
     ) -> Result<(), Error> {
         let (disks, extent_size) = (&self.node.disks, self.node.root.extent_size);
-        if disks.view()?.level < Level::V0_5 {
-            return Ok(());
-        }
         let head = (RING_HEAD_BLOCKS * BLOCK_SIZE as u64).min(ring.len() * extent_size);
         let mut puts = Vec::new();
         for (index, bytes) in Span::cut(0..head, extent_size) {
@@ -179,14 +176,13 @@ impl Control {
 }
 
 /// A seat that is away, and without which a log could not be ended whose writer dies as the seats become `votes`.
-/// From level 5 on new seats can deny a block at once, unless the others come to count in other groups. Lost ones never can.
+/// New seats can deny a block at once, unless the others come to count in other groups. Lost ones never can.
 fn witness_to_await(view: &View, votes: &BTreeSet<DiskId>) -> Option<DiskId> {
     let seats = view.seats();
     let groups = span_of(seats.iter().map(|seat| view.disks[&seat.disk].failure_group));
     let is_rescue =
         seats.len() < 3 || seats.iter().any(|it| !it.online && !votes.contains(&it.disk));
-    let lacks_denials =
-        votes.len() < seats.len() || groups < 3 || groups == 3 && view.level < Level::V0_5;
+    let lacks_denials = votes.len() < seats.len() || groups < 3;
     seats.iter().find(|seat| !seat.online && lacks_denials && !is_rescue).map(|seat| seat.disk)
 }
 

@@ -170,11 +170,7 @@ impl File {
         };
         let birth = match self.node.runtime.planted(Bug("TimerGivesUpLastCopy")) {
             true => Some(view.epoch),
-            false => map
-                .tenure
-                .birth()
-                .or(self.node.census.birth_of(map.id))
-                .filter(|birth| *birth <= view.epoch),
+            false => map.tenure.birth().filter(|birth| *birth <= view.epoch),
         };
         let has_missed_it = |copy: &Location| {
             let behind = view.disks.get(&copy.disk).and_then(|disk| disk.behind);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_types::BLOCK_SIZE;
 use futures::future::try_join;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
@@ -122,7 +122,7 @@ impl File {
             file.refresh().await?;
         }
         let mut heard = file.read_editions(groups.clone(), priority).await?;
-        if heard.iter().any(|it| !it.is_certain) && self.node.disks.view()?.level >= Level::V0_5 {
+        if heard.iter().any(|it| !it.is_certain) {
             let question = ControlRequest::Attested(file.id(), groups.clone());
             let versions: Vec<Option<u64>> = self.node.ask_control(question).await?;
             for (heard, version) in heard.iter_mut().zip(versions) {
@@ -236,9 +236,7 @@ impl File {
     /// Verifies every online copy of some `blocks`. With `repair`, mends what has a sound copy, and renews old sums.
     pub(crate) async fn check(&self, blocks: Range<u64>, repair: bool) -> Result<Extent, Error> {
         let Some(survey) = self.survey_within(&blocks).await? else { return Ok(Extent::Equal) };
-        let renews = repair
-            && self.node.disks.view()?.level >= Level::V0_5
-            && survey.renewable().next().is_some();
+        let renews = repair && survey.renewable().next().is_some();
         if survey.is_sound() && !renews {
             return Ok(Extent::Equal);
         }
@@ -345,8 +343,8 @@ impl Turn<'_> {
             data = [before, data, after].concat().into();
         }
         let mut sums = self.sums_to_change(&blocks).await?;
-        let level = self.file.node.membership.view().level;
-        let entry = |block| Entry::of(block, level);
+        let is_old = self.file.node.runtime.planted(sums::OLD_SUMS);
+        let entry = if is_old { Entry::old } else { Entry::of };
         let entries = || (blocks.start / BLOCK..).zip(data.chunks(BLOCK_SIZE).map(entry));
         entries().for_each(|(place, entry)| sums.set(place, sums.entry(place).or(entry)));
         self.write_editions(&mut sums).await?;
@@ -365,7 +363,7 @@ impl Turn<'_> {
         let (mut sums, mut writes) = (self.sums_to_change(&blocks).await?, Vec::new());
         for block in self.survey(blocks).await?.blocks.into_iter().filter(chosen) {
             let Some(right) = block.right else { continue };
-            sums.set(block.place, Entry::of(&right, self.file.node.membership.view().level));
+            sums.set(block.place, Entry::of(&right));
             writes.push((block.place, right));
         }
         let runs = writes.chunk_by(|(one, _), (next, _)| one + 1 == *next).map(|run| {
@@ -382,7 +380,7 @@ impl Turn<'_> {
             return Ok(());
         }
         let survey = self.survey(blocks).await?;
-        let entry = |(place, block): (u64, &Bytes)| (place, Entry::of(block, Level::V0_5));
+        let entry = |(place, block): (u64, &Bytes)| (place, Entry::of(block));
         let (entries, mut sums) = (Vec::from_iter(survey.renewable().map(entry)), survey.sums);
         if sums.0.iter().any(|group| group.is_in_doubt) {
             return Ok(());
@@ -425,9 +423,6 @@ impl Turn<'_> {
         let before = node.disks.view()?;
         self.write_editions(sums).await?;
         let after = node.disks.view()?;
-        if after.level < Level::V0_5 {
-            return Ok(());
-        }
         let steady = after.seats().into_iter().filter(|it| it.online && it.changed <= before.epoch);
         let is_scarce = span_of(steady.map(|seat| seat.group)) < AMPLE_GROUPS;
         let news = sums.0.iter().map(|it| (it.number, is_scarce.then_some(it.version))).collect();

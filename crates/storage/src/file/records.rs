@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_types::BLOCK_SIZE;
 use futures::{StreamExt, stream};
 
 use super::{BLOCK, Copies, File};
@@ -113,14 +113,9 @@ impl Copies {
 }
 
 impl DiskGroup {
-    /// For a new mirrored file of records. Releases before level 5 read only opaque ones.
-    pub fn options_for_records(&self) -> Result<Options, Error> {
-        Ok(match self.view()?.level >= Level::V0_5 {
-            true => Options::database_of(BlockFormat::WriteOnce {
-                seed: self.runtime().random() as u32,
-            }),
-            false => Options::database(),
-        })
+    /// For a new mirrored file of records. Those of releases before 0.5 are opaque.
+    pub fn options_for_records(&self) -> Options {
+        Options::database_of(BlockFormat::WriteOnce { seed: self.runtime().random() as u32 })
     }
 }
 

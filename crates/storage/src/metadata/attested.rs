@@ -1,7 +1,7 @@
 //! The versions of those blocks of checksums whose last write reached only two failure groups.
 //!
 //! Should one of the two drop that write, or rot, the other's copy is alone, and no disk can tell whether it is
-//! current (invariant 10). The catalog is then the second witness. From level 5 on, each write of checksums notes its version
+//! current (invariant 10). The catalog is then the second witness. Each write of checksums notes its version
 //! here before it ends, or else strikes out an earlier one. To forget a version is always safe.
 
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use conclave_cluster::{FORMATTER, Stamp};
-use conclave_types::{BLOCK_SIZE, Incarnation, Level, Member, NodeId, codec};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::absences::{Absence, Absences};
@@ -139,9 +139,8 @@ pub(crate) enum Record {
         file: FileId,
         blocks: Range<u64>,
     },
-    /// From level 5 on.
     Attest(FileId, Attestation),
-    /// From level 5 on. See [`Contents::has_new_sums`].
+    /// See [`Contents::has_new_sums`].
     SumsRenewed,
 }
 
@@ -184,17 +183,13 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    /// Of a group that is formatted at `level`.
-    pub fn first(level: Level) -> Self {
-        Self { has_new_sums: level >= Level::V0_5, ..Self::default() }
+    /// Of a group that has just been formatted.
+    pub fn first(has_new_sums: bool) -> Self {
+        Self { has_new_sums, ..Self::default() }
     }
 
-    /// As a checkpoint of a cluster at `level`.
-    pub fn encode(&self, level: Level) -> Vec<u8> {
-        if level < Level::V0_5 {
-            return codec::encode(&self.clone().without_births());
-        }
-
+    /// As a checkpoint.
+    pub fn encode(&self) -> Vec<u8> {
         if self.has_new_sums {
             codec::encode(&(self, &self.attested, true))
         } else if self.attested.is_empty() {
@@ -202,13 +197,6 @@ impl Contents {
         } else {
             codec::encode(&(self, &self.attested))
         }
-    }
-
-    /// Release 0.4.0 takes a run's birth for a growth, and may then overwrite its last sound copy in a resync.
-    fn without_births(mut self) -> Self {
-        let runs = self.files.values_mut().filter(|file| file.options.format.is_write_once());
-        runs.for_each(|file| Arc::make_mut(file).tenure.forget_birth());
-        self
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
@@ -296,7 +284,7 @@ impl Catalog {
     pub fn as_stored(&self) -> Self {
         let mut stored = self.clone();
         self.reserved.keys().for_each(|name| stored.end_reservation(name));
-        Self { contents: stored.contents.without_births(), ..stored }
+        stored
     }
 
     pub fn metadata(&self) -> &ExtentMap {

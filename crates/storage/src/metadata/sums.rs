@@ -11,7 +11,8 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_runtime::Bug;
+use conclave_types::BLOCK_SIZE;
 
 use super::map::{FileId, FileMap, Options, Sequence};
 use crate::{Copies, Edition, Heard, PART_BYTES, PARTS};
@@ -48,6 +49,9 @@ pub(crate) fn groups_of(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / GROUP_BYTES..bytes.end.div_ceil(GROUP_BYTES)
 }
 
+/// Makes a disk group as releases before 0.5 left it, for the tests of the renewal of sums.
+pub(crate) const OLD_SUMS: Bug = Bug("SumsAreCrcs");
+
 /// The two contents that a block may have. They are the same unless it is being written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Entry([u32; 2]);
@@ -56,8 +60,13 @@ impl Entry {
     /// For a block whose contents are no longer known.
     pub const LOST: Self = Self([u32::MAX; 2]);
 
-    pub fn of(block: &[u8], level: Level) -> Self {
-        Self([if level >= Level::V0_5 { hash(block) } else { crc(block) }; 2])
+    pub fn of(block: &[u8]) -> Self {
+        Self([hash(block); 2])
+    }
+
+    /// As releases before 0.5 wrote it.
+    pub fn old(block: &[u8]) -> Self {
+        Self([crc(block); 2])
     }
 
     pub fn admits(self, block: &[u8]) -> bool {
@@ -84,7 +93,7 @@ fn hash(block: &[u8]) -> u32 {
     (xxhash_rust::xxh3::xxh3_64(block) as u32).clamp(1, u32::MAX - 1)
 }
 
-/// What is written below level 5. It is one and the same for all blocks that end in their own CRC-32C.
+/// What releases before 0.5 wrote. It is one and the same for all blocks that end in their own CRC-32C.
 fn crc(block: &[u8]) -> u32 {
     static OF_ZEROS: LazyLock<u32> = LazyLock::new(|| crc32c::crc32c(&[0; BLOCK_SIZE]));
     (crc32c::crc32c(block) ^ *OF_ZEROS).min(u32::MAX - 1)
@@ -172,7 +181,7 @@ mod tests {
 
     #[test]
     fn golden_sums() {
-        let sums = [Level::V0_4, Level::V0_5].map(|level| Entry::of(&[7; BLOCK_SIZE], level));
+        let sums = [Entry::old, Entry::of].map(|entry| entry(&[7; BLOCK_SIZE]));
         assert_eq!(sums.map(|it| it.0[0]), [259_995_936, 1_958_118_813]);
         assert!(sums.iter().all(|it| it.admits(&[7; BLOCK_SIZE]) && !it.admits(&[8; BLOCK_SIZE])));
     }

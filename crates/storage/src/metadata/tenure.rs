@@ -52,12 +52,6 @@ impl Tenure {
         self.note_growth(0, Zeroing { began_in, stamp: Stamp::default() });
     }
 
-    pub fn forget_birth(&mut self) {
-        self.growths.clear();
-        self.arrivals.clear();
-        self.earlier_arrivals.clear();
-    }
-
     /// Nothing was written to the file before this epoch, if that is known.
     pub fn birth(&self) -> Option<Epoch> {
         self.growths.first().map(|(_, zeroing)| zeroing.began_in)

@@ -7,7 +7,7 @@ use conclave_disk::Event;
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Lane, catch_bug, simulate};
 use conclave_storage::Options;
-use conclave_types::{DiskId, Level, NodeId};
+use conclave_types::{DiskId, NodeId};
 
 use crate::mirrors::until_state;
 use crate::*;
@@ -44,10 +44,8 @@ async fn assert_mirrors_agree(cluster: &Cluster) {
 fn each_disk_has_its_own_rate_and_the_members_that_are_not_busy_share_the_copying() {
     simulate(0..4, |world| async move {
         world.heal();
-        let (mut shape, mut settings) =
+        let (shape, mut settings) =
             (Shape { vote_disks: 5, ..Shape::new(4, 6) }, testing::settings());
-        let level = [Level::V0_4, Level::V0_3][world.seed() as usize % 2];
-        shape.settings.first_level = level;
         settings.resync_bytes_per_second = 8 * settings.extent_size;
         let cluster = Cluster::start(&world, shape, settings).await;
         make_file(&cluster, 3 * 80).await;
@@ -63,7 +61,7 @@ fn each_disk_has_its_own_rate_and_the_members_that_are_not_busy_share_the_copyin
         });
         world.within(12 * SECOND, cluster.whole()).await;
         let copiers = Vec::from_iter(writes.get().into_keys().map(|node| node.0));
-        assert_eq!(copiers, if level == Level::V0_4 { vec![2, 3, 4] } else { vec![1] });
+        assert_eq!(copiers, [2, 3, 4]);
         assert_mirrors_agree(&cluster).await;
     });
 }

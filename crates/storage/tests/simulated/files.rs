@@ -258,22 +258,6 @@ fn new_extents_go_to_whole_pairs_and_compactions_to_no_others() {
 }
 
 #[test]
-fn a_file_without_a_birth_is_known_to_be_younger_than_an_absence() {
-    simulate(0..2, |world| async move {
-        let mut shape = five_votes();
-        shape.settings.first_level = conclave_types::Level::V0_4;
-        let cluster = Cluster::start(&world, shape, testing::settings()).await;
-        let group = cluster.group(2).await;
-        // An opaque file has none, just like a run that release 0.4.0 has made.
-        let old = group.create("old", BLOCK, Options::database()).await.unwrap();
-        cluster.disk(7).kill();
-        world.sleep(Duration::from_secs(3)).await;
-        let new = group.create("new", BLOCK, Options::database()).await.unwrap();
-        assert_eq!([old.is_unmirrored(), new.is_unmirrored()], [false, true]);
-    });
-}
-
-#[test]
 fn old_rows_keep_two_copies_on_full_disks_while_a_site_is_lost() {
     simulate(0..1, |world| async move {
         let (cluster, mut zones) =

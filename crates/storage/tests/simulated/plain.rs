@@ -70,6 +70,9 @@ fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
     });
 }
 
+/// While it is planted, the disks are written as by release 0.4.
+const OLD_SUMS: conclave_runtime::Bug = conclave_runtime::Bug("SumsAreCrcs");
+
 fn with_trailer(byte: u64) -> Bytes {
     let rest = block_of(byte).slice(4..);
     Bytes::from([&rest[..], &crc32c::crc32c(&rest).to_le_bytes()].concat())
@@ -78,9 +81,8 @@ fn with_trailer(byte: u64) -> Bytes {
 #[test]
 fn an_old_sum_that_fits_two_copies_chooses_neither() {
     simulate(0..1, |world| async move {
-        let mut shape = five_votes();
-        shape.settings.first_level = conclave_types::Level::V0_4;
-        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        world.plant(OLD_SUMS);
+        let cluster = Cluster::start(&world, five_votes(), testing::settings()).await;
         let group = cluster.group(1).await;
         let file = group.create("file", BLOCK, Options::plain()).await.unwrap();
         file.write(0, with_trailer(2), Priority::Read).await.unwrap();
@@ -92,23 +94,23 @@ fn an_old_sum_that_fits_two_copies_chooses_neither() {
 }
 
 #[test]
-fn old_sums_are_renewed_once_the_upgrade_is_final() {
-    finalize_with_old_sums(Mishap::None);
+fn old_sums_are_renewed_after_an_upgrade() {
+    upgrade_with_old_sums(Mishap::None);
 }
 
 #[test]
 fn the_renewal_of_old_sums_outlasts_a_restart() {
-    finalize_with_old_sums(Mishap::Restart);
+    upgrade_with_old_sums(Mishap::Restart);
 }
 
 #[test]
 fn a_repairing_check_beside_the_renewal_of_old_sums_finds_nothing_amiss() {
-    finalize_with_old_sums(Mishap::RestartAndRepair);
+    upgrade_with_old_sums(Mishap::RestartAndRepair);
 }
 
 #[test]
 fn the_renewal_of_old_sums_waits_for_a_mirror_that_is_away() {
-    finalize_with_old_sums(Mishap::AbsentMirror);
+    upgrade_with_old_sums(Mishap::AbsentMirror);
 }
 
 #[derive(Clone, Copy)]
@@ -119,21 +121,19 @@ enum Mishap {
     AbsentMirror,
 }
 
-fn finalize_with_old_sums(mishap: Mishap) {
-    use conclave_types::Level;
+fn upgrade_with_old_sums(mishap: Mishap) {
     const RENEWED: &str = "storage: the sums of plain files were renewed";
     simulate(0..4, |world| async move {
-        let mut shape = five_votes();
-        shape.settings.first_level = Level::V0_4;
-        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        world.plant(OLD_SUMS);
+        let cluster = Cluster::start(&world, five_votes(), testing::settings()).await;
         let group = cluster.group(1).await;
         let file = group.create("file", 4 * BLOCK, Options::plain()).await.unwrap();
         file.write(0, with_trailer(2), Priority::Read).await.unwrap();
         let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
         let offset = device_offset(&group, copies[0]);
-        let instances = cluster.whole().await.members.iter().map(|it| it.node).collect();
-        let change = conclave_cluster::Change::RaiseLevel { level: Level::V0_5, instances };
-        cluster.next_life(1).await.membership.propose(change).await.unwrap();
+        cluster.stop_everything();
+        world.uproot(OLD_SUMS);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
         match mishap {
             Mishap::None => {}
             Mishap::Restart | Mishap::RestartAndRepair => {

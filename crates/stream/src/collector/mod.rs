@@ -18,7 +18,6 @@ use conclave_runs::{RunId, RunMeta};
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
-use conclave_types::Level;
 
 pub(crate) use self::orders::Location;
 pub use self::orders::{Order, Start};
@@ -295,7 +294,7 @@ impl Collector {
     /// There has been no cold start if any member of this tick was in an earlier one.
     fn leap_before(&self, Tick { view, .. }: &Tick, before: &Progress) -> u64 {
         let is_warm = view.members.iter().any(|&member| before.cursors.have_reached(member));
-        if is_warm || view.level < Level::V0_5 {
+        if is_warm {
             return 0;
         }
         draw_leap(self.runtime(), self.with_live(|live| live.tip.offset))

@@ -2,7 +2,7 @@
 
 use conclave_runs::RunId;
 use conclave_runtime::Bug;
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -35,25 +35,14 @@ pub enum Order {
     NeedsRun(RunId),
     /// Answered with where the reader's next segments are.
     Locate { reader: String, after: Link },
-    /// Answered with a [`crate::Survey`]. Only from [`conclave_types::Level::V0_4`] on.
+    /// Answered with a [`crate::Survey`].
     Survey(crate::Reach),
-    /// Lists a reader of the cluster that this one was copied from, as broken, unless it is known. From the same level on.
+    /// Lists a reader of the cluster that this one was copied from, as broken, unless it is known.
     Inherit(String),
-    /// Answered with the description of a run, if a reader has yet to copy it. Only from [`conclave_types::Level::V0_5`] on.
+    /// Answered with the description of a run, if a reader has yet to copy it.
     FindRun(RunId),
-    /// Answered with the time up to which the stream is closed, if there is one. From the same level on.
+    /// Answered with the time up to which the stream is closed, if there is one.
     Closed,
-}
-
-impl Order {
-    /// Below it the control node may not know this order.
-    pub(crate) fn level(&self) -> Level {
-        match self {
-            Self::FindRun(_) | Self::Closed => Level::V0_5,
-            Self::Survey(_) | Self::Inherit(_) => Level::V0_4,
-            _ => Level::OLDEST,
-        }
-    }
 }
 
 /// Where a new reader would like to begin. If it cannot, it begins at the present.

@@ -22,7 +22,7 @@ impl Collector {
                 Some(_) => {
                     here.zip(tip.as_ref()).is_some_and(|(it, tip)| tip.link.number >= it.segment)
                 }
-                // Below level 5 nothing tells a write that one disk has dropped from one that was never made.
+                // In the spool of a release before 0.5, nothing tells a write that one disk has dropped from one that was never made.
                 None => frames.looks_unfinished && !has_gap,
             };
             // What lies in a gap may have attached runs, and has moved the feed's position.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use conclave_runs::{Edit, Listed, Rank};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
-use conclave_types::{Level, codec};
+use conclave_types::codec;
 
 use super::format::{self, header_key, run_key};
 use super::rivals::{Coverage, RecentFlushes};
@@ -150,10 +150,7 @@ impl ManifestRows<'_> {
             } else if coverage.after < header.generation {
                 shared.runtime.probe("transaction: a flush followed one of other keys");
             }
-            // Earlier releases refuse the field, and their merges of leaves forget pending flushes.
-            if shared.membership.view().level >= Level::V0_4 {
-                recent.add(&coverage.keys, header.generation);
-            }
+            recent.add(&coverage.keys, header.generation);
             header.generation = header.generation.next();
         }
         let Some(edit) = decide(&manifest) else { return Ok(None) };

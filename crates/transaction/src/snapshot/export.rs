@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use conclave_cluster::View;
 use conclave_pages::Position;
-use conclave_types::{Epoch, Incarnation, Level, Member, NodeId};
+use conclave_types::{Epoch, Incarnation, Member, NodeId};
 
 use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
 use crate::{Database, Error, Result};
@@ -103,9 +103,7 @@ impl Snapshot {
     /// The exported one of this name, if there is one.
     pub async fn borrow(database: &Database, name: &str) -> Result<Option<Self>> {
         let (shared, view) = (&database.0, database.membership().view());
-        let Some(id) =
-            id_named(name).filter(|id| view.level >= Level::V0_4 && view.contains(id.opener))
-        else {
+        let Some(id) = id_named(name).filter(|id| view.contains(id.opener)) else {
             return Ok(None);
         };
         let loan = (database.me(), shared.runtime.random());

@@ -229,6 +229,11 @@ impl Transaction {
         self.database.membership().look_at_view(|view| view.level)
     }
 
+    /// See [`conclave_cluster::Membership::upgraded_from`].
+    pub fn upgraded_from(&self) -> Option<conclave_types::Level> {
+        self.database.membership().upgraded_from()
+    }
+
     pub fn stopwatch(&self) -> &Stopwatch {
         &self.stopwatch
     }

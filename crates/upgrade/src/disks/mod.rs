@@ -1,4 +1,4 @@
-//! Taking the disks of an earlier release across. Those of 0.2 only need their level raised.
+//! Taking the disks of an earlier release across. Those of 0.2 to 0.4 only need their level raised.
 //!
 //! For those of 20d960c, the old list of files is read (`metadata`, `catalog`, `extents`), and the ends of the logs
 //! are found (`logs`). Both must have all that was noted of them (`notes`).
@@ -93,7 +93,7 @@ type Result<T> = std::result::Result<T, Error>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Upgraded,
-    /// The disks were this release's already.
+    /// The disks had a level that this release serves already.
     NothingToDo,
 }
 
@@ -112,7 +112,7 @@ pub async fn upgrade(
         }
         joined => joined?,
     };
-    if membership.view().level == Level::CURRENT {
+    if membership.view().level != Level::LEGACY {
         return Ok(Outcome::Upgraded);
     }
     match prepare(runtime, &membership, deployment, settings).await {

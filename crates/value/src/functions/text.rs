@@ -106,13 +106,11 @@ static BYTES: &[Function] = overloads! {
 const END_OF_KEY: char = '.';
 
 /// One of any other form would find no row.
-fn require_own_ctid(text: &str, context: &Context) -> Result<()> {
+fn require_own_ctid(text: &str) -> Result<()> {
     if text.trim_start().starts_with('(') {
         Err(SqlError::unsupported("comparing ctid with a place in a file"))
-    } else if !(context.is_ctid_just_the_key || text.is_empty())
-        && text.bytes().all(|it| it.is_ascii_hexdigit())
-    {
-        Err(SqlError::unsupported("a ctid from before the upgrade was finalized"))
+    } else if !text.is_empty() && text.bytes().all(|it| it.is_ascii_hexdigit()) {
+        Err(SqlError::unsupported("a ctid of a release before 0.5"))
     } else {
         Ok(())
     }
@@ -125,12 +123,9 @@ static OTHERS: &[Function] = &[
         &["given text of key"],
         &[TEXTS],
         TEXTS,
-        Body::Strict(|given, context| {
+        Body::Strict(|given, _| {
             let items = given[0].items().unwrap_or_default();
-            items
-                .iter()
-                .filter_map(Value::as_str)
-                .try_for_each(|it| require_own_ctid(it, context))?;
+            items.iter().filter_map(Value::as_str).try_for_each(require_own_ctid)?;
             Ok(given[0].clone())
         }),
     )
@@ -172,7 +167,7 @@ static OTHERS: &[Function] = &[
         }
     }),
     // It is given the key's length, the key, and the whole row.
-    Function::variadic(&["text of key"], &[], Type::Text, |values, context| {
+    Function::variadic(&["text of key"], &[], Type::Text, |values, _| {
         let [Value::Int(length), values @ ..] = values else { return Err(super::mismatch()) };
         let ((key, row), mut bytes) = (values.split_at(*length as usize), Vec::new());
         if key.iter().any(Value::is_null) {
@@ -180,11 +175,9 @@ static OTHERS: &[Function] = &[
         }
         key.iter().for_each(|value| crate::key::encode(value, &mut bytes));
         let mut text = hex(&bytes);
-        if !context.is_ctid_just_the_key {
-            row.iter().for_each(|value| crate::row::encode(value, &mut bytes));
-            text.push(END_OF_KEY);
-            text += &hex(&md5::Md5::digest(&bytes)[..8]);
-        }
+        row.iter().for_each(|value| crate::row::encode(value, &mut bytes));
+        text.push(END_OF_KEY);
+        text += &hex(&md5::Md5::digest(&bytes)[..8]);
         kind::Text::pack(text)
     }),
     Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),

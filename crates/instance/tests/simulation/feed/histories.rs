@@ -264,7 +264,7 @@ fn identifiers_rise_on_a_standby_whichever_cluster_is_told_to_finalize_first() {
         let layout =
             conclave_instance::config::Layout { instances: 1, disks: 3, ..Default::default() };
         let sites = &Sites::start_as(&world, layout, |it| {
-            it.cluster.first_level = conclave_types::Level::V0_4
+            it.cluster.first_level = conclave_types::Level::OLDEST
         })
         .await;
         let (Sites { first, second, .. }, runtime) = (sites, world.runtime());

@@ -7,7 +7,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug_by, simulate};
 use conclave_stream::Kind;
-use conclave_types::{BLOCK_SIZE, Level};
+use conclave_types::BLOCK_SIZE;
 
 use super::changes::{compare, start};
 use super::{follower, follower_as};
@@ -243,30 +243,4 @@ async fn roles_try_to_read(world: World) {
 fn only_a_role_with_the_right_reads_the_feed() {
     simulate(0..2, roles_try_to_read);
     catch_bug_by(Bug("FeedOutlivesRight"), &["outlived the right"], 0..1, roles_try_to_read);
-}
-
-#[test]
-fn nothing_of_the_feed_is_stored_before_the_upgrade_is_final() {
-    simulate(0..1, async |world: World| {
-        let cluster =
-            archive_rules::start(&world, 2, |it| it.cluster.first_level = Level::V0_3).await;
-        let mut connection = connect(&cluster, 1).await.unwrap();
-        for sql in [
-            "CREATE PUBLICATION f FOR ALL TABLES",
-            "ALTER TABLE counts REPLICA IDENTITY FULL",
-            "CREATE ROLE r REPLICATION",
-            "CREATE TABLE t (n bigint CHECK (n > 0::xid8))",
-            "CREATE TABLE t (n bigint DEFAULT txid_current())",
-            "SELECT pg_create_logical_replication_slot('f', 'pgoutput')",
-        ] {
-            let reply = ask(&mut connection, sql).await;
-            assert!(
-                reply
-                    .error
-                    .is_some_and(|(code, message)| code == "55000" && message.contains("final")),
-                "{sql}"
-            );
-        }
-        assert_eq!(count_slots(&cluster, "true").await, 0);
-    });
 }

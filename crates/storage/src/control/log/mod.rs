@@ -55,8 +55,9 @@ impl Log {
 
     pub async fn format(node: &Arc<Node>, halves: Halves) -> Result<(), Error> {
         let view = node.disks.view()?;
-        let (first, level) = (CheckpointId { epoch: view.epoch, number: 0 }, view.level);
-        Self::new(node, halves, first).checkpoint(Contents::first(level).encode(level)).await
+        let first = CheckpointId { epoch: view.epoch, number: 0 };
+        let contents = Contents::first(!node.runtime.planted(crate::metadata::sums::OLD_SUMS));
+        Self::new(node, halves, first).checkpoint(contents.encode()).await
     }
 
     /// Reads the log, and starts a new one. Every earlier control node was fenced by `in_control_since`.
@@ -81,7 +82,7 @@ impl Log {
             let whole = [frames, frame::filler(node.root.salt, checkpoint)].concat();
             log.write(checkpoint.half(), 0, whole.into()).await?;
         }
-        log.checkpoint(catalog.contents().encode(node.disks.view()?.level)).await?;
+        log.checkpoint(catalog.contents().encode()).await?;
         Ok((log, catalog))
     }
 
