@@ -6,6 +6,7 @@ use std::sync::Arc;
 use conclave_pages::{PageCopy, PageId};
 use conclave_transaction::{RowMap, join_long_values};
 use conclave_tree::{LeafCopy, TreeId};
+use conclave_types::Level;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
@@ -42,6 +43,14 @@ impl<'a> Contents<'a> {
     /// Tells one restore from another.
     pub fn id(self) -> u64 {
         self.manifest.id ^ self.route.map_or(0, Route::id)
+    }
+
+    /// The level that the database had at the moment which is restored. An earlier release's gets the oldest that is
+    /// served, and so passes the checks of a finalization like any other.
+    pub async fn level(self) -> Result<Level> {
+        let of_backup = self.manifest.level.unwrap_or(Level::OLDEST);
+        let Some(route) = self.route else { return Ok(of_backup) };
+        Ok(route.level(&**self.store).await?.map_or(of_backup, |level| level.max(of_backup)))
     }
 
     pub fn page_count(self) -> u64 {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use conclave_stream::{Cursors, Link};
-use conclave_types::{Incarnation, NodeId, codec};
+use conclave_types::{Incarnation, Level, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::series::{name_of_earlier, number_of_earlier};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
+/// The encoding of `None`.
+const ABSENT: u8 = 0;
 /// Room for the parts of some petabytes.
 const FILE_BYTES_MAX: u64 = 1 << 30;
 
@@ -27,13 +29,23 @@ pub(crate) const DRAFT: &str = "draft";
 /// One of the two kinds of file.
 pub(crate) trait Description: Serialize + DeserializeOwned {
     const FORMAT: u32;
-    /// An earlier format that only lacks the last field, which is an option.
-    const SHORTER_FORMAT: Option<u32> = None;
+    /// Earlier formats, the latest first. Each lacks one more of the last fields, which are options.
+    const SHORTER_FORMATS: &[u32] = &[];
+
+    /// Whether the last field is absent, so that the first of the shorter formats is written.
+    fn is_short(&self) -> bool {
+        false
+    }
 }
 
 impl Description for Manifest {
-    const FORMAT: u32 = 5;
-    const SHORTER_FORMAT: Option<u32> = Some(3);
+    const FORMAT: u32 = 8;
+    const SHORTER_FORMATS: &[u32] = &[5, 3];
+
+    /// Release 0.5 must be able to use the backups of a cluster that may go back to it.
+    fn is_short(&self) -> bool {
+        self.level.is_none()
+    }
 }
 
 impl Description for Draft {
@@ -87,6 +99,8 @@ pub struct Manifest {
     pub(crate) runs: Vec<Run>,
     /// Absent if its release had no change stream.
     pub(crate) cut: Option<Cut>,
+    /// The cluster's at that instant. Absent below level 6.
+    pub(crate) level: Option<Level>,
 }
 
 /// Where a backup's instant lies among the commits.
@@ -133,6 +147,9 @@ impl Manifest {
             });
         };
         manifest.formats.require_known()?;
+        if let Some(Level(found)) = manifest.level.filter(|&level| level > Level::CURRENT) {
+            require("contents", found.into(), Level::CURRENT.0.into())?;
+        }
         require_parts(&manifest.parts, &files)?;
         manifest.runs.iter().try_for_each(|run| run.require_whole(&files))?;
         Ok(manifest)
@@ -196,8 +213,12 @@ pub(crate) fn require_parts(parts: &[Part], files: &BTreeMap<String, u64>) -> Re
 }
 
 pub(crate) fn encode<T: Description>(value: &T) -> Bytes {
-    let mut bytes = [&MAGIC[..], &T::FORMAT.to_le_bytes()].concat();
+    let format = if value.is_short() { T::SHORTER_FORMATS[0] } else { T::FORMAT };
+    let mut bytes = [&MAGIC[..], &format.to_le_bytes()].concat();
     codec::encode_into(value, &mut bytes);
+    if value.is_short() {
+        assert_eq!(bytes.pop(), Some(ABSENT));
+    }
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes.into()
 }
@@ -219,16 +240,15 @@ fn decode<T: Description>(name: &str, bytes: &[u8]) -> Result<T> {
     let format = u32::from_le_bytes(*format);
     // Every format ends in this checksum, so a rotten number is not taken for another release's.
     if *checksum != crc32c::crc32c(&bytes[..bytes.len() - checksum.len()]).to_le_bytes() {
-        return Err(match format == T::FORMAT {
+        return Err(match format == T::FORMAT || T::SHORTER_FORMATS.contains(&format) {
             true => damaged(),
             false => {
                 Error::Damaged(format!("its {name} claims format {format}, and fails its checksum"))
             }
         });
     }
-    if Some(format) == T::SHORTER_FORMAT {
-        return codec::decode(&[value, &codec::encode(&None::<()>)].concat())
-            .map_err(|_| damaged());
+    if let Some(place) = T::SHORTER_FORMATS.iter().position(|&it| it == format) {
+        return codec::decode(&[value, &vec![ABSENT; place + 1]].concat()).map_err(|_| damaged());
     }
     require("files", format, T::FORMAT)?;
     codec::decode(value).map_err(|_| damaged())
@@ -254,7 +274,22 @@ mod tests {
                 cursors: Cursors::default(),
                 anchor: Some((Link::start_of(8), Link::start_of(8))),
             }),
+            level: Some(Level::V0_6),
         }
+    }
+
+    #[test]
+    fn golden_bytes_of_a_manifest_with_a_level_and_without() {
+        let (new, old) = (example(), Manifest { level: None, ..example() });
+        let body = |manifest| {
+            let bytes = encode(manifest);
+            assert_eq!(decode::<Manifest>(MANIFEST, &bytes).unwrap(), *manifest);
+            bytes[MAGIC.len()..bytes.len() - 4].to_vec()
+        };
+        let fields =
+            b"\x02\x04\x01\x05\x01\x07\0\0\xac\x02\x01\x01\x02\0\0\x01\x09\0\x01\x08\0\0\x08\0\0";
+        assert_eq!(body(&old), [&b"\x05\0\0\0"[..], fields].concat());
+        assert_eq!(body(&new), [&b"\x08\0\0\0"[..], fields, b"\x01\x06"].concat());
     }
 
     #[test]

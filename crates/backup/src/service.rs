@@ -15,7 +15,7 @@ use conclave_runs::RunId;
 use conclave_runtime::{Bug, Task};
 use conclave_stream::{Break, Rings, Stream, rings_of};
 use conclave_transaction::Database;
-use conclave_types::{Incarnation, Member, NodeId, codec};
+use conclave_types::{Incarnation, Level, Member, NodeId, codec};
 use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -132,6 +132,22 @@ pub(crate) struct Survey {
     pub runs: Vec<Run>,
     /// It is no instant, because large work that may come before some commits had yet to commit.
     pub has_gap: bool,
+    /// The cluster's, from level 6 on. It follows the rest, since release 0.5 takes no more.
+    #[serde(skip)]
+    pub level: Option<Level>,
+}
+
+impl Survey {
+    fn encode(&self) -> Vec<u8> {
+        self.level.map_or_else(|| codec::encode(self), |level| codec::encode(&(self, level)))
+    }
+
+    pub fn decode(answer: &[u8]) -> crate::Result<Self> {
+        let garbled = |error: codec::Malformed| crate::Error::Unavailable(error.to_string());
+        let (survey, rest) = codec::decode_prefix::<Self>(answer).map_err(garbled)?;
+        let level = (!rest.is_empty()).then(|| codec::decode(rest)).transpose().map_err(garbled)?;
+        Ok(Self { level, ..survey })
+    }
 }
 
 /// Transactions that take their place in history before their commit. The time between the two is a *gap*.
@@ -201,11 +217,11 @@ impl Service {
     /// The caller must confirm the instance's membership before the answer leaves.
     pub async fn answer(&self, request: Request) -> Result<Bytes, Refusal> {
         let answer = match request {
-            Request::Survey { hold_limit: None } => codec::encode(&self.survey().await?),
-            Request::Survey { hold_limit: Some(it) } => codec::encode(&self.instant(it).await?),
+            Request::Survey { hold_limit: None } => self.survey().await?.encode(),
+            Request::Survey { hold_limit: Some(it) } => self.instant(it).await?.encode(),
             Request::UrgentSurvey { hold_limit } => {
                 let _closed = self.large_work.close_gaps().await;
-                codec::encode(&self.instant(hold_limit).await?)
+                self.instant(hold_limit).await?.encode()
             }
             Request::Pages(pages) => {
                 require_batch(&pages)?;
@@ -312,7 +328,8 @@ impl Service {
         }
         let survey = self.describe(&view, &live).await?;
         // A joiner can append nothing until every member, this one included, has seen it join.
-        let is_same = self.pages.membership().view().members_since == view.members_since;
+        let now = self.pages.membership().view();
+        let is_same = (now.members_since, now.level) == (view.members_since, view.level);
         let is_final = |span: &LogSpan| {
             let last = survey.rings[&span.member.node].logs.last();
             last.is_some_and(|log| (log.span.member, log.span.end) == (span.member, span.end))
@@ -382,6 +399,7 @@ impl Service {
             latest_lives: view.latest_lives.clone(),
             runs: Vec::new(),
             has_gap: false,
+            level: Some(view.level).filter(|&level| level >= Level::V0_6),
         })
     }
 }

@@ -77,9 +77,13 @@ impl Membership {
 
     /// Forgets what [`resume_format`] kept.
     pub async fn start_format_over(&self) -> Result<(), ProposeError> {
-        let zones = self.agent().config.zones.clone();
+        let (zones, level) = (self.agent().config.zones.clone(), self.settings().first_level);
         let start_over = move |draft: &mut Record, _: &_| {
             forget_earlier_attempt(draft);
+            // The earlier attempt may have been for a database of another level.
+            if !draft.formatted && std::mem::replace(&mut draft.view.level, level) != level {
+                draft.note(Event::LevelRaised(level));
+            }
             if draft.formatted { Ok(()) } else { draft.set_zones(&zones) }
         };
         self.agent().amend(start_over).await.map(drop)

@@ -69,7 +69,10 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<L
 impl Record {
     pub(crate) fn raise_to_oldest_level(&mut self) {
         let before = std::mem::replace(&mut self.view.level, Level::OLDEST);
-        self.note(Event::LevelRaised(before));
+        // An unfinished format may yet be started over for another database.
+        if self.formatted {
+            self.note(Event::LevelRaised(before));
+        }
         self.note(Event::LevelRaised(Level::OLDEST));
     }
 }
@@ -153,5 +156,21 @@ mod tests {
             assert!(view.level == Level::OLDEST && view.storage_root == ROOT);
             assert!(view.seats().iter().all(|seat| seat.online) && view.timeline.id != 0);
         });
+    }
+
+    #[test]
+    fn a_record_remembers_its_upgrade_after_any_number_of_epochs() {
+        let hindsight = crate::fixture::hindsight(Default::default());
+        let mut record = crate::fixture::first_record(1, 3, &[]).successor(&hindsight);
+        (record.view.level, record.formatted) = (Level::V0_3, true);
+        record.raise_to_oldest_level();
+        for _ in 0..3 * crate::history::HISTORY_LENGTH {
+            record = Record::decode(&record.successor(&hindsight).encode()).unwrap();
+            record.note(Event::LevelRaised(Level::CURRENT));
+        }
+        let levels = record.history.iter().filter_map(|it| it.upgraded_from());
+        assert_eq!(Vec::from_iter(levels), [Level::V0_3]);
+        assert_eq!(record.history.len(), crate::history::HISTORY_LENGTH);
+        assert_eq!(record.history.last().unwrap().epoch, record.epoch());
     }
 }

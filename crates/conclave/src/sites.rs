@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
-use conclave_cluster::{Minority, MissingDisks, Refusal, View, Zones};
+use anyhow::{Context, Result, bail};
+use conclave_cluster::{Minority, MissingDisks, View, Zones};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::config::Config;
 use conclave_instance::sites::SiteStatus;

@@ -7,12 +7,11 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
-use conclave_runtime::Task;
 use conclave_syntax::ast::{QueryBody, Statement};
 use conclave_value::SqlError;
 
+use crate::Engine;
 use crate::work::Work;
-use crate::{Canceller, Engine};
 
 /// Where a session is, and how it begins.
 #[derive(Clone, Debug, Default)]

@@ -192,7 +192,7 @@ pub(crate) async fn enqueue(executor: &mut Executor<'_>) -> Flow<()> {
     let work = &mut *executor.work;
     let all = Notifications { pid: work.locks.session().pid, sent };
     if !work.is_draft() {
-        return append(executor.engine, &mut work.transaction, &all).await;
+        return append(&mut work.transaction, &all).await;
     }
     // Its writes to the queue would be dropped. This one only sees to it that it is committed as a draft.
     let end = read_end(&mut work.transaction, Intent::Write).await?;
@@ -206,13 +206,13 @@ pub(crate) async fn adopt(executor: &mut Executor<'_>, transaction: &mut Transac
     match executor.work.attempt.deferred.of_draft.clone() {
         Some(all) => {
             executor.engine.runtime().probe("sql: a draft sent notifications");
-            append(executor.engine, transaction, &all).await
+            append(transaction, &all).await
         }
         None => Ok(()),
     }
 }
 
-async fn append(engine: &Engine, transaction: &mut Transaction, all: &Notifications) -> Flow<()> {
+async fn append(transaction: &mut Transaction, all: &Notifications) -> Flow<()> {
     let (pid, mut rest) = (all.pid, all.sent.clone().into_iter().peekable());
     let start = read_end(transaction, Intent::Write).await?;
     let mut end = start;

@@ -170,6 +170,8 @@ pub(crate) async fn restore_as(
     progress: &Watched<Progress>,
 ) -> Result<()> {
     require_catalog(contents, &settings.backup).await?;
+    let settings = &mut settings.clone();
+    settings.cluster.first_level = contents.level().await?;
     let aim = Aim::Restore { backup: contents.id() };
     let formatting =
         Formatting::begin(runtime, deployment, settings, aim).await.map_err(|error| match error

@@ -92,8 +92,6 @@ pub async fn create(
     if let Some(level) = level.filter(|&level| level < Level::OLDEST) {
         anyhow::bail!("in the primary, {}", conclave_cluster::Error::NeedsUpgrade(level));
     }
-    let settings = &mut settings.clone();
-    settings.cluster.first_level = level.unwrap_or(settings.cluster.first_level);
     let base = take_base(runtime, (primary, &name), store.clone(), &settings.backup, progress);
     let (manifest, bookmark) = base.await?;
     restore_as(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_cluster::{Change, Lives, Membership, ProposeError, Role, RoleChange, Timeline};
+use conclave_cluster::{Change, Lives, Membership, Role, RoleChange, Timeline};
 use conclave_feed::{COUNTER_KEY, pass_counter_on};
 use conclave_mesh::Channel;
 use conclave_runtime::{Bug, Runtime, Watched};

@@ -7,7 +7,6 @@ use std::time::Duration;
 use conclave_cluster::Role;
 use conclave_runtime::{Bug, Runtime};
 use conclave_stream::{Kind, Link, Time};
-use conclave_types::Level;
 
 use crate::pair::{ask, insist};
 use crate::service::{BUSY, Command, Errand};

@@ -6,10 +6,11 @@
 //!
 //! The numbers are little-endian. The length and the hash, which is XXH3, are those of what follows them. The head
 //! is in the common encoding. The body, if there is one, is packed with zstd. In format 2 an *appendix* follows the head.
-//! Format 3 is format 1 with the longer head of a segment that leaps.
+//! Format 3 is format 1 with the longer head of a segment that leaps. The high four bits of a segment's format say by how
+//! much its cluster's level was above 5, so that no earlier release applies commits which it may not understand.
 
 use bytes::Bytes;
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +20,7 @@ use crate::Flaw;
 const FORMAT: u8 = 1;
 const FORMAT_WITH_APPENDIX: u8 = 2;
 pub(crate) const FORMAT_WITH_LEAP: u8 = 3;
+const FORMAT_BITS: u8 = 4;
 const PREFIX_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;
 
@@ -49,6 +51,17 @@ impl Frame {
         if !body.is_empty() {
             bytes.extend(zstd::bulk::compress(body, ZSTD_LEVEL).expect("any bytes can be packed"));
         }
+        Self::with_prefix(bytes)
+    }
+
+    /// The same frame, as one of a cluster at this `level`.
+    pub fn at_level(self, level: Level) -> Self {
+        let mut bytes = Vec::from(self.0);
+        bytes[PREFIX_BYTES] |= ((level.0 - Level::V0_5.0) as u8) << FORMAT_BITS;
+        Self::with_prefix(bytes)
+    }
+
+    fn with_prefix(mut bytes: Vec<u8>) -> Self {
         let (prefix, rest) = bytes.split_at_mut(PREFIX_BYTES);
         let length = u32::try_from(rest.len()).expect("a redo record is far below 4 GiB");
         prefix[..4].copy_from_slice(&length.to_le_bytes());
@@ -73,7 +86,13 @@ impl Frame {
     }
 
     pub fn format(&self) -> Option<u8> {
-        self.0.get(PREFIX_BYTES).copied()
+        self.0.get(PREFIX_BYTES).map(|byte| byte % (1 << FORMAT_BITS))
+    }
+
+    /// Level 5 also stands for those before it.
+    pub fn level(&self) -> Level {
+        let above = self.0.get(PREFIX_BYTES).map_or(0, |byte| byte >> FORMAT_BITS);
+        Level(Level::V0_5.0 + u16::from(above))
     }
 
     pub fn hash(&self) -> u64 {
@@ -87,12 +106,16 @@ impl Frame {
     pub fn open_with<Head: DeserializeOwned, Appendix: DeserializeOwned + Default>(
         &self,
     ) -> Result<(Head, Appendix, Packed), Flaw> {
-        let decoded = match self.0[PREFIX_BYTES..].split_first().ok_or(Flaw::Malformed)? {
-            (&(FORMAT | FORMAT_WITH_LEAP), rest) => {
+        if self.level() > Level::CURRENT {
+            return Err(Flaw::LaterLevel(self.level()));
+        }
+        let format = self.format().ok_or(Flaw::Malformed)?;
+        let decoded = match (format, &self.0[PREFIX_BYTES + 1..]) {
+            (FORMAT | FORMAT_WITH_LEAP, rest) => {
                 codec::decode_prefix(rest).map(|(head, body)| ((head, Appendix::default()), body))
             }
-            (&FORMAT_WITH_APPENDIX, rest) => codec::decode_prefix(rest),
-            (&format, _) => return Err(Flaw::UnknownFormat(format)),
+            (FORMAT_WITH_APPENDIX, rest) => codec::decode_prefix(rest),
+            (format, _) => return Err(Flaw::UnknownFormat(format)),
         };
         let ((head, appendix), body) = decoded.map_err(|_| Flaw::Malformed)?;
         Ok((head, appendix, Packed(self.0.slice_ref(body))))

@@ -118,6 +118,8 @@ pub enum Flaw {
     Checksum,
     #[error("is in format {0}, and this program knows only those up to {known}", known = frame::FORMAT_WITH_LEAP)]
     UnknownFormat(u8),
+    #[error("is of level {0}; use the release of Conclave that wrote it")]
+    LaterLevel(conclave_types::Level),
     #[error("is malformed")]
     Malformed,
     #[error("does not follow segment {0}")]

@@ -12,7 +12,7 @@ use conclave_pages::{CommitHeader, Lsn, Position};
 use conclave_runs::RunMeta;
 use conclave_transaction::{Attachment, ChangePart, TreeId};
 use conclave_tree::Row;
-use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
+use conclave_types::{Epoch, Incarnation, Level, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::dating::Dating;
@@ -234,6 +234,16 @@ impl Segment {
         Ok(Self { frame, header, leap, body })
     }
 
+    /// The same commits, as a segment of a cluster at this `level`. That gives it another link.
+    pub(crate) fn at_level(self, level: Level) -> Self {
+        Self::of(self.frame.at_level(level)).expect("a member has its cluster's level")
+    }
+
+    /// Its cluster's, when it was written. Level 5 also stands for those before it.
+    pub fn level(&self) -> Level {
+        self.frame.level()
+    }
+
     /// Takes the segment at the start of `bytes`.
     pub fn take(bytes: &mut Bytes) -> Result<Self, Flaw> {
         let frame = Frame::first_of(bytes)?;
@@ -346,6 +356,18 @@ pub(crate) mod tests {
         let segment = SegmentBuilder::leaping(300).finish(Link::start_of(77), progress, lives);
         assert_eq!(hex(&segment.frame.bytes()[12..]), "034d0000000000000000000000ac02");
         assert_eq!((segment.leap(), segment.span()), (300, Ok(300)));
+    }
+
+    #[test]
+    fn golden_bytes_of_a_segment_s_level() {
+        for (level, format) in [(Level::V0_5, 0x01), (Level::V0_6, 0x11)] {
+            let mut bytes = example().at_level(level).frame.bytes().clone();
+            assert_eq!((bytes[12], &bytes[13..]), (format, &example().frame.bytes()[13..]));
+            assert_eq!(Segment::take(&mut bytes).map(|it| it.level()), Ok(level));
+        }
+        let later = Level::CURRENT.next();
+        let opened = Segment::of(example().frame.at_level(later));
+        assert_eq!(opened.err(), Some(Flaw::LaterLevel(later)));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use conclave_stream::{Cursors, Link, Time};
+use conclave_stream::{Cursors, Link, Segment, Time};
+use conclave_types::Level;
 
 use super::files::{Shelf, Volume};
 use super::moments::{Moments, Span, spans_of};
@@ -257,6 +258,14 @@ impl Route {
             }
             _ => Error::Undated(nearest),
         })
+    }
+
+    /// That of the last segment which may have a commit for it.
+    pub(crate) async fn level(&self, store: &dyn Store) -> Result<Option<Level>> {
+        let Some(&volume) = self.volumes.last() else { return Ok(None) };
+        let segments = self.shelf.segments(store, volume).await?;
+        let ends_it = |it: &&Segment| it.since() == self.since && it.closed() >= self.limit;
+        Ok(segments.iter().find(ends_it).or(segments.last()).map(Segment::level))
     }
 
     /// Tells the routes from one backup apart.

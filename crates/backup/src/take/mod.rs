@@ -47,7 +47,7 @@ pub async fn time_of_day(
     settings: &Settings,
 ) -> Result<std::time::SystemTime> {
     let answer = source.ask(Request::Survey { hold_limit: None }, settings.patience).await?;
-    decode(&answer).map(|survey: Survey| survey.taken)
+    Survey::decode(&answer).map(|survey| survey.taken)
 }
 
 /// Adds a backup of `source` to those in `store`. It may be dropped at any point: the next call keeps
@@ -201,7 +201,7 @@ impl Job {
     }
 
     pub async fn survey(&self) -> Result<Survey> {
-        decode(&self.insist(Request::Survey { hold_limit: None }).await?)
+        Survey::decode(&self.insist(Request::Survey { hold_limit: None }).await?)
     }
 
     pub async fn ask_stream<T: DeserializeOwned>(
@@ -351,6 +351,7 @@ impl Attempt {
             parts: self.draft.lock().parts.clone(),
             runs: instant.runs,
             cut: Some(Cut { founding_id: instant.founding_id, cursors, anchor }),
+            level: instant.level,
         };
         self.job.read_back(&manifest).await?;
         series.append(&self.job.runtime, &**store, &manifest).await?;
@@ -469,7 +470,7 @@ impl Attempt {
         let request = search.next_request();
         match source.ask(request, settings.request_patience + (runtime.now() - since) / 4).await {
             Ok(instant) => {
-                let instant: Survey = decode(&instant)?;
+                let instant = Survey::decode(&instant)?;
                 if !instant.has_gap {
                     return Ok(Some(instant));
                 }

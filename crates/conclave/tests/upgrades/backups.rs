@@ -18,6 +18,7 @@ fn assert_restores(release: &'static str, recorded: &str, choice: &[&str]) {
         cluster.succeed(arguments.into_iter().chain(choice.iter().map(OsString::from)));
     }
     launch_all(&cluster);
+    assert_eq!(cluster.status().level, Some(conclave_types::Level::OLDEST));
     assert_whole(&cluster, &fixture, recorded);
 }
 

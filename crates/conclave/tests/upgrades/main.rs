@@ -2,6 +2,7 @@
 
 mod backups;
 mod disks;
+mod readers;
 
 use std::fs::{self, File};
 

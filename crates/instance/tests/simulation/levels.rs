@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use conclave_backup::{Contents, Goal, Manifest, Route, Store};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::homes::{GroupStatus, Restraint};
 use conclave_instance::status::Status;
@@ -12,7 +13,10 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, Level, NodeId, codec};
 
-use crate::drains::{Clients, start_on};
+use crate::archive_rules;
+use crate::archives::{Archive, restore};
+use crate::backups::{elsewhere, take_into};
+use crate::drains::{Clients, increment, start_on};
 use crate::run::{PATIENCE, SECOND};
 
 const OLD: Level = Level::OLDEST;
@@ -155,6 +159,46 @@ fn one_process_that_is_old_or_down_keeps_the_way_back_open() {
     simulate(0..2, finalize_too_soon);
     let failure = catch_bug(Bug("FinalizeIgnoresDisks"), 0..1, finalize_too_soon);
     assert!(failure.contains("finalized too soon"), "{failure}");
+}
+
+/// Only the first backup is of the old level, and the archive leads from it into the new one.
+#[test]
+fn a_restore_has_the_level_of_its_moment() {
+    simulate(0..3, |world| async move {
+        let cluster = &archive_rules::start(&world, 1, |it| it.cluster.first_level = OLD).await;
+        let archive = Archive::begin(cluster).await;
+        let pay = async || {
+            archive_rules::run(cluster, 1, &increment(1)).await;
+            world.sleep(SECOND).await;
+            let moment = Goal::At(world.runtime().wall_clock().into());
+            world.sleep(SECOND).await;
+            moment
+        };
+        let before = pay().await;
+        pay().await;
+        assert_eq!(finalize(cluster).await, Ok(NEW));
+        let after = pay().await;
+        archive.catch_up().await;
+        let level_at = async |goal| {
+            let (route, files) =
+                (Route::plan(&*archive.files, None, goal).await.unwrap(), archive.files.clone());
+            elsewhere(world.runtime().random(), |world| async move {
+                restore(world, files, route).await.cluster.stack(1).unwrap().membership.view().level
+            })
+        };
+        for (goal, level) in [(before, OLD), (after, NEW), (Goal::Latest, NEW)] {
+            assert_eq!(level_at(goal).await, level, "{goal:?}");
+        }
+
+        let store: Arc<dyn Store> = archive.files.clone();
+        for level in [OLD, NEW] {
+            if level == NEW {
+                take_into(cluster, &archive.files, &Default::default()).await.unwrap();
+            }
+            let manifest = Manifest::open(&*store).await.unwrap();
+            assert_eq!(Contents::from((&store, &manifest)).level().await.unwrap(), level);
+        }
+    });
 }
 
 #[test]

@@ -45,8 +45,8 @@ pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{VERSION_KEY, decode_version, object_key, read_hold, read_version, write_change};
 pub use table::*;
+pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
-pub(crate) use vintage::{Seniority, added_at};
 
 use self::versions::{Topic, Versions};
 use crate::routine::Program;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Result, Type};
+use conclave_value::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
-use conclave_plan::catalog::{Catalog, SchemaVersion, require_former_values};
+use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::plan::Plan;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
@@ -152,7 +152,6 @@ struct Surroundings<'a> {
     context: Context,
     level: Level,
 }
-
 
 impl Session {
     /// Whether it is between transactions, so that [`Self::begin_chain`] may take what comes next.

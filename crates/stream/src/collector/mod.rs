@@ -308,7 +308,9 @@ impl Collector {
         progress: Progress,
     ) -> Result<()> {
         let (link, span) = (self.with_live(|it| it.tip.link), builder.span);
-        let packing = async { builder.finish(link, progress, tick.view.latest_lives.clone()) };
+        // The level may have risen since the tick began.
+        let (lives, level) = (tick.view.latest_lives.clone(), self.pages.membership().view().level);
+        let packing = async { builder.finish(link, progress, lives).at_level(level) };
         let segment = self.runtime().aside(packing).await;
         self.append(output, &segment, span).await?;
         self.runtime().probe("stream: a segment was written");

@@ -50,8 +50,9 @@ pub async fn of_bd4fd95(store: &dyn Store, number: Option<u64>) -> Result<Option
     let kind = |is_redo| if is_redo { Kind::Redo } else { Kind::Pages { layer: 0 } };
     let parts = Vec::from_iter(parts.into_iter().map(|(is_redo, rest)| (kind(is_redo), rest)));
     let (format_of_runs, database, number, runs) = (1_u32, 0_u32, 1_u64, Vec::<()>::new());
+    let (cut, level) = (None::<()>, None::<()>);
     let new =
-        codec::encode(&(FORMATS, format_of_runs, database, number, head, parts, runs, None::<()>));
+        codec::encode(&(FORMATS, format_of_runs, database, number, head, parts, runs, cut, level));
     codec::decode(&new).map(Some).map_err(damaged)
 }
 

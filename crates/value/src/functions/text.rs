@@ -93,7 +93,7 @@ static BYTES: &[Function] = overloads! {
     ">>="(outer: Inet, inner: Inet) -> Bool = outer.covers(inner);
     "<<"(inner: Inet, outer: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
     ">>"(outer: Inet, inner: Inet) -> Bool = outer.covers(inner) && !inner.covers(outer);
-    "given text of key"(text: Text) [context] -> Text = require_own_ctid(text, context).map(|()| text)?;
+    "given text of key"(text: Text) -> Text = require_own_ctid(text).map(|()| text)?;
     "uuid_send"(bytes: Uuid) -> Bytea = bytes;
     "convert_to"(text: Text, encoding: Text) -> Bytea = in_encoding(text, encoding)?;
     "convert_from"(bytes: Bytea, encoding: Text) -> Text = crate::Encoding::named(encoding)?.decode(bytes)?.into_owned();
