@@ -5,7 +5,7 @@ use std::sync::Arc;
 use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::User;
-use conclave_plan::stop::{Flow, Retry, Stop, error};
+use conclave_plan::stop::{Flow, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_syntax::ast::{QueryBody, Statement};
 use conclave_value::SqlError;
@@ -97,8 +97,8 @@ impl Engine {
         }
         // Another login may come first. And full disks must not keep out whoever would make room.
         match Box::pin(self.store_name()).await {
-            Ok(()) | Err(Stop::Retry(Retry::Conflict)) => self.current_catalog().await,
-            Err(_) => Ok(catalog),
+            Err(stop) if !stop.is_conflict() => Ok(catalog),
+            _ => self.current_catalog().await,
         }
     }
 

@@ -6,7 +6,7 @@
 
 use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::{Client, Response};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
@@ -113,8 +113,13 @@ impl Answers {
     }
 
     /// Takes back those since the mark that have not left. Returns whether that is all of them.
-    pub fn take_back(&mut self, (given, position): (Option<Digest>, usize)) -> bool {
-        self.truncate(position.saturating_sub(self.released));
+    pub fn take_back(&mut self, mark: (Option<Digest>, usize)) -> bool {
+        self.truncate(mark.1.saturating_sub(self.released));
+        self.can_take_back(mark)
+    }
+
+    /// Whether none has left since the mark.
+    pub(crate) fn can_take_back(&self, (given, position): (Option<Digest>, usize)) -> bool {
         self.given() == given && position >= self.released
     }
 
@@ -162,7 +167,7 @@ impl Answers {
         match self.given {
             Some(given) if transcript.length < given.length => {}
             Some(given) if transcript.digest() == given => self.is_replaying = false,
-            _ => return Err(Stop::Retry(Retry::Diverged)),
+            _ => return Err(Stop::Retry(RetryCause::Diverged)),
         }
         Ok(())
     }
@@ -178,7 +183,7 @@ impl Answers {
         repeated.get_or_insert_default().add(&self.held);
         self.held.clear();
         match repeated.take_if(|it| it.length >= given.length) {
-            Some(all) if all.digest() != given.digest() => Err(Stop::Retry(Retry::Diverged)),
+            Some(all) if all.digest() != given.digest() => Err(Stop::Retry(RetryCause::Diverged)),
             _ => Ok(()),
         }
     }
@@ -191,7 +196,7 @@ impl Answers {
     /// Fails unless this run has produced all that the client has seen.
     pub fn require_caught_up(&self) -> Flow<()> {
         if self.is_replaying || self.owes_framing() {
-            Err(Stop::Retry(Retry::Diverged))
+            Err(Stop::Retry(RetryCause::Diverged))
         } else {
             Ok(())
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Path, Table, encode_columns};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail};
+use conclave_plan::stop::{Abort, Flow, Stop, fail};
 use conclave_transaction::{Cursor, Error, Horizons, KEY_LENGTH_MAX, RowAge, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlState, Value};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -199,7 +199,7 @@ pub async fn check(engine: &Engine) -> Flow<Vec<String>> {
         let (mut attempts, started) = (1..=ATTEMPTS_MAX, engine.runtime().now());
         problems.extend(loop {
             match check_table(engine, table.oid).await {
-                Err(Stop::Retry(Retry::Conflict)) if attempts.next().is_some() => {}
+                Err(stop) if stop.is_conflict() && attempts.next().is_some() => {}
                 Err(
                     Stop::Error(error)
                     | Stop::Abort(Abort::Interrupted(error) | Abort::Lost(error)),

@@ -7,7 +7,7 @@ use conclave_locks::Locks;
 use conclave_plan::catalog::{Catalog, Oid, read_version};
 use conclave_plan::memory::{Budget, MemoryAlarm, Payer};
 use conclave_plan::plan::Samples;
-use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
+use conclave_plan::stop::{Flow, Stop, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
@@ -278,10 +278,11 @@ impl Engine {
         transaction: &mut Transaction,
         tree: TreeId,
     ) -> conclave_transaction::Result<bool> {
-        let catalog = self.read_catalog(transaction).await.map_err(|stop| match stop {
-            Stop::Retry(Retry::Conflict) => conclave_transaction::Error::Conflict,
-            _ => conclave_transaction::Error::Unavailable,
-        })?;
+        let catalog =
+            self.read_catalog(transaction).await.map_err(|stop| match stop.is_conflict() {
+                true => conclave_transaction::Error::Conflict,
+                false => conclave_transaction::Error::Unavailable,
+            })?;
         let table = catalog.tables().find(|it| it.paths().any(|path| it.tree_of(path) == tree));
         Ok(table.is_some_and(|table| catalog.hold_on(table.storage_id()).is_none()))
     }
@@ -426,10 +427,10 @@ impl Engine {
             let attempt = async {
                 let catalog = self.read_catalog(&mut transaction).await?;
                 transaction.confirm().await?;
-                Ok(catalog)
+                Flow::Ok(catalog)
             };
             match attempt.await {
-                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+                Err(stop) if stop.is_conflict() => transaction.restart().await?,
                 other => return other,
             }
         }

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use conclave_plan::catalog::{Catalog, Object, Rights};
 use conclave_plan::plan::Plan;
 use conclave_plan::replication::{FeedFunction, Slots, in_doubt, require_plugin};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail, not_serving};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
 use conclave_value::{Lsn, Result, SqlError, Value};
 
@@ -114,7 +114,7 @@ async fn change_slot_once(
         *given += 1;
         return Ok(result.clone());
     } else if executor.work.answers.is_replaying() {
-        return Err(Stop::Retry(Retry::Diverged));
+        return Err(Stop::Retry(RetryCause::Diverged));
     }
     // The choice of the slot may rest on reads.
     executor.work.transaction.confirm_midway().await?;
@@ -183,8 +183,8 @@ impl Work {
             && uses.scans
             && plan.is_plain_query()
             && self.request.is_interactive
-            && self.strategy.is_replayable
-            && !self.strategy.expects_writes
+            && self.history.is_replayable
+            && !self.history.expects_writes
             && !self.transaction.has_writes();
         if !is_copy
             || self.will_read_snapshot()
@@ -193,8 +193,7 @@ impl Work {
         {
             return Ok(());
         }
-        self.strategy.wants_snapshot = true;
-        Err(Stop::Retry(Retry::Again))
+        Err(Stop::Retry(RetryCause::NeedsSnapshot))
     }
 
     /// `SET TRANSACTION SNAPSHOT`.
@@ -218,8 +217,8 @@ impl Work {
         } else if !self.transaction.import_snapshot(name).await? {
             fail!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\"");
         }
-        self.strategy.wants_snapshot = true;
+        self.history.has_asked_for_snapshot = true;
         // A run that has read the catalog has done so outside the snapshot.
-        if self.has_read() { Err(Stop::Retry(Retry::Again)) } else { Ok(()) }
+        if self.has_read() { Err(Stop::Retry(RetryCause::NeedsSnapshot)) } else { Ok(()) }
     }
 }

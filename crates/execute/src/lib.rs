@@ -3,7 +3,7 @@
 //! An [`Engine`] is what the sessions of one incarnation share. A statement is parsed once for each instance
 //! (`statement`), and run by an `executor` on its transaction's `work`: `query` reads rows, `change` changes them,
 //! `define` changes the schema, and `routine` runs PL/pgSQL. What an operator holds is in `spill`.
-//! A short statement has a quicker way through all those: see `lowered`.
+//! A short statement has a quicker way through all those: see `lowered`. When an attempt ends early, `retry` chooses the next.
 //!
 //! # Invariants
 //!
@@ -94,6 +94,7 @@ pub mod lowered;
 pub mod notify;
 pub mod query;
 pub mod replay;
+pub mod retry;
 pub mod routine;
 pub mod sequence;
 mod sizes;

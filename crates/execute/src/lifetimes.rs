@@ -11,14 +11,14 @@ use smallvec::SmallVec;
 
 use crate::answers::Digest;
 use crate::executor::{Deferred, HeldCursors, Portal};
-use crate::large::draft::{LogOfDeletes, Space};
+use crate::large::draft::LogOfDeletes;
 use crate::replay::effects::Effects;
 use crate::sequence::Drawn;
 
 /// The steps that the client has sent last, and awaits answers to.
 #[derive(Default)]
 pub struct Request {
-    /// It is a whole transaction that a hub could run, and has been routed only once. `Retry::Queued` has it routed again.
+    /// It is a whole transaction that a hub could run, and has been routed only once. `Detour::Rerouted` has it routed again.
     pub may_be_rerouted: bool,
     /// Its client will see answers before it has said all that the transaction is to do.
     pub is_interactive: bool,
@@ -31,10 +31,11 @@ pub struct Request {
     pub answered_steps: usize,
 }
 
-/// How the next attempt is to be made: what the earlier ones have taught.
-pub struct Strategy {
+/// What the attempts so far have shown of the transaction. What to do about it is for [`crate::retry`] to choose.
+pub struct History {
     pub expects_writes: bool,
-    pub wants_snapshot: bool,
+    /// Its own statements call for one snapshot, as `READ ONLY` does.
+    pub has_asked_for_snapshot: bool,
     /// Its first attempt is likely to take microseconds. Repeating that after the rare change of schema costs less
     /// than noting what it uses.
     pub is_brief: bool,
@@ -42,16 +43,6 @@ pub struct Strategy {
     pub is_dear: bool,
     /// The statements from this one on are planned by cost, if they are on a snapshot.
     pub first_planned_by_cost: Option<u32>,
-    /// It was too large, so even middling changes are made in bulk.
-    pub prefers_loads: bool,
-    /// A statement has done what its lowered form did not allow for.
-    pub(crate) is_interpreted: bool,
-    /// It has met rows that differ from its anchor's, so each scan asks whether it would show that.
-    pub(crate) weighs_changes: bool,
-    /// It had `READ COMMITTED` only to write signals, and has written something else.
-    pub(crate) exceeds_signals: bool,
-    /// What its patches have found.
-    pub space: Space,
     pub(crate) log_of_deletes: LogOfDeletes,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
@@ -65,7 +56,7 @@ pub struct Strategy {
     pub(crate) given_before_anchor: Option<Digest>,
 }
 
-/// One try of the transaction, from its first step. A retry replaces it.
+/// One attempt at the transaction, from its first step. A retry replaces it.
 pub struct Attempt {
     /// Only a guess, until `Work::read_catalog` has been called.
     pub catalog: Arc<Catalog>,
@@ -108,19 +99,14 @@ pub struct Attempt {
     pub held_cursors: Option<HeldCursors>,
 }
 
-impl Default for Strategy {
+impl Default for History {
     fn default() -> Self {
         Self {
             expects_writes: false,
-            wants_snapshot: false,
+            has_asked_for_snapshot: false,
             is_brief: false,
             is_dear: false,
             first_planned_by_cost: None,
-            prefers_loads: false,
-            is_interpreted: false,
-            weighs_changes: false,
-            exceeds_signals: false,
-            space: Space::Ample,
             log_of_deletes: LogOfDeletes::Inline,
             is_replayable: true,
             subjects: Vec::new(),
@@ -131,7 +117,7 @@ impl Default for Strategy {
     }
 }
 
-impl Strategy {
+impl History {
     pub fn note_undone(&mut self, statements: RangeInclusive<u32>) {
         // A replay undoes the same ones again.
         if self.is_replayable && self.undone.last().is_none_or(|it| it.end() < statements.end()) {

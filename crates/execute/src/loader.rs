@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use conclave_plan::catalog::{Catalog, SchemaVersion, VERSION_KEY, decode_version, read_version};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serving};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serving};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_transaction::{Premise, Transaction, TreeId};
 use conclave_value::Result;
@@ -66,7 +66,7 @@ impl Loader {
                 engine.runtime().probe("sql: loaded an older catalog for a snapshot");
                 return Ok(Arc::new(known.catch_up(transaction, version).await?));
             } else if latest.version > version {
-                return Err(Stop::Retry(Retry::Conflict));
+                return Err(Stop::Retry(RetryCause::Conflict));
             }
             let outcome = self.join_load(engine);
             // No page is kept from others during the wait.
@@ -101,10 +101,10 @@ impl Loader {
                 let new = old.catch_up(&mut transaction, version).await?;
                 // Whoever goes by this version must not read a tree as it was before a patch.
                 engine.database().heed_patches(patches).await?;
-                Ok(new)
+                Flow::Ok(new)
             };
             match attempt.await {
-                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+                Err(stop) if stop.is_conflict() => transaction.restart().await?,
                 loaded => break loaded?,
             }
         };

@@ -1,4 +1,4 @@
-//! The state of one SQL transaction, across its statements and across its runs.
+//! The state of one SQL transaction, across its statements and across its attempts.
 
 use std::sync::Arc;
 
@@ -13,16 +13,18 @@ use crate::Engine;
 use crate::answers::Answers;
 use crate::executor::{Deferred, HeldCursor, Principal};
 use crate::large::draft::Draft;
-use crate::lifetimes::{Attempt, Request, Strategy};
+use crate::lifetimes::{Attempt, History, Request};
 use crate::loader::SchemaPremise;
 use crate::locks::held::TransactionLocks;
 use crate::replay::promise::Promise;
 use crate::replay::tape::Tape;
 use crate::replay::writes::Writes;
+use crate::retry::{Reads, Strategy};
 
 pub struct Work {
     pub request: Request,
-    pub strategy: Strategy,
+    pub history: History,
+    pub(crate) strategy: Strategy,
     pub attempt: Attempt,
 
     // The rest lasts as long as the transaction.
@@ -93,6 +95,7 @@ impl Work {
             key: Vec::with_capacity(64),
             value: Vec::with_capacity(128),
             request: Request::default(),
+            history: History::default(),
             strategy: Strategy::default(),
             attempt: Attempt::new(catalog, configuration),
         };
@@ -104,6 +107,7 @@ impl Work {
     pub fn renew(&mut self, catalog: &Arc<Catalog>, configuration: &Arc<Configuration>, now: i64) {
         let Self {
             request,
+            history,
             strategy,
             attempt,
             locks,
@@ -126,7 +130,8 @@ impl Work {
         *context = configuration.context_at(now);
         *tape = Tape::default();
         *locks = TransactionLocks::default();
-        (*request, *strategy, *step_bytes, *nesting, *charge, *draft) = Default::default();
+        (*request, *history, *strategy, *step_bytes, *nesting, *charge, *draft) =
+            Default::default();
         answers.clear();
         self.follow_path();
     }
@@ -142,7 +147,7 @@ impl Work {
     /// Whether it may be routed again, and has left no trace here.
     pub fn can_be_rerouted(&self) -> bool {
         self.request.may_be_rerouted
-            && self.strategy.is_replayable
+            && self.history.is_replayable
             && self.answers.given().is_none()
             && !self.locks.are_told
             && self.tape.has_only_draws()
@@ -188,46 +193,10 @@ impl Work {
         }
     }
 
-    /// Goes back to the start, after a conflict.
-    pub async fn restart(&mut self, engine: &Engine) -> Flow<()> {
-        if self.is_draft() {
-            self.redraft(engine)?;
-        } else {
-            self.replace_attempt(engine);
-            self.transaction.restart().await?;
-        }
-        if self.strategy.expects_writes {
-            self.transaction.expect_writes();
-        }
-        Ok(())
-    }
-
-    /// Goes back to the start, after `Retry::Unbarred`.
-    pub fn begin_again_on_snapshot(&mut self, engine: &Engine) {
-        let old_reads = self.attempt.effects.old_reads.take();
-        self.replace_attempt(engine);
-        self.attempt.effects.old_reads = old_reads;
-        self.transaction.rewind_on_snapshot();
-    }
-
-    /// Goes back to the start, when there has been no conflict.
-    pub fn rewind(&mut self, engine: &Engine) {
-        self.replace_attempt(engine);
-        self.transaction.rewind();
-    }
-
     /// Lets go of what it has read and written, now that a hub has done that again.
     pub fn leave_to_hub(&mut self) {
         self.attempt.is_catalog_read = false;
         self.transaction.rewind();
-    }
-
-    fn replace_attempt(&mut self, engine: &Engine) {
-        self.review_anchor();
-        self.answers.restart();
-        self.tape.rewind();
-        self.attempt = Attempt::new(engine.latest_catalog(), self.initial.clone());
-        self.follow_configuration();
     }
 
     /// Charges a role for what its transaction holds, while statements of this total `depth` run.
@@ -259,7 +228,7 @@ impl Work {
         self.follow_configuration();
     }
 
-    fn follow_configuration(&mut self) {
+    pub(crate) fn follow_configuration(&mut self) {
         let current = &self.attempt.configuration;
         if !self.attempt.is_mode_fixed {
             self.attempt.began_read_only = current.is_read_only;
@@ -341,10 +310,16 @@ impl Work {
         self.attempt.isolation.has_one_snapshot() || self.transaction.has_imported_snapshot()
     }
 
-    /// For a run that has yet to begin.
+    /// Whether it is to read a snapshot as long as it does not write.
+    #[inline]
+    pub fn wants_snapshot(&self) -> bool {
+        self.history.has_asked_for_snapshot || self.strategy.reads() != Reads::Latest
+    }
+
+    /// For an attempt that has yet to begin.
     pub fn will_read_snapshot(&self) -> bool {
         self.is_draft()
-            || (self.strategy.wants_snapshot && !self.strategy.expects_writes)
+            || (self.wants_snapshot() && !self.history.expects_writes)
             || self.transaction.is_on_snapshot()
     }
 
@@ -360,8 +335,8 @@ impl Work {
         engine.role().inspect(|&role| self.transaction.charge_to(role));
         if self.is_draft() {
             Box::pin(self.begin_draft()).await?;
-        } else if self.strategy.wants_snapshot
-            && !self.strategy.expects_writes
+        } else if self.wants_snapshot()
+            && !self.history.expects_writes
             && !self.transaction.is_on_snapshot()
         {
             Box::pin(self.transaction.use_snapshot()).await?;
@@ -374,7 +349,7 @@ impl Work {
         if let Some(draft) = &mut self.draft {
             let noting = Arc::new(self.attempt.catalog.noting_lookups(draft.oid_floor));
             draft.base = std::mem::replace(&mut self.attempt.catalog, noting);
-        } else if !std::mem::take(&mut self.strategy.is_brief) && !self.transaction.is_on_snapshot()
+        } else if !std::mem::take(&mut self.history.is_brief) && !self.transaction.is_on_snapshot()
         {
             self.attempt.catalog =
                 SchemaPremise::give_to(&mut self.transaction, engine, &self.attempt.catalog);
@@ -426,8 +401,8 @@ impl Work {
     }
 
     pub(crate) fn expect_writes(&mut self) {
-        if !self.strategy.expects_writes {
-            self.strategy.expects_writes = true;
+        if !self.history.expects_writes {
+            self.history.expects_writes = true;
             self.transaction.expect_writes();
         }
     }

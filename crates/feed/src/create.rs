@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, read_version};
 use conclave_plan::replication::{Decision, NewSlot, Relation};
-use conclave_plan::stop::{Flow, Retry, Stop, error, not_serving};
+use conclave_plan::stop::{Flow, RetryCause, Stop, error, not_serving};
 use conclave_runtime::Bug;
 use conclave_stream::{Break, Kind, Link, Order, Reach, Start, Time};
 use conclave_transaction::ExportedSnapshot;
@@ -76,7 +76,7 @@ async fn prepare(
     feed.runtime().probe("feed: a slot is half made");
     for _ in 0..ATTEMPTS_MAX {
         match find_start(tenure).await {
-            Err(Stop::Retry(Retry::Conflict)) => {
+            Err(stop) if stop.is_conflict() => {
                 feed.runtime().probe("feed: a slot needed another snapshot");
                 feed.runtime().sleep(RETRY_PAUSE).await;
             }
@@ -106,7 +106,7 @@ async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relati
             if !snapshot.includes(commit.member, commit.header.position) {
                 start.get_or_insert((source.boundary, positions.start));
             } else if start.is_some() {
-                return Err(Stop::Retry(Retry::Conflict));
+                return Err(Stop::Retry(RetryCause::Conflict));
             }
         }
         source.pass(&contents, &commits);
@@ -119,7 +119,7 @@ async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relati
 async fn relations_in(feed: &Feed, snapshot: &ExportedSnapshot) -> Flow<Relations> {
     let mut transaction = feed.database.begin_for_system();
     if !transaction.import_snapshot(&snapshot.name()).await? {
-        return Err(Stop::Retry(Retry::Conflict));
+        return Err(Stop::Retry(RetryCause::Conflict));
     }
     transaction.use_snapshot().await?;
     let version = read_version(&mut transaction).await?;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::Oid;
 use conclave_plan::replication::Relation;
-use conclave_plan::stop::{Flow, Retry, Stop, error};
+use conclave_plan::stop::{Flow, Stop, error};
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::{Member, codec};
 use conclave_value::{Lsn, Result};
@@ -101,7 +101,7 @@ impl Feed {
                     outcome => outcome,
                 };
                 match outcome {
-                    Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+                    Err(stop) if stop.is_conflict() => transaction.restart().await?,
                     outcome => return outcome,
                 }
             }

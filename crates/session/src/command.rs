@@ -451,7 +451,7 @@ fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
         work.set_read_only(is_read_only);
     }
     // A report of several statements should never fail because the data has moved on.
-    work.strategy.wants_snapshot |= work.attempt.configuration.is_read_only
+    work.history.has_asked_for_snapshot |= work.attempt.configuration.is_read_only
         && work.request.is_interactive
         && !work.is_read_committed();
     Ok(())

@@ -30,7 +30,6 @@ mod failure;
 mod forward;
 mod listen;
 mod names;
-mod read_committed;
 mod remote;
 mod respond;
 mod scout;
@@ -714,7 +713,7 @@ impl Session {
     /// Whether parts of the messages since the transaction began may still be in memory.
     pub fn keeps_messages(&self) -> bool {
         matches!(&self.state, State::Open(_, script)
-            if script.work.strategy.is_replayable || self.names.has_named_portals())
+            if script.work.history.is_replayable || self.names.has_named_portals())
     }
 
     /// Whether an open transaction keeps an engine alive.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use conclave_execute::Engine;
 use conclave_execute::executor::{Origin, timed_out};
 use conclave_plan::catalog::SchemaVersion;
-use conclave_plan::stop::{Abort, Flow, Stop, error};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error};
 use conclave_routing::Terms;
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
@@ -173,7 +173,7 @@ impl Script {
         self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
         if is_away {
             engine.runtime().probe("sql: a transaction came back from the hub");
-            self.start_over(engine);
+            Box::pin(self.start_over(engine, RetryCause::LeftHub)).await?;
         }
         Ok(None)
     }

@@ -11,7 +11,7 @@ use conclave_plan::catalog::{
     Absence, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Object, ObjectKey, Role,
     read_hold, write_change,
 };
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
 
 use super::Changer;
@@ -80,7 +80,7 @@ impl Changer<'_, '_> {
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
                 self.executor.holding().release_late_holds();
-            } else if matches!(outcome, Err(Stop::Retry(Retry::Conflict)))
+            } else if outcome.as_ref().is_err_and(Stop::is_conflict)
                 && needs_reads
                 && self.executor.work.draft().has_lost_often()
             {
@@ -167,8 +167,8 @@ impl Changer<'_, '_> {
             self.executor.holding().release_late_holds();
             self.executor.holding().release_guarded_tables_midway().await?;
             match self.executor.holding().wait_out(obstacle).await {
-                Ok(()) | Err(Stop::Retry(Retry::Conflict)) => {}
-                Err(stop) => return Err(stop),
+                Err(stop) if !stop.is_conflict() => return Err(stop),
+                _ => {}
             }
         }
     }
@@ -237,14 +237,14 @@ impl Settled {
             match self.attempt(executor, &mut transaction).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break Vec::new(),
-                Err(Stop::Retry(Retry::Locked)) => transaction.rewind(),
-                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+                Err(Stop::Detour(Detour::Locked)) => transaction.rewind(),
+                Err(stop) if stop.is_conflict() => transaction.restart().await?,
                 Err(stop) => return Err(stop),
             }
         };
         drop(transaction);
         executor.holding().release_late_holds();
-        executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(Retry::Conflict)))
+        executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(RetryCause::Conflict)))
     }
 
     /// Returns false if the draft has to run again.

@@ -155,7 +155,7 @@ impl Changer<'_, '_> {
             it.source.any(&|node| matches!(node, Node::Join(_)) && node.any(&is_returned))
         };
         let must_fit =
-            work.strategy.prefers_loads || (work.is_draft() && !work.strategy.is_replayable);
+            work.strategy.prefers_loads() || (work.is_draft() && !work.history.is_replayable);
         let may_share_sequence =
             plan.uses.draws_twice() || self.executor.reach().may_mind_order(&plan.uses.routines);
         !must_fit

@@ -24,12 +24,13 @@ use super::rewrite::touches_every_row;
 use super::write::{check_key_length, encode_entry};
 use crate::activity::{Meter, Stage};
 use crate::executor::{Executor, Frame, RowStore};
-use crate::large::draft::{Concern, Space};
-use crate::lifetimes::{Attempt, Strategy};
+use crate::large::draft::Concern;
+use crate::lifetimes::{Attempt, History};
 use crate::locks::oversight::Title;
 use crate::query::TableReader;
 use crate::replay::tape::{Built, Summary};
 use crate::replay::writes::Writes;
+use crate::retry::Space;
 use crate::work::Work;
 
 /// In a transaction that was too large, inserts beyond this many bytes are loaded in bulk.
@@ -217,7 +218,7 @@ impl Changer<'_, '_> {
             let Work {
                 tape,
                 transaction,
-                strategy: Strategy { is_replayable, .. },
+                history: History { is_replayable, .. },
                 attempt: Attempt { statement, .. },
                 ..
             } = &mut *self.executor.work;
@@ -284,13 +285,13 @@ impl Changer<'_, '_> {
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
         let is_delete = matches!(modify.action, Action::Delete { .. });
-        match (modify.is_insert(), work.strategy.prefers_loads) {
+        match (modify.is_insert(), work.strategy.prefers_loads()) {
             // The number of its rows is still limited.
-            (_, false) if may_patch && is_delete && work.strategy.space == Space::Scarce => {
+            (_, false) if may_patch && is_delete && work.strategy.space() == Space::Scarce => {
                 settings.operator_memory_bytes / 8
             }
             (_, false)
-                if may_patch && matches!(work.strategy.space, Space::Scarce | Space::Tight) =>
+                if may_patch && matches!(work.strategy.space(), Space::Scarce | Space::Tight) =>
             {
                 let extent_size =
                     self.executor.engine.database().forest().pages().group().extent_size();
@@ -312,7 +313,7 @@ impl Changer<'_, '_> {
         match work.is_draft() {
             // Its commit has to fetch the leaves as well, while it holds the table.
             true => rows / 4,
-            false if work.strategy.is_replayable && self.is_busy(table) => rows,
+            false if work.history.is_replayable && self.is_busy(table) => rows,
             false => usize::MAX,
         }
     }

@@ -14,7 +14,7 @@ use super::parents::Parents;
 use super::watch::decode_all;
 use crate::activity::Stage;
 use crate::executor::{Frame, RowStore};
-use crate::large::draft::Space;
+use crate::retry::Space;
 
 /// A look-up costs a few round trips, however many keys it has.
 const BATCHES_PER_LOOK_UP: usize = 4;
@@ -37,7 +37,7 @@ impl Changer<'_, '_> {
         };
         let referrers = self.executor.catalog().referrers(&modify.table);
         self.executor.engine.database().can_patch()
-            && self.executor.work.strategy.space != Space::Full
+            && self.executor.work.strategy.space() != Space::Full
             && !modify.may_lose_its_rows(plan)
             && !self.may_follow_a_trigger(plan, modify)
             && match &modify.action {

@@ -84,7 +84,7 @@ impl<'a> Recipe<'a> {
         work.tape.loads.retain(|load| load.statement != work.attempt.statement);
         let is_copy = matches!(self.statement.0.source, Node::CopyIn(_));
         let is_last_chance = is_copy && work.tape.copy_data(work.attempt.statement).is_spent;
-        if !work.strategy.is_replayable || (work.tape.loads.len() >= LOADS_MAX && !is_last_chance) {
+        if !work.history.is_replayable || (work.tape.loads.len() >= LOADS_MAX && !is_last_chance) {
             return Ok(());
         }
         let recipe = self.hash(executor, built).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Path, Table, encode_columns};
 use conclave_plan::plan::{Choices, Expression, Modify, Node, Plan, Scan, Slot};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{Changed, Changes, Error, Round, Rows};
 use conclave_value::{Context, SqlState, Value, key};
@@ -39,8 +39,10 @@ impl Changer<'_, '_> {
         let work = &mut *self.executor.work;
         let (round, retry) = match work.transaction.round_since_anchor() {
             _ if work.answers.is_replaying() || work.watch_count() == first => return Ok(()),
-            Some(round) => (round, Retry::Diverged),
-            None if work.may_miss_commits() => (work.transaction.open_round().await?, Retry::Again),
+            Some(round) => (round, RetryCause::Diverged),
+            None if work.may_miss_commits() => {
+                (work.transaction.open_round().await?, RetryCause::StaleSnapshot)
+            }
             None => return Ok(()),
         };
         for watch in work.draft().watches.split_off(first) {

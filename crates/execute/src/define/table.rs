@@ -100,7 +100,7 @@ impl Definer<'_, '_> {
             bind_filling(self.catalog(), (plan, query), self.catalog().table(name)?.clone())?;
         frame.slots.resize(plan.slot_count.max(frame.slots.len()), Value::Null);
         self.executor.enter(&plan.uses, frame)?;
-        self.executor.work.strategy.subjects.clone_from(&plan.uses.tables);
+        self.executor.work.history.subjects.clone_from(&plan.uses.tables);
         let outcome =
             self.changer().modify_many(&plan, frame, &mut RowStore::default(), usize::MAX).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })

@@ -5,7 +5,7 @@ use std::future::ready;
 use conclave_plan::memory::{GRAIN, size_of_values};
 use conclave_plan::plan::effort::{Effort, PART_FUEL, is_long};
 use conclave_plan::plan::{Evaluator, Expression, Halt, Operation, Slot, SortKey, Task};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Decline, Flow, Stop};
 use conclave_value::{SqlError, SqlState, Value, fuel, key};
 use futures::future::{BoxFuture, Either};
 
@@ -140,7 +140,7 @@ impl Executor<'_> {
     fn stop_for(&self, error: SqlError) -> Stop {
         match self.origin {
             None if !self.is_worker() && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
-                Stop::Retry(Retry::Declined)
+                Stop::declined(Decline::TooLong)
             }
             _ => {
                 // It has computed for long, and must not be taken for one that a failure has blocked.

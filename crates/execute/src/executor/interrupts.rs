@@ -9,7 +9,7 @@ use std::sync::Weak;
 use conclave_plan::catalog::{Catalog, LentProgram, RoutineId};
 use conclave_plan::plan::Expression;
 use conclave_plan::plan::effort::COMPILING_FUEL;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, not_serving};
+use conclave_plan::stop::{Abort, Decline, Flow, Stop, error, not_serving};
 use conclave_runtime::{Instant, Runtime};
 use conclave_value::{Value, fuel};
 use futures::FutureExt;
@@ -80,7 +80,7 @@ impl<'a> Executor<'a> {
         Ok(match self.interrupts() {
             // A hub that gave up as early as for other work would never get to run a long routine.
             Interrupts::Nothing => {
-                fuel::within(COMPILING_FUEL, find).ok_or(Stop::Retry(Retry::Declined))?
+                fuel::within(COMPILING_FUEL, find).ok_or(Stop::declined(Decline::TooLong))?
             }
             interrupts => interrupts.run(find)?,
         }?)
@@ -173,7 +173,7 @@ impl Interrupts<'_> {
             Self::Worker(query) => {
                 (query.strong_count() == 0).then(|| Stop::Abort(Abort::Interrupted(timed_out())))
             }
-            Self::Nothing => Some(Stop::Retry(Retry::Declined)),
+            Self::Nothing => Some(Stop::declined(Decline::TooLong)),
         }
     }
 

@@ -24,7 +24,7 @@ use conclave_plan::catalog::{Catalog, RoutineId, Table};
 use conclave_plan::memory::{Charge, GRAIN, size_of_values};
 use conclave_plan::plan::{Expression, Query, Slot, Uses};
 use conclave_plan::protocol::{Client, Response, Severity};
-use conclave_plan::stop::{Flow, Retry, Stop, fail};
+use conclave_plan::stop::{Decline, Flow, Stop, fail};
 use conclave_runtime::Instant;
 use conclave_transaction::{Allowance, KeptSnapshot, LockMode, Savepoint, TreeId};
 use conclave_value::{SqlError, Value, fuel};
@@ -273,7 +273,7 @@ impl<'a> Executor<'a> {
 
     pub(crate) fn origin(&mut self) -> Flow<&mut Origin<'a>> {
         self.identity()?;
-        self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))
+        self.origin.as_mut().ok_or(Stop::declined(Decline::NeedsSession))
     }
 
     pub(crate) fn is_worker(&self) -> bool {
@@ -285,7 +285,7 @@ impl<'a> Executor<'a> {
     }
 
     pub fn identity(&self) -> Flow<&'a Identity> {
-        let identity = self.origin.as_ref().ok_or(Stop::Retry(Retry::Declined))?.identity;
+        let identity = self.origin.as_ref().ok_or(Stop::declined(Decline::NeedsSession))?.identity;
         identity.was_needed.store(true, std::sync::atomic::Ordering::Relaxed);
         Ok(identity)
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, not_serving};
+use conclave_plan::stop::{Abort, Decline, Flow, Stop, error, not_serving};
 use conclave_profile::Wait;
 use conclave_runtime::Instant;
 use conclave_value::{SqlError, fuel};
@@ -54,7 +54,7 @@ impl<'a> Executor<'a> {
             self.lift_deadline();
         }
         if self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
-            self.work.strategy.is_dear = true;
+            self.work.history.is_dear = true;
             return Either::Right(Box::pin(self.pause()));
         }
         let round = self.pacing.ticks / TICKS_PER_CHECK_ON_SNAPSHOT;
@@ -126,7 +126,7 @@ impl<'a> Executor<'a> {
     pub(super) async fn pause_on_hub(&mut self) -> Flow<()> {
         let now = self.engine.runtime().now();
         if now - *self.pacing.checked_at.get_or_insert(now) > LONGEST_ON_HUB {
-            return Err(Stop::Retry(Retry::Declined));
+            return Err(Stop::declined(Decline::TooLong));
         }
         (self.pacing.ticks, self.pacing.effort_since_pause) = (0, 0);
         self.work.weigh(self.engine, self.work.nesting)?;

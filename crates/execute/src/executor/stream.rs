@@ -7,7 +7,7 @@ use conclave_plan::catalog::{Catalog, Table};
 use conclave_plan::memory::{GRAIN, Reservation};
 use conclave_plan::plan::{Plan, Uses};
 use conclave_plan::protocol::{Client, Disconnected, Formats, Outcome};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail, unsupported};
+use conclave_plan::stop::{Abort, Decline, Flow, RetryCause, Stop, error, fail, unsupported};
 use conclave_profile::Wait;
 use conclave_value::{Context, SqlError};
 use futures::future::BoxFuture;
@@ -178,16 +178,13 @@ impl Executor<'_> {
     }
 
     /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
-    pub fn move_to_snapshot(&mut self) -> Flow<()> {
-        let work = &mut *self.work;
-        if work.strategy.expects_writes
-            || work.strategy.wants_snapshot
-            || work.transaction.is_on_snapshot()
+    pub fn move_to_snapshot(&self) -> Flow<()> {
+        let work = &*self.work;
+        if work.history.expects_writes || work.wants_snapshot() || work.transaction.is_on_snapshot()
         {
             return Ok(());
         }
-        work.strategy.wants_snapshot = true;
-        Err(Stop::Retry(Retry::Conflict))
+        Err(Stop::Retry(RetryCause::LongRead))
     }
 
     /// Must follow each step. One that has become read-only between two answers must meet no conflict later.
@@ -195,7 +192,7 @@ impl Executor<'_> {
         let work = &mut *self.work;
         let is_report = work.attempt.configuration.is_read_only
             && work.request.is_interactive
-            && !work.strategy.expects_writes;
+            && !work.history.expects_writes;
         if !is_report
             || work.is_read_committed()
             || work.transaction.is_on_snapshot()
@@ -203,9 +200,9 @@ impl Executor<'_> {
         {
             return Ok(());
         }
-        work.strategy.wants_snapshot = true;
-        if work.has_read() && work.strategy.is_replayable {
-            Err(Stop::Retry(Retry::Again))
+        work.history.has_asked_for_snapshot = true;
+        if work.has_read() && work.history.is_replayable {
+            Err(Stop::Retry(RetryCause::NeedsSnapshot))
         } else {
             Ok(())
         }
@@ -221,7 +218,7 @@ impl Executor<'_> {
             return Ok(());
         }
         work.expect_writes();
-        Err(Stop::Retry(Retry::Conflict))
+        Err(Stop::Retry(RetryCause::WriteOnSnapshot))
     }
 
     /// Sends the answers so far, in the middle of a statement.
@@ -232,7 +229,7 @@ impl Executor<'_> {
             Box::pin(self.holding().settle_absences()).await?;
         }
         self.work.keep_promise(self.engine, self.work.request.is_interactive).await?;
-        let origin = self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
+        let origin = self.origin.as_mut().ok_or(Stop::declined(Decline::NeedsSession))?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());
         let released = origin.identity.locks.settle(&self.work.attempt.effects.locks);

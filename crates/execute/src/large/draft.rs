@@ -13,7 +13,7 @@ use conclave_plan::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path,
 use conclave_plan::configuration::Configuration;
 use conclave_plan::memory::size_of_values;
 use conclave_plan::plan::{Builtin, Expression, Operation, Pairing, Slot, Task};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serializable};
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
@@ -22,6 +22,7 @@ use crate::Engine;
 use crate::executor::{Authority, Executor};
 use crate::lifetimes::Attempt;
 use crate::locks::oversight::Title;
+use crate::retry::Space;
 use crate::sequence::Drawn;
 use crate::work::Work;
 
@@ -74,26 +75,12 @@ pub struct Draft {
     pub changed: BTreeSet<ObjectKey>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Space {
-    Ample,
-    /// As the next, and so does a delete of few rows, however wide. Its patch would have little in it, and
-    /// the rows that lie between would have to be flushed.
-    Scarce,
-    /// A patch takes a whole extent for each tree, so smaller changes go through the leaves.
-    Tight,
-    /// All do, since deleting there may need no room.
-    Full,
-}
-
 /// Where the change log has the rows that are deleted from published tables.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LogOfDeletes {
     Inline,
     /// Some run has tried to put them on the disks.
     Spilled,
-    /// Nowhere, if they are many. The disks had no room.
-    Forgone,
     /// Wherever they fit. The transaction also stores rows, so it does more than empty the disks.
     Indispensable,
 }
@@ -259,8 +246,8 @@ impl Work {
     fn has_scanned(&self, engine: &Engine, times: usize) -> bool {
         let long = engine.database().settings().long_read_leaves.saturating_mul(times);
         self.transaction.scanned_leaves() > long
-            && self.strategy.expects_writes
-            && self.strategy.is_replayable
+            && self.history.expects_writes
+            && self.history.is_replayable
     }
 
     /// Whether its next run, after a conflict, should be a draft. One that loads its own new tables scans
@@ -280,10 +267,10 @@ impl Work {
 
     /// Whether a replay may have differed only because it has left the snapshot on which its queries were planned
     /// by cost, so that their rows came in another order. A draft has one.
-    pub fn may_need_its_plans(&self) -> bool {
-        self.strategy.first_planned_by_cost.is_some()
-            && self.strategy.is_replayable
-            && self.strategy.expects_writes
+    pub(crate) fn may_need_its_plans(&self) -> bool {
+        self.history.first_planned_by_cost.is_some()
+            && self.history.is_replayable
+            && self.history.expects_writes
             && self.answers.is_replaying()
             && !self.is_draft()
     }
@@ -308,7 +295,7 @@ impl Work {
     /// Keeps the measures against its next conflict off the tables that its role may not write. Returns
     /// whether it has to become a draft instead.
     pub fn spare_other_tables(&mut self) -> bool {
-        if !self.strategy.expects_writes || !self.transaction.keeps_losing() {
+        if !self.history.expects_writes || !self.transaction.keeps_losing() {
             return false;
         }
         if self.restricted_role().is_none() {
@@ -324,7 +311,7 @@ impl Work {
     }
 
     /// The next run will be one. It is expected to read just these tables, and those related to them.
-    pub fn start_drafting(&mut self, engine: &Engine, tables: Option<Vec<Arc<Table>>>) {
+    pub(crate) fn start_drafting(&mut self, engine: &Engine, tables: Option<Vec<Arc<Table>>>) {
         let mut trees = Vec::new();
         for table in tables.iter().flatten() {
             let parents = table
@@ -336,42 +323,16 @@ impl Work {
             trees.extend(parents.chain(children).chain([table]).flat_map(|it| it.trees()));
         }
         self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
-        (self.draft, self.strategy.wants_snapshot) = (Some(Box::default()), true);
+        self.draft = Some(Box::default());
         if self.has_only_newcomers(engine) {
             self.draft().newcomers.expect();
         }
     }
 
-    /// Has the next run use less space. Returns false if that cannot help.
-    pub fn spare_space(&mut self) -> bool {
-        self.strategy.is_replayable && (self.spare_patches() || self.forgo_log_of_deletes())
-    }
-
-    /// A run that is too large only because there was no room for its patches has failed for lack of that.
-    pub fn blame_full_disks(&self, stop: Stop) -> Stop {
-        let is_last_resort = self.strategy.space == Space::Full && self.strategy.prefers_loads;
-        match stop {
-            Stop::Retry(Retry::TooLarge) if is_last_resort => {
-                conclave_transaction::Error::NoSpace.into()
-            }
-            other => other,
-        }
-    }
-
-    /// Full disks must be emptied, even if that costs the feed's slots.
-    fn forgo_log_of_deletes(&mut self) -> bool {
-        let helps = self.strategy.log_of_deletes == LogOfDeletes::Spilled;
-        if helps {
-            (self.strategy.log_of_deletes, self.strategy.space) =
-                (LogOfDeletes::Forgone, Space::Ample);
-        }
-        helps
-    }
-
     /// For each row that is stored.
     #[inline]
     pub(crate) fn insist_on_change_log(&mut self) {
-        self.strategy.log_of_deletes = LogOfDeletes::Indispensable;
+        self.history.log_of_deletes = LogOfDeletes::Indispensable;
     }
 
     /// For a spill of the change log, unless that is to be forgone.
@@ -382,34 +343,21 @@ impl Work {
     ) -> Option<Purpose> {
         if !is_delete {
             return Some(if is_bulk { self.purpose_of_patch(false) } else { Purpose::Growth });
-        } else if self.strategy.log_of_deletes == LogOfDeletes::Forgone {
+        } else if self.strategy.forgoes_log_of_deletes()
+            && self.history.log_of_deletes != LogOfDeletes::Indispensable
+        {
             return None;
-        } else if self.strategy.log_of_deletes == LogOfDeletes::Inline {
-            self.strategy.log_of_deletes = LogOfDeletes::Spilled;
+        } else if self.history.log_of_deletes == LogOfDeletes::Inline {
+            self.history.log_of_deletes = LogOfDeletes::Spilled;
         }
         let is_patch = is_bulk && self.draft.as_ref().is_some_and(|it| it.has_patched_a_delete);
         Some(if is_patch { self.purpose_of_patch(true) } else { Purpose::FlushingDeletes })
     }
 
-    fn spare_patches(&mut self) -> bool {
-        let Some(draft) = &self.draft else {
-            return false;
-        };
-        self.strategy.space = match self.strategy.space {
-            Space::Ample if draft.has_patched_a_delete => Space::Scarce,
-            Space::Ample if draft.has_patched => Space::Tight,
-            Space::Scarce | Space::Tight if draft.has_patched_a_delete => Space::Full,
-            Space::Scarce => Space::Tight,
-            _ => return false,
-        };
-        self.tape.loads.clear();
-        true
-    }
-
     /// A transaction that can run again first leaves the disks' slack to those that cannot wait.
     pub(crate) fn purpose_of_patch(&self, is_delete: bool) -> Purpose {
         match is_delete {
-            _ if self.strategy.space == Space::Ample && self.strategy.is_replayable => {
+            _ if self.strategy.space() == Space::Ample && self.history.is_replayable => {
                 Purpose::Tidying
             }
             true => Purpose::FlushingDeletes,
@@ -417,8 +365,8 @@ impl Work {
         }
     }
 
-    /// Goes back to the start. It takes no measures on pages, as a draft has none.
-    pub(crate) fn redraft(&mut self, engine: &Engine) -> Flow<()> {
+    /// Counts an attempt that is lost, and has the next hold its tables earlier if need be.
+    pub(crate) fn lose_draft(&mut self, engine: &Engine) -> Flow<()> {
         let (is_stale, reads_others) =
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
         engine.runtime().probe("sql: a draft was begun again");
@@ -438,7 +386,6 @@ impl Work {
         if draft.attempts.all == ATTEMPTS_WITHOUT_HOLDS {
             self.transaction.expect_draft_of(None);
         }
-        self.rewind(engine);
         Ok(())
     }
 
@@ -520,8 +467,8 @@ impl Executor<'_> {
             return Ok(());
         }
         self.identity()?;
-        self.work.strategy.subjects.extend_from_slice(tables);
-        Err(Stop::Retry(Retry::Long))
+        self.work.history.subjects.extend_from_slice(tables);
+        Err(Stop::Retry(RetryCause::NeedsBulk))
     }
 
     /// Checking what it has read would take many leaves from those who write them.

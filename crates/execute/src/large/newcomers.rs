@@ -20,7 +20,7 @@ use conclave_plan::catalog::{
     Absence, Announcement, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Holder, Object,
     SchemaVersion, is_temporary, schema_name,
 };
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::codec;
 
@@ -210,7 +210,7 @@ impl Holding<'_, '_> {
         let outcome = self.wait_out(bar).await;
         let is_report =
             self.executor.work.transaction.is_on_snapshot() && !self.executor.work.is_draft();
-        if !is_report || !matches!(outcome, Err(Stop::Retry(Retry::Conflict))) {
+        if !is_report || !outcome.as_ref().is_err_and(Stop::is_conflict) {
             return outcome;
         }
         // The wait may have met a conflict of its own. And the note must be read after the bar's end.
@@ -254,7 +254,7 @@ impl Holding<'_, '_> {
         if !self.executor.work.transaction.is_on_snapshot()
             || (drafts.iter().any(has_ended) && self.has_missed_a_commit(absences).await?)
         {
-            return Err(Stop::Retry(Retry::Again));
+            return Err(Stop::Retry(RetryCause::MissedName));
         }
         Ok(())
     }

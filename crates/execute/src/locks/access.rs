@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_plan::catalog::{Exclusion, Hold, Table};
 use conclave_plan::configuration::Configuration;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error};
+use conclave_plan::stop::{Abort, Detour, Flow, Stop, error};
 use conclave_runtime::Bug;
 use conclave_transaction as transaction;
 use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, LockMode, Savepoint, TreeId};
@@ -195,7 +195,7 @@ impl Executor<'_> {
             self.note_use_in_draft(table, true);
         }
         match self.catalog().hold_on(table.storage_id()) {
-            Some(hold) if self.bars(hold) => Err(Stop::Retry(Retry::Barred(table.oid))),
+            Some(hold) if self.bars(hold) => Err(Stop::Detour(Detour::Barred(table.oid))),
             Some(hold) if hold.stops_writers() && !self.is_mine(hold) => {
                 // Its holder may have `ACCESS EXCLUSIVE`.
                 self.locking().note_table_lock(table, LockMode::AccessShare);

@@ -12,7 +12,7 @@ use conclave_locks::{Claim, Locker, Manner, Release, Taken};
 use conclave_plan::memory::Reservation;
 use conclave_plan::plan::{LockRequest, LockVerb as Verb};
 use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, Retry, Stop, error, fail};
+use conclave_plan::stop::{Flow, RetryCause, Stop, error, fail};
 use conclave_runtime::{Bug, Runtime};
 use conclave_transaction::{Lock, LockMode};
 use conclave_value::{SqlError, Type, Value};
@@ -146,7 +146,7 @@ impl Locking<'_, '_> {
         if claimed.all(|it| own.grants.contains_key(it)) {
             Ok(())
         } else {
-            Err(Stop::Retry(Retry::Diverged))
+            Err(Stop::Retry(RetryCause::Diverged))
         }
     }
 
@@ -266,14 +266,13 @@ impl Locking<'_, '_> {
         }
         self.executor.leave_snapshot()?;
         let work = &mut *self.executor.work;
-        if !work.is_report() || work.has_asked_for_one_snapshot() || !work.strategy.is_replayable {
+        if !work.is_report() || work.has_asked_for_one_snapshot() || !work.history.is_replayable {
             return Ok(());
         }
         self.executor.engine.runtime().probe("sql: a report that got a lock took a new snapshot");
         work.transaction.forget_anchor();
-        work.strategy.wants_snapshot = true;
         work.tape.spending.note_progress();
-        Err(Stop::Retry(Retry::Again))
+        Err(Stop::Retry(RetryCause::LockedAfterSnapshot))
     }
 
     async fn lock_for_session(

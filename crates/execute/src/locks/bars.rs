@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, Exclusion, Hold, Object, Oid, SchemaVersion};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Instant;
 use parking_lot::Mutex;
 
@@ -70,7 +70,7 @@ impl Holding<'_, '_> {
             Some(Object::Table(table)) => self.executor.catalog().hold_on(table.storage_id()),
             _ => None,
         };
-        let hold = hold.ok_or(Stop::Retry(Retry::Conflict))?;
+        let hold = hold.ok_or(Stop::Retry(RetryCause::TableLock))?;
         self.outlast_bar(hold).await?;
         self.executor
             .work
@@ -80,9 +80,9 @@ impl Holding<'_, '_> {
             .push((self.executor.work.attempt.effects.order.version, hold));
         // Only answers that have left tie it to its snapshot.
         Err(if self.executor.work.answers.given().is_some() {
-            Stop::Retry(Retry::Unbarred)
+            Stop::Retry(RetryCause::TableUnlocked)
         } else {
-            Stop::Retry(Retry::Conflict)
+            Stop::Retry(RetryCause::TableLock)
         })
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use conclave_plan::catalog::{
     Catalog, Edit, Exclusion, Hold, HoldTarget, Holder, Object, Oid, Table, write_change,
 };
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
 use conclave_transaction::{Error, Transaction, TreeId};
 
@@ -24,7 +24,7 @@ use crate::Engine;
 use crate::activity::{Blockage, rest_of};
 use crate::executor::Executor;
 use crate::large::gaps::backup_in;
-use crate::lifetimes::{Attempt, Strategy};
+use crate::lifetimes::Attempt;
 use crate::work::Work;
 
 /// With its rest, this lets a role change its password once a second.
@@ -102,7 +102,7 @@ impl Work {
                     .any(|it| it.storage_id() == one.tree && !self.is_fresh(it.storage_id()))
         };
         let undone = locked.iter().filter(|it| it.is_undone && !is_kept(it));
-        let can_run_again = self.strategy.is_replayable && !self.has_outgrown_replay(engine);
+        let can_run_again = self.history.is_replayable && !self.has_outgrown_replay(engine);
         let (Some(holds), true) = (&self.tape.holds, can_run_again) else {
             return Ok(());
         };
@@ -171,7 +171,7 @@ pub(crate) async fn change_holds(
     let mut transaction = engine.database().begin();
     loop {
         match attempt(engine, &mut transaction, &decide).await {
-            Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
+            Err(stop) if stop.is_conflict() => transaction.restart().await?,
             other => return other,
         }
     }
@@ -219,7 +219,7 @@ impl Holding<'_, '_> {
             catalog = engine.catalogs().poll(engine).await?;
         }
         self.executor.work.locks.note_awaited_hold(None);
-        Err(Stop::Retry(Retry::Conflict))
+        Err(Stop::Retry(RetryCause::TableLock))
     }
 
     /// Forwarded work that waited at its origin would then run there, and all of it at once.
@@ -240,7 +240,7 @@ impl Holding<'_, '_> {
                 break;
             }
         }
-        Err(Stop::Retry(Retry::Declined))
+        Err(Stop::declined(Decline::TableLock))
     }
 
     /// For a `LOCK` in a mode that keeps writers out.
@@ -312,7 +312,7 @@ impl Holding<'_, '_> {
             return self.wait_out(obstacle).await;
         }
         self.executor.work.tape.spending.forgive_other_steps();
-        Err(Stop::Retry(Retry::Conflict))
+        Err(Stop::Retry(RetryCause::TableLock))
     }
 
     pub(crate) async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
@@ -325,14 +325,14 @@ impl Holding<'_, '_> {
             Some(obstacle) => self.wait_out(obstacle).await,
             None => {
                 self.executor.work.tape.spending.forgive_other_steps();
-                Err(Stop::Retry(Retry::Conflict))
+                Err(Stop::Retry(RetryCause::TableLock))
             }
         }
     }
 
-    /// For a slow transaction that keeps losing to the writers of a table that it writes too: holds all
-    /// that it has written, and forgets the run. Returns false, and does nothing, if that would not help.
-    pub async fn hold_against_rivals(&mut self) -> Flow<bool> {
+    /// For a slow transaction that keeps losing to the writers of a table that it writes too: all the tables that it
+    /// has written and does not hold yet. There are none if holding them would not help.
+    pub fn tables_of_rivals(&self) -> Vec<TreeId> {
         let Work { transaction, attempt: Attempt { catalog, written, .. }, .. } =
             &*self.executor.work;
         let is_shared = |table: &&Arc<Table>| {
@@ -340,14 +340,17 @@ impl Holding<'_, '_> {
         };
         let tables = Vec::from_iter(catalog.tables().filter(is_shared));
         let is_contested = |tree| tables.iter().any(|it| it.trees().any(|own| own == tree));
-        if !transaction.changed_tree().is_some_and(is_contested) {
-            return Ok(false);
-        }
-        let trees = Vec::from_iter(tables.iter().map(|table| table.storage_id()));
+        let helps = transaction.changed_tree().is_some_and(is_contested);
+        tables.iter().filter(|_| helps).map(|table| table.storage_id()).collect()
+    }
+
+    /// Holds those tables, and forgets the attempt.
+    pub async fn hold_against_rivals(&mut self) -> Flow<()> {
+        let trees = self.tables_of_rivals();
         self.executor.engine.runtime().probe("sql: a starving transaction held its tables");
         self.executor.work.transaction.rewind();
-        // If another has one of them, the next run waits for that.
-        self.try_hold(&trees, Exclusion::Writers).await.map(|_| true)
+        // If another has one of them, the next attempt waits for that.
+        self.try_hold(&trees, Exclusion::Writers).await.map(drop)
     }
 
     /// For a run that has lost after so long. The next will have a turn, which is like a short hold.
@@ -408,8 +411,8 @@ impl Holding<'_, '_> {
         {
             self.executor.engine.runtime().probe("sql: a draft waited for another before its run");
             match self.wait_out(obstacle).await {
-                Ok(()) | Err(Stop::Retry(Retry::Conflict)) => {}
-                Err(stop) => return Err(stop),
+                Err(stop) if !stop.is_conflict() => return Err(stop),
+                _ => {}
             }
         }
         Ok(())
@@ -479,14 +482,17 @@ impl Holding<'_, '_> {
                 self.executor.engine.rests().left_of(role, self.executor.engine.runtime().now()),
             ) {
                 Duration::ZERO => {
-                    return if has_let_go { Err(Stop::Retry(Retry::Again)) } else { Ok(()) };
+                    return if has_let_go {
+                        Err(Stop::Retry(RetryCause::YieldedLocks))
+                    } else {
+                        Ok(())
+                    };
                 }
                 left => {
-                    let Work {
-                        transaction, locks, strategy: Strategy { is_replayable, .. }, ..
-                    } = &mut *self.executor.work;
+                    let Work { transaction, locks, history, .. } = &mut *self.executor.work;
                     let has_real_locks = transaction.notes().real > transaction.notes().told;
-                    has_let_go |= *is_replayable && locks.yield_untold(false) && has_real_locks;
+                    has_let_go |=
+                        history.is_replayable && locks.yield_untold(false) && has_real_locks;
                     self.executor.sleep(left).await?
                 }
             }
@@ -550,7 +556,7 @@ impl Holding<'_, '_> {
         let are_unasked =
             work.attempt.effects.locked.is_empty() && !work.attempt.catalog.is_private;
         let has_yielded =
-            work.tape.holds.take_if(|_| are_unasked && work.strategy.is_replayable).is_some();
+            work.tape.holds.take_if(|_| are_unasked && work.history.is_replayable).is_some();
         self.executor
             .origin
             .iter()

@@ -129,7 +129,7 @@ impl Readers {
 impl Work {
     /// A replay commits only if it answers the same `ROLLBACK TO` again, so nothing will rest on what this one does.
     pub(super) fn repeats_undone_statement(&self) -> bool {
-        self.answers.is_replaying() && self.strategy.is_undone(self.attempt.statement)
+        self.answers.is_replaying() && self.history.is_undone(self.attempt.statement)
     }
 
     /// Must precede each answer of a transaction that stays open.

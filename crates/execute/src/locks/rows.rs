@@ -3,7 +3,7 @@
 use conclave_locks::{Claim, Taken};
 use conclave_plan::catalog::{Path, Table};
 use conclave_plan::plan::{Expression, RowLock, Scan};
-use conclave_plan::stop::{Flow, Retry, Stop, fail};
+use conclave_plan::stop::{Flow, RetryCause, Stop, fail};
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
     Error, Intent, KEY_LENGTH_MAX, Lock, LockKind, LockMode, Note, Tenure, TreeId,
@@ -263,7 +263,7 @@ impl Locking<'_, '_> {
                         .get(lock.tree, &lock.key, Intent::Read)
                         .await?;
                     if seen != latest.as_deref() {
-                        return Err(Stop::Retry(Retry::Conflict));
+                        return Err(Stop::Retry(RetryCause::Conflict));
                     }
                 }
             }
@@ -284,7 +284,7 @@ impl Locking<'_, '_> {
             for (Lock { tree, key, .. }, latest) in wave.iter().zip(self.latest_rows(wave).await?) {
                 let transaction = &mut self.executor.work.transaction;
                 if latest.is_none() && transaction.own_entry(*tree, key).await?.is_none() {
-                    return Err(Stop::Retry(Retry::Conflict));
+                    return Err(Stop::Retry(RetryCause::Conflict));
                 }
             }
             self.executor.pause().await?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use conclave_locks::{Claim, Manner, Modes, Taken};
 use conclave_plan::catalog::{Sequence, Table};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error, fail};
 use conclave_runtime::Bug;
 use conclave_transaction::{Lock, LockKind, LockMode, TreeId};
 
@@ -127,7 +127,7 @@ impl Locking<'_, '_> {
         if taken > Taken::Before && work.is_report() && !work.attempt.has_queried {
             // Its first query must see what the last holder has committed.
             work.tape.spending.note_progress();
-            return Err(Stop::Retry(Retry::Again));
+            return Err(Stop::Retry(RetryCause::StaleSnapshot));
         }
         if mode >= LockMode::Share {
             self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;

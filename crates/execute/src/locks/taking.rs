@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use conclave_locks::{Claim, Locker, Locks, Manner, Refusal, Taken};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
@@ -198,7 +198,7 @@ impl Locking<'_, '_> {
         }
         let work = &mut *self.executor.work;
         let locker = work.locks.make_locker(self.executor.engine).clone();
-        let may_yield = !work.locks.are_told && work.strategy.is_replayable;
+        let may_yield = !work.locks.are_told && work.history.is_replayable;
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let claims = &*if only_tries { claims.into() } else { self.after_contested_tables(claims) };
         let outcome = self.ask(&locker, claims, manner).await?;
@@ -210,16 +210,16 @@ impl Locking<'_, '_> {
             && self.can_give_up_all()
         {
             Box::pin(self.outlast_cycle(&locker, claims, manner)).await?;
-            return Err(Stop::Retry(Retry::Again));
+            return Err(Stop::Retry(RetryCause::YieldedLocks));
         }
         if outcome == Err(Refusal::Deadlock) && self.leaves_cycle_to_origin(&locker) {
             self.executor.engine.runtime().probe("sql: a hub left a cycle to the origin");
-            return Err(Stop::Retry(Retry::Declined));
+            return Err(Stop::declined(Decline::Deadlock));
         }
         let work = &mut *self.executor.work;
         let has_yielded = work.locks.has_yielded;
         if outcome == Err(Refusal::Deadlock)
-            && work.strategy.is_replayable
+            && work.history.is_replayable
             && work.locks.yield_untold(work.tape.has_holds())
         {
             self.executor.engine.runtime().probe("sql: let go of its locks in a deadlock");
@@ -227,7 +227,7 @@ impl Locking<'_, '_> {
                 self.executor.work.transaction.let_go();
                 Box::pin(self.executor.engine.runtime().sleep(REST_AFTER_YIELDING)).await;
             }
-            return Err(Stop::Retry(Retry::Again));
+            return Err(Stop::Retry(RetryCause::YieldedLocks));
         }
         self.judge_outcome(outcome)
     }
@@ -245,7 +245,7 @@ impl Locking<'_, '_> {
     /// Whether it is at its origin, and its session need keep nothing that another could wait for.
     fn can_give_up_all(&self) -> bool {
         let work = &*self.executor.work;
-        work.strategy.is_replayable
+        work.history.is_replayable
             && !work.locks.are_told
             && !work.tape.has_holds()
             && work.locks.choices.read.is_empty()
@@ -311,7 +311,7 @@ impl Locking<'_, '_> {
                 .engine
                 .runtime()
                 .timeout(self.executor.work.request.patience, locker.take(claims, manner));
-            wait.await.map_err(|_| Stop::Retry(Retry::Queued))?
+            wait.await.map_err(|_| Stop::Detour(Detour::Queued))?
         };
         if locker.has_waited() {
             self.executor.work.transaction.note_wait_for_holder();
@@ -349,11 +349,15 @@ impl Locking<'_, '_> {
                 let (until, taking) =
                     (wait.next_look(self.executor), pin!(locker.take(claims, manner)));
                 if let Some(outcome) = interruptible(engine, identity, Some(until), taking).await {
-                    return if is_lost { Err(Stop::Retry(Retry::Conflict)) } else { Ok(outcome) };
+                    return if is_lost {
+                        Err(Stop::Retry(RetryCause::Conflict))
+                    } else {
+                        Ok(outcome)
+                    };
                 }
                 self.executor.check_interrupts()?;
                 if identity.locks.is_empty() && self.belongs_on_hub(claims) {
-                    return Err(Stop::Retry(Retry::Queued));
+                    return Err(Stop::Retry(RetryCause::HomeMoved));
                 }
                 if self.is_deadlocked(&mut wait).await? {
                     return Ok(Err(Refusal::Deadlock));

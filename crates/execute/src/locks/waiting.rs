@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, error};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error};
 use conclave_runtime::Instant;
 
 use crate::activity::{Cycle, find_cycle};
@@ -68,10 +68,10 @@ impl Locking<'_, '_> {
             return Err(self.deadlock());
         }
         if wait.is_in_cycle()
-            && self.executor.work.strategy.is_replayable
+            && self.executor.work.history.is_replayable
             && self.executor.work.locks.yield_untold(self.executor.work.tape.has_holds())
         {
-            return Err(Stop::Retry(Retry::Again));
+            return Err(Stop::Retry(RetryCause::YieldedLocks));
         }
         self.executor.sleep(pause).await
     }

@@ -6,7 +6,7 @@ use std::mem::take;
 use conclave_plan::lowered::{Exchange, InlinedCall, Label, Place, PossibleRow, Register};
 use conclave_plan::plan::Slot;
 use conclave_plan::routine::Instruction;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_value::{SqlError, Value};
 use smallvec::SmallVec;
 
@@ -74,8 +74,7 @@ impl<'m, 'a> Machine<'m, 'a> {
 
     fn run_again_in_plain_way(&mut self) -> Stop {
         self.executor.engine.runtime().probe("sql: a lowered statement ran again in the plain way");
-        self.executor.work.strategy.is_interpreted = true;
-        Stop::Retry(Retry::Again)
+        Stop::Retry(RetryCause::NotLowered)
     }
 
     /// Without an exchange, it is given all variables.

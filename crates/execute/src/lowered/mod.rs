@@ -91,8 +91,8 @@ pub fn form_of(plan: &Plan, executor: &mut Executor) -> Option<Lent> {
 /// Whether the transaction is in none of the states that the steps know nothing of, and can run again unseen.
 fn is_ordinary(executor: &Executor) -> bool {
     let work = &*executor.work;
-    work.strategy.is_replayable
-        && !(work.strategy.is_interpreted || work.strategy.prefers_loads)
+    work.history.is_replayable
+        && !(work.strategy.is_interpreted() || work.strategy.prefers_loads())
         && !(work.request.is_interactive || work.answers.given().is_some())
         && !(work.is_draft() || work.tape.has_holds() || work.transaction.is_on_snapshot())
         && !(work.attempt.catalog.is_private || work.attempt.deferred.has_modes())

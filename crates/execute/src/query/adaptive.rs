@@ -62,9 +62,9 @@ fn may_plan(executor: &mut Executor, node: &Node, frame: &mut Frame) -> bool {
     // A statement that has been answered by rules must give its rows in the same order again.
     let work = &mut *executor.work;
     if !work.answers.is_replaying() {
-        work.strategy.first_planned_by_cost.get_or_insert(work.attempt.statement);
+        work.history.first_planned_by_cost.get_or_insert(work.attempt.statement);
     }
-    work.strategy.first_planned_by_cost.is_some_and(|first| first <= work.attempt.statement)
+    work.history.first_planned_by_cost.is_some_and(|first| first <= work.attempt.statement)
 }
 
 async fn open(

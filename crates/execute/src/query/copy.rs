@@ -4,7 +4,7 @@ use std::mem::take;
 
 use conclave_plan::plan::CopyIn;
 use conclave_plan::protocol::CopyInput;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serializable};
 use conclave_value::copy::CopyDecoder;
 use conclave_value::{Type, Value};
 
@@ -115,7 +115,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
         CopyInput::Data(_)
             if data.bytes.len() > executor.engine.settings().operator_memory_bytes =>
         {
-            return Err(Stop::Retry(Retry::TooLarge));
+            return Err(Stop::Retry(RetryCause::TooLarge));
         }
         CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
         CopyInput::Done if data.spilled.memory_bytes() > 0 => {

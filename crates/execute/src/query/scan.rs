@@ -294,7 +294,7 @@ async fn read_row(
 
 #[inline]
 fn reads_to_weigh(executor: &Executor) -> Option<ReadMark> {
-    executor.work.strategy.weighs_changes.then(|| executor.work.transaction.mark_reads())
+    executor.work.strategy.weighs_changes().then(|| executor.work.transaction.mark_reads())
 }
 
 /// Those `reads` need not agree with the transaction's anchor, if the scan would give the same of that.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Expression, Operation, Task};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_types::codec;
 use conclave_value::Value;
 
@@ -55,7 +55,7 @@ impl Executor<'_> {
         let (inputs, kept) = (hasher.finish(), calls.charge.used());
         let (value, kept) = if frame.is_twin {
             let result = calls.results.pop_front().filter(|it| it.0 == inputs);
-            let (_, value) = result.ok_or(Stop::Retry(Retry::Conflict))?;
+            let (_, value) = result.ok_or(Stop::Retry(RetryCause::Conflict))?;
             let size = size_of_result(&value);
             (value, kept - size)
         } else {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use conclave_plan::catalog::Table;
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Expression, Plan, Query};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::{Intent, KeptSnapshot};
 use conclave_types::{HashMap, codec};
 use conclave_value::Value;
@@ -134,12 +134,12 @@ impl Executor<'_> {
             Ok(Finding::Candidate) => Ok(true),
             Ok(Finding::Later) if !*has_effects && (*may_skip || has_given_all) => Ok(false),
             // A conflict says that the snapshot has been given up.
-            Ok(_) | Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => {
+            Err(stop) if !stop.is_conflict() && !matches!(stop, Stop::Error(_)) => Err(stop),
+            _ => {
                 self.work.transaction.confirm_midway().await?;
                 self.engine.runtime().probe("sql: a cursor that locks met a later row");
-                Err(Stop::Retry(Retry::Diverged))
+                Err(Stop::Retry(RetryCause::Diverged))
             }
-            Err(stop) => Err(stop),
         }
     }
 

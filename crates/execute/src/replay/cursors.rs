@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, Table};
 use conclave_plan::plan::{Body, Expression, Node, Plan, Query, Task};
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::{Aside, Error, KeptSnapshot};
 use conclave_types::codec;
 use conclave_value::Value;
@@ -283,7 +283,7 @@ impl Executor<'_> {
                 || (portal.name.is_some()
                     && !portal.plan.uses.locks_rows
                     && work.promise() == Promise::Serial
-                    && work.strategy.is_replayable
+                    && work.history.is_replayable
                     && self.is_exposed(portal))
         };
         match is_running && work.request.is_interactive && is_worth_it() {
@@ -413,7 +413,7 @@ impl Executor<'_> {
             return Ok(());
         }
         self.engine.runtime().probe("sql: a cursor met a later commit");
-        Err(Stop::Retry(Retry::Diverged))
+        Err(Stop::Retry(RetryCause::Diverged))
     }
 
     async fn are_rows_of_opening(
@@ -465,7 +465,7 @@ impl Executor<'_> {
         portal.fidelity.twin = Some(twin);
         match outcome {
             // A conflict says that the snapshot has been given up.
-            Err(Stop::Error(_) | Stop::Retry(Retry::Conflict)) => Ok(false),
+            Err(stop) if stop.is_conflict() || matches!(stop, Stop::Error(_)) => Ok(false),
             outcome => Ok(outcome? == hash),
         }
     }
@@ -486,11 +486,11 @@ impl Executor<'_> {
 
     pub(super) fn step_aside(&mut self, snapshot: &KeptSnapshot) -> (Aside, Option<u32>) {
         self.is_mute = true;
-        (self.work.transaction.step_aside(snapshot), self.work.strategy.first_planned_by_cost)
+        (self.work.transaction.step_aside(snapshot), self.work.history.first_planned_by_cost)
     }
 
     pub(super) fn step_back(&mut self, (aside, planned): (Aside, Option<u32>)) {
-        (self.is_mute, self.work.strategy.first_planned_by_cost) = (false, planned);
+        (self.is_mute, self.work.history.first_planned_by_cost) = (false, planned);
         self.work.transaction.step_back(aside);
     }
 }

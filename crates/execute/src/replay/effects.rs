@@ -1,7 +1,7 @@
 //! What one run does outside its transaction, and when that takes effect (invariant 13).
 
 use conclave_plan::protocol::ChangeStage;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 
 use super::order::Order;
 use super::promise::OldReads;
@@ -102,7 +102,7 @@ impl Executor<'_> {
     pub fn require_effects(&mut self) -> Flow<()> {
         self.work.tape.supplies.end_pauses();
         if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
-            return Err(Stop::Retry(Retry::Diverged));
+            return Err(Stop::Retry(RetryCause::Diverged));
         }
         self.give_cursors_their_snapshot();
         self.locking().require_locks()
@@ -124,7 +124,7 @@ impl Executor<'_> {
     /// Has the changes of schema in the audit log before they can be committed.
     async fn announce_changes(&mut self) -> Flow<()> {
         let Origin { client, identity } =
-            self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
+            self.origin.as_mut().ok_or(Stop::declined(Decline::NeedsSession))?;
         let log =
             async { identity.audit(&self.work.attempt.catalog, ChangeStage::Committing, *client) };
         self.engine.runtime().aside(log).await;

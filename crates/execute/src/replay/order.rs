@@ -55,7 +55,7 @@ impl Drawing<'_, '_> {
         Ok(repeated.flatten().unwrap_or_else(|| {
             let clock = self.executor.engine.database().clock();
             let now = timestamp_of(clock.stamp(self.executor.work.transaction.level()));
-            self.executor.work.strategy.latest_time = now;
+            self.executor.work.history.latest_time = now;
             self.executor.work.tape.record_anew(
                 Source::Clock,
                 self.executor.work.attempt.statement,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use conclave_plan::plan::Uses;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::TreeId;
 
 use crate::Engine;
@@ -51,7 +51,7 @@ impl Work {
             }
         } else if attempt.began_read_only
             || (configuration.gives_read_committed(attempt.isolation)
-                && !self.strategy.exceeds_signals)
+                && !self.strategy.exceeds_signals())
         {
             Promise::Fresh
         } else {
@@ -75,13 +75,12 @@ impl Work {
             return self.keep_to_first_query(engine, stays).await;
         }
         if self.attempt.configuration.may_only_signal
-            && !self.strategy.exceeds_signals
+            && !self.strategy.exceeds_signals()
             && self.is_read_committed()
             && (self.attempt.effects.has_other_writes || self.attempt.catalog.is_private)
         {
-            // The next run forgets no reads, and must give the same answers.
-            self.strategy.exceeds_signals = true;
-            return Err(Stop::Retry(Retry::Again));
+            // The next attempt forgets no reads, and must give the same answers.
+            return Err(Stop::Retry(RetryCause::ExceedsSignals));
         }
         // It has been read-only only within a savepoint.
         self.transaction.forget_anchor();
@@ -143,7 +142,7 @@ impl Work {
             }
         }
         engine.runtime().probe("sql: a statement needed a later snapshot");
-        Err(Stop::Retry(Retry::Again))
+        Err(Stop::Retry(RetryCause::StaleSnapshot))
     }
 }
 

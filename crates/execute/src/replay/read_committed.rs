@@ -10,17 +10,18 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::Catalog;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause};
 use conclave_transaction::{KeptSnapshot, TreeId};
 
 use super::effects::BeforeStep;
 use crate::Engine;
 use crate::answers::Digest;
 use crate::executor::{Executor, HeldCursors, Portal};
+use crate::retry::Loss;
 use crate::work::{Mark, Work};
 
 /// With writes there is no measure against the next conflict, so after these it is left to a replay.
-const TRIES_WITH_WRITES: u32 = 32;
+const ATTEMPTS_WITH_WRITES: u32 = 32;
 
 /// How things stood before the new statements.
 pub struct StatementStart {
@@ -33,7 +34,7 @@ pub struct StatementStart {
     /// Those that have not failed.
     portals: usize,
     held_cursors: Option<HeldCursors>,
-    tries: u32,
+    attempts: u32,
 }
 
 /// What a transaction goes by, while one of its cursors reads another snapshot.
@@ -59,7 +60,8 @@ impl Work {
         let is_empty = !self.transaction.has_writes();
         if is_empty {
             self.transaction.rewind_keeping_notes();
-            (self.strategy.wants_snapshot, self.strategy.expects_writes) = (false, false);
+            self.strategy = self.strategy.for_new_statements();
+            (self.history.has_asked_for_snapshot, self.history.expects_writes) = (false, false);
             self.attempt.effects.old_reads = None;
             self.renew_catalog(engine).await?;
         } else {
@@ -72,7 +74,9 @@ impl Work {
         self.forget_catalog(engine);
         while let Err(stop) = self.read_catalog(engine).await {
             // The schema has changed once more meanwhile.
-            let Stop::Retry(Retry::Conflict) = stop else { return Err(stop) };
+            if !stop.is_conflict() {
+                return Err(stop);
+            }
             self.tape.spending.lose_attempt()?;
             let notes = std::mem::take(self.transaction.notes_mut());
             self.transaction.rewind();
@@ -106,7 +110,7 @@ impl Work {
         old
     }
 
-    fn statement_start(&mut self, is_empty: bool, tries: u32) -> StatementStart {
+    fn statement_start(&mut self, is_empty: bool, attempts: u32) -> StatementStart {
         let (before, answers, statement) =
             (self.before_step(), self.answers.mark(), self.attempt.statement);
         let (portals, held_cursors) = (
@@ -121,38 +125,40 @@ impl Work {
             is_empty,
             portals,
             held_cursors,
-            tries,
+            attempts,
         }
     }
 
-    /// Goes back to `start` after `stop`. Returns false if the whole transaction must run again instead.
-    pub async fn retry_statements(
-        &mut self,
+    /// Whether it can go back to `start` after an attempt that has ended for this `cause`, rather than to its first step.
+    pub fn can_repeat_statements(
+        &self,
         engine: &Engine,
-        start: &mut StatementStart,
-        stop: &Stop,
-    ) -> Flow<bool> {
-        let is_of_rows = match stop {
-            Stop::Retry(Retry::Again) => true,
-            Stop::Retry(Retry::Conflict) => {
-                self.transaction.changed_tree().is_some_and(|it| !TreeId::FIXED.contains(&it))
-            }
-            _ => return Ok(false),
-        };
+        start: &StatementStart,
+        cause: RetryCause,
+    ) -> bool {
+        let is_of_rows = !cause.is_conflict()
+            || self.transaction.changed_tree().is_some_and(|it| !TreeId::FIXED.contains(&it));
         // One that was being read to its end is lost.
         let portals = self.attempt.portals.iter().filter(|it| it.statement <= start.statement);
         let portals = portals.filter(|it| it.failure.is_none());
-        let may_retry = (start.is_empty || (is_of_rows && start.tries < TRIES_WITH_WRITES))
+        (start.is_empty || (is_of_rows && start.attempts < ATTEMPTS_WITH_WRITES))
             && self.is_read_committed()
             && portals.count() == start.portals
             && self.tape.has_only_draws_and_identifier()
             && !self.attempt.catalog.is_private
-            && !self.is_long_writer(engine);
-        if !may_retry || !self.answers.take_back(start.answers) {
-            return Ok(false);
-        }
+            && !self.is_long_writer(engine)
+            && self.answers.can_take_back(start.answers)
+    }
+
+    /// Goes back to `start`.
+    pub(crate) async fn repeat_statements(
+        &mut self,
+        engine: &Engine,
+        start: &mut StatementStart,
+        loss: Loss,
+    ) -> Flow<()> {
         engine.runtime().probe("sql: ran only the new statements again");
-        self.tape.spending.lose_attempt()?;
+        assert!(self.answers.take_back(start.answers), "invariant 2: an answer is given twice");
         self.roll_back_to(&start.mark);
         self.forget_step(start.before.clone());
         self.attempt.statement = start.statement;
@@ -160,17 +166,17 @@ impl Work {
         self.locks.choices.forget_after(start.statement);
         if start.is_empty {
             let notes = std::mem::take(self.transaction.notes_mut());
-            match stop {
-                Stop::Retry(Retry::Conflict) => self.transaction.restart().await?,
-                _ => self.transaction.rewind(),
+            match loss {
+                Loss::Defeat => self.transaction.restart().await?,
+                Loss::Free | Loss::Counted => self.transaction.rewind(),
             }
             *self.transaction.notes_mut() = notes;
             self.renew_catalog(engine).await?;
         } else {
             self.transaction.forget_reads_of_other_rows();
         }
-        *start = self.statement_start(start.is_empty, start.tries + 1);
-        Ok(true)
+        *start = self.statement_start(start.is_empty, start.attempts + 1);
+        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::ReadMark;
 
@@ -21,7 +21,7 @@ impl Work {
         if self.transaction.has_anchor() {
             Box::pin(self.require_rows_of_anchor(engine)).await?;
         } else if stays && self.attempt.has_queried {
-            self.strategy.given_before_anchor = self.answers.given();
+            self.history.given_before_anchor = self.answers.given();
             Box::pin(self.transaction.set_anchor()).await?;
             self.transaction.exempt_reads_from_anchor();
         }
@@ -47,14 +47,10 @@ impl Work {
             return Ok(());
         }
         engine.runtime().probe("sql: a repeatable read met a later commit");
-        let strategy = &mut self.strategy;
-        let may_help = strategy.is_replayable
-            && !strategy.weighs_changes
-            && !self.transaction.is_on_snapshot();
-        if may_help && strategy.expects_writes {
-            (strategy.weighs_changes, strategy.is_interpreted) = (true, true);
-        }
-        Err(Stop::Retry(if may_help { Retry::Again } else { Retry::Diverged }))
+        Err(Stop::Retry(match self.transaction.is_on_snapshot() {
+            true => RetryCause::Diverged,
+            false => RetryCause::ChangedSinceFirstQuery,
+        }))
     }
 
     /// For a replay that has come to the new steps. It has given the same answers, so it may have read what it likes,
@@ -72,11 +68,9 @@ impl Work {
 
     /// Must precede each new attempt. An anchor binds only once an answer has left.
     pub(crate) fn review_anchor(&mut self) {
-        if self.transaction.has_anchor() {
-            self.strategy.wants_snapshot = true;
-            if self.strategy.given_before_anchor == self.answers.given() {
-                self.transaction.forget_anchor();
-            }
+        if self.transaction.has_anchor() && self.history.given_before_anchor == self.answers.given()
+        {
+            self.transaction.forget_anchor();
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, Retry, Stop, error};
+use conclave_plan::stop::{Flow, RetryCause, Stop, error};
 use conclave_value::Value;
 
 use crate::activity::{Pid, Report, Signal, send_signal};
@@ -85,7 +85,7 @@ pub(crate) async fn signal(executor: &mut Executor<'_>, pid: Pid, signal: Signal
         executor.work.tape.signals.is_any_owed() || executor.work.answers.is_replaying();
     let is_found = send_signal(executor, pid, (!is_repeating).then_some(signal)).await?;
     if is_found && is_repeating {
-        return Err(Stop::Retry(Retry::Diverged));
+        return Err(Stop::Retry(RetryCause::Diverged));
     }
     if is_found {
         let signals = &mut executor.work.tape.signals.0;

@@ -6,7 +6,7 @@
 //! unlocked, until a value is next drawn.
 
 use conclave_plan::catalog::Table;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::LockMode;
 use conclave_types::codec;
 use conclave_value::Value;
@@ -159,7 +159,7 @@ impl Work {
     pub(super) fn require_answered_writes(&self) -> Flow<()> {
         let then = self.locks.choices.writes;
         let is_same = then.own.or(then.shared).unwrap_or(0) == self.sum_of_writes();
-        if is_same { Ok(()) } else { Err(Stop::Retry(Retry::Diverged)) }
+        if is_same { Ok(()) } else { Err(Stop::Retry(RetryCause::Diverged)) }
     }
 
     /// For answers that leave in the middle of a request. The steps before the running one are then answered for good.
@@ -178,7 +178,7 @@ impl Work {
         self.attempt.effects.order.sum_before_step = sum;
         let is_same = self.attempt.step != self.request.answered_steps
             || sum == self.locks.choices.writes.midway;
-        if is_same { Ok(()) } else { Err(Stop::Retry(Retry::Diverged)) }
+        if is_same { Ok(()) } else { Err(Stop::Retry(RetryCause::Diverged)) }
     }
 }
 

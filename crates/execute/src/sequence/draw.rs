@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::Sequence;
-use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Bug;
 use conclave_sequences::{Block, Pause, Version};
 use conclave_transaction::{LockMode, TreeId};
@@ -130,7 +130,7 @@ impl Drawing<'_, '_> {
             if let Some(value) = self.executor.work.tape.draws.repeat(source) {
                 return Ok(value);
             } else if self.executor.work.tape.draws.has_more(Source::Setting(sequence.id)) {
-                return Err(Stop::Retry(Retry::Diverged));
+                return Err(Stop::Retry(RetryCause::Diverged));
             }
         }
         let knowledge = Some(self.knowledge());
@@ -238,6 +238,6 @@ impl Drawing<'_, '_> {
         let catalog = self.executor.engine.current_catalog().await?;
         let is_current =
             catalog.sequence_by_id(sequence.id).is_some_and(|it| it.tree == sequence.tree);
-        if is_current { Ok(()) } else { Err(Stop::Retry(Retry::Conflict)) }
+        if is_current { Ok(()) } else { Err(Stop::Retry(RetryCause::Conflict)) }
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Object, Sequence, SequenceId, parse_name, spell_fully};
-use conclave_plan::stop::{Flow, Retry, Stop, error};
+use conclave_plan::stop::{Flow, RetryCause, Stop, error};
 use conclave_sequences::{Definition, Error as SequenceError, Place};
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Error, LockMode, TreeId};
@@ -112,7 +112,7 @@ fn stop_for(sequence: &Sequence, error: SequenceError) -> Stop {
             ))
         }
         // The run's catalog is out of date.
-        SequenceError::Dropped => Stop::Retry(Retry::Conflict),
+        SequenceError::Dropped => Stop::Retry(RetryCause::Conflict),
         SequenceError::Unavailable => Error::Unavailable.into(),
         SequenceError::Unknown => Error::Unknown.into(),
         SequenceError::NoSpace => Error::NoSpace.into(),
@@ -190,7 +190,7 @@ impl Drawing<'_, '_> {
         for table in &tables {
             self.executor.locking().lock_table(table, LockMode::ShareRowExclusive).await?;
         }
-        if !tables.is_empty() && self.executor.work.strategy.is_replayable {
+        if !tables.is_empty() && self.executor.work.history.is_replayable {
             Box::pin(self.executor.holding().hold(&tables)).await?;
         }
         if is_altered {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Sequence, SequenceId};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail, not_serializable};
+use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, fail, not_serializable};
 use conclave_runtime::{Bug, Instant};
 use conclave_sequences::Place;
 use conclave_syntax::ast::Privilege;
@@ -152,7 +152,7 @@ impl Drawing<'_, '_> {
     /// taken for that of rows which have been emptied out with it.
     async fn look_at_latest(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         let look = self.look_at(sequence).await;
-        if !matches!(look, Err(Stop::Retry(Retry::Conflict)))
+        if !look.as_ref().is_err_and(Stop::is_conflict)
             || !self.executor.work.attempt.configuration.is_read_only
         {
             return look;
@@ -166,7 +166,7 @@ impl Drawing<'_, '_> {
         });
         match current.sequence_by_id(sequence.id) {
             Some(latest) if then == now => self.look_at(latest).await,
-            _ => Err(Stop::Retry(Retry::Conflict)),
+            _ => Err(Stop::Retry(RetryCause::Conflict)),
         }
     }
 
@@ -248,7 +248,9 @@ impl Drawing<'_, '_> {
         self.confirm_before_setting(sequence, place).await?;
         let definition = definition_of(sequence);
         let unused = match (superseded, sighting) {
-            (Some(_), Some(seen)) if seen.is_draw() => return Err(Stop::Retry(Retry::Diverged)),
+            (Some(_), Some(seen)) if seen.is_draw() => {
+                return Err(Stop::Retry(RetryCause::Diverged));
+            }
             (Some(old), _) if old.has_given(&definition, place.next(&definition)) => {
                 Some(old.next(&definition))
             }
@@ -262,7 +264,7 @@ impl Drawing<'_, '_> {
         let now = self.executor.engine.runtime().now();
         let is_set = self.executor.engine.sequences().set(&definition, place, unused, pause).await;
         match is_set.map_err(|error| stop_for(sequence, error))? {
-            false if superseded.is_some() => return Err(Stop::Retry(Retry::Diverged)),
+            false if superseded.is_some() => return Err(Stop::Retry(RetryCause::Diverged)),
             false => return Err(self.lose_reservation(sequence, sighting, now)),
             true => {}
         }
@@ -290,7 +292,7 @@ impl Drawing<'_, '_> {
         let is_out_of_turn =
             if old.is_some() { draws.has_more(source) } else { draws.owes_a_setting() };
         if is_out_of_turn || self.executor.work.answers.is_replaying() {
-            Err(Stop::Retry(Retry::Diverged))
+            Err(Stop::Retry(RetryCause::Diverged))
         } else {
             Ok(old)
         }
@@ -353,6 +355,6 @@ impl Drawing<'_, '_> {
         let pause = self.executor.engine.sequences().pause(&definition_of(sequence), length);
         self.executor.work.tape.supplies.set_pause(sequence, Some(pause));
         self.executor.work.tape.forget_from(sighting.track, sighting.statement);
-        Stop::Retry(Retry::Conflict)
+        Stop::Retry(RetryCause::Conflict)
     }
 }

@@ -501,7 +501,7 @@ impl Chain {
             self.statements.iter().map(|Used { prepared, formats, sent, .. }| Chained {
                 statement: crate::forward::message::Reference::to(
                     &prepared.statement,
-                    session.chaining.sends_texts,
+                    session.chaining.forwarding.sends_texts,
                 ),
                 formats: Cow::Borrowed(formats),
                 sent: *sent,

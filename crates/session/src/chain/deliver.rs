@@ -17,19 +17,9 @@ use super::compose::{Pending, Used};
 use super::{CALLS_MAX, CALLS_MIN, Chain};
 use crate::failure::is_interruption;
 use crate::forward::message::Reply;
-use crate::forward::{HUBS_MAX, HUBS_OF_ROLE_MAX, keeping_locks, time_left_for_hub};
+use crate::forward::{Halt, keeping_locks, time_left_for_hub};
 use crate::step::{Sent, result_fields};
 use crate::{Session, State};
-
-/// Why the first of the calls without an answer has none.
-enum Halt {
-    /// It was not begun, or may simply be sent again.
-    NotBegun,
-    Declined,
-    Failed(SqlError),
-    /// That goes for all the later ones too.
-    Unknown,
-}
 
 fn error_of(error: Error) -> SqlError {
     Stop::from(error).into_error()
@@ -76,7 +66,7 @@ impl Session {
         } else if self.is_idle() {
             let halt =
                 halt.unwrap_or_else(|| self.judge_failure(engine, chain, &outcome, answered));
-            let (error, count) = self.heed(halt, chain, answered);
+            let (error, count) = self.heed(engine, halt, chain, answered);
             if let Some(error) = error {
                 self.was_blocked =
                     blames_a_failure(&error) && now - since >= engine.settings().request_limit / 3;
@@ -148,9 +138,9 @@ impl Session {
         outcome: &Outcome,
         client: &mut dyn Client,
     ) -> (usize, Option<Halt>) {
-        let (had_texts, mut count) = (std::mem::take(&mut self.chaining.sends_texts), 0);
+        let (had_texts, mut count, mut halt) = (self.chaining.forwarding.sends_texts, 0, None);
         for (call, answer) in chain.calls().zip(outcome.answers()) {
-            let halt = match codec::decode(answer) {
+            match codec::decode(answer) {
                 Ok(Reply::Answered { version, answers, drawn }) => {
                     if version != chain.version {
                         engine.hear_of_schema(version);
@@ -158,24 +148,15 @@ impl Session {
                     drawn.into_iter().for_each(|drawn| self.identity.drawn.absorb(*drawn));
                     self.answer(chain, call, answers, client);
                     count += 1;
-                    continue;
                 }
-                Ok(Reply::Unacquainted) if !had_texts => {
-                    self.chaining.sends_texts = true;
-                    Halt::NotBegun
+                reply => {
+                    halt = Some(self.chaining.forwarding.judge(reply.ok()));
+                    break;
                 }
-                Ok(Reply::Unacquainted | Reply::Declined) => {
-                    engine.runtime().probe("sql: a hub declined a call of a chain");
-                    Halt::Declined
-                }
-                Ok(Reply::Lost(error)) => Halt::Failed(self.redacted(engine, error)),
-                Ok(Reply::Paused { .. } | Reply::Queued | Reply::QueuedToCommit) | Err(_) => {
-                    Halt::Unknown
-                }
-            };
-            return (count, Some(halt));
+            }
         }
-        (count, None)
+        self.chaining.forwarding.sends_texts &= !had_texts;
+        (count, halt)
     }
 
     fn redacted(&self, engine: &Engine, mut error: SqlError) -> SqlError {
@@ -240,8 +221,8 @@ impl Session {
                     _ => "sql: a hub died within a chain",
                 });
                 let chaining = &mut self.chaining;
-                (chaining.suspects, chaining.deaths) =
-                    (chaining.suspects.max(chain.call_count), chaining.deaths + 1);
+                chaining.suspects = chaining.suspects.max(chain.call_count);
+                chaining.forwarding.deaths += 1;
                 chaining.fatal_after.extend(
                     outcome.fatal_call.map(|it| it as usize).filter(|&it| it < chain.call_count),
                 );
@@ -252,21 +233,27 @@ impl Session {
     }
 
     /// Returns the error, if any, that the next calls get, and how many do.
-    fn heed(&mut self, halt: Halt, chain: &Chain, answered: usize) -> (Option<SqlError>, usize) {
+    fn heed(
+        &mut self,
+        engine: &Engine,
+        halt: Halt,
+        chain: &Chain,
+        answered: usize,
+    ) -> (Option<SqlError>, usize) {
         let rest = chain.call_count - answered;
         self.chaining.calls_max = Some(with_margin(answered).clamp(CALLS_MIN, CALLS_MAX));
-        // Any of them may be what stops the hubs.
-        let deaths_max =
-            if self.identity.user.is_administrator { HUBS_MAX } else { HUBS_OF_ROLE_MAX };
         match halt {
+            // That goes for all the later calls too.
             Halt::Unknown => (Some(error_of(Error::Unknown)), rest),
-            _ if self.chaining.deaths >= deaths_max => {
-                self.chaining.deaths -= 1;
+            // Any of them may be what stops the hubs.
+            _ if self.chaining.forwarding.is_suspect(self.identity.user.is_administrator) => {
+                self.chaining.forwarding.deaths -= 1;
                 (Some(error_of(Error::Unavailable)), rest)
             }
-            Halt::Failed(error) => (Some(error), 1),
+            Halt::Failed(error) => (Some(self.redacted(engine, error)), 1),
             Halt::NotBegun => (self.identity.canceller.reason(), 1),
-            Halt::Declined => {
+            Halt::Forgotten | Halt::Declined => {
+                engine.runtime().probe("sql: a hub declined a call of a chain");
                 let steps = chain.calls().nth(answered).into_iter().flatten();
                 steps.for_each(|step| chain.statement_of(step).prepared.trials.require_another());
                 (self.identity.canceller.reason(), 1)

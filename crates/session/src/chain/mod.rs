@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 pub use self::compose::Chain;
 use self::compose::Ground;
 use crate::Session;
+use crate::forward::Forwarding;
 use crate::step::Prepared;
 
 const CALLS_MAX: usize = 512;
@@ -77,11 +78,10 @@ pub(super) struct Chaining {
     on_trial: Vec<Arc<Prepared>>,
     /// Once a chain has ended early, how many calls the next may have. All beyond its end were prepared in vain.
     calls_max: Option<usize>,
-    /// The hub did not know a statement.
-    sends_texts: bool,
-    /// So many of the next requests were with a hub when it died, and so many hubs have died since the first was sent.
+    /// So many of the next requests were with a hub when it died.
     suspects: usize,
-    deaths: usize,
+    /// Its deaths are those since the first of the suspects was sent. The texts go with one chain only.
+    forwarding: Forwarding,
     /// When the next request was first sent, if that was in vain. Its deadline counts from then.
     pub waiting_since: Option<conclave_runtime::Instant>,
     /// A hub has died of the request that follows so many others.
@@ -94,7 +94,7 @@ impl Chaining {
         self.waiting_since = None;
         if self.suspects > 0 {
             self.suspects = self.suspects.saturating_sub(count);
-            self.deaths *= usize::from(self.suspects > 0);
+            self.forwarding.deaths *= usize::from(self.suspects > 0);
             self.fatal_after.retain(|left| left.checked_sub(count).map(|it| *left = it).is_some());
         }
     }

@@ -13,7 +13,7 @@ use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Decline, Detour, Flow, RetryCause, Stop};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Chain, Forwarded, RequestId};
 use conclave_runtime::{Bug, Instant};
@@ -24,17 +24,11 @@ use smallvec::SmallVec;
 
 use super::doubt::CANCEL_LAG;
 use super::message::{Call, Reference, Reply, Request};
+use super::reply::{Form, Verdict, declined, is_blocked, lost, reply_for};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
 use crate::server::Server;
 use crate::step::{Arguments, Execute, Prepared, Step};
-
-/// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
-/// origin finds the outcome in its log.
-pub(super) const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
-/// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
-/// the origin would only double its client's wait.
-pub(super) const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the hub knows of a forwarded transaction, beyond its steps.
 pub(crate) struct ForwardedRequest {
@@ -71,17 +65,17 @@ impl ForwardedRequest {
         };
         let mut plans = steps.iter().filter_map(plan_of);
         if level < Level::V0_6 && plans.clone().flatten().any(|it| it.may_be_misread_at(level)) {
-            return Err(Stop::Retry(Retry::Declined));
+            return Err(Stop::declined(Decline::OtherPlans));
         } else if catalog.version == self.version {
             return Ok(());
         } else if catalog.version < self.version {
             // It has stayed open here since before the origin's version.
-            return Err(Stop::Retry(Retry::Conflict));
+            return Err(Stop::Retry(RetryCause::Conflict));
         }
         let agrees = !self.describes_others
             && plans.all(|it| it.is_some_and(|it| it.is_unchanged_since(self.version, catalog)));
         if !agrees && !engine.runtime().planted(Bug("HubTrustsOldPlans")) {
-            return Err(Stop::Retry(Retry::Declined));
+            return Err(Stop::declined(Decline::OtherPlans));
         }
         engine.runtime().probe("sql: a hub took work that was planned by an older catalog");
         Ok(())
@@ -92,7 +86,7 @@ impl ForwardedRequest {
         match &mut self.chain {
             // Rows are limited as they are made, but an error may be of any length.
             Some(_) if work.answers.held().len() > engine.settings().stream_chunk_bytes => {
-                Err(Stop::Retry(Retry::Declined))
+                Err(Stop::declined(Decline::LargeAnswer))
             }
             Some(chain) => {
                 let answer = answered(work);
@@ -180,7 +174,7 @@ pub(super) async fn run_request(
     }
     let pid = script.work.locks.session().pid;
     let outcome = match script.is_still_queued(engine).await {
-        true => Err(Stop::Retry(Retry::Queued)),
+        true => Err(Stop::Detour(Detour::Queued)),
         false => {
             let outcome = until(
                 engine,
@@ -192,39 +186,32 @@ pub(super) async fn run_request(
             outcome
         }
     };
-    let was_blocked =
-        || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
-    let reply = match outcome.map_err(|stop| script.blame_interruption(stop, None)) {
+    let verdict = match outcome.map_err(|stop| script.blame_interruption(stop, None)) {
         Ok((Ending::Committed, _)) => return None,
         // Rows are limited as they are made, but an error may be of any length.
         Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {
-            script.decline()
+            Some(Verdict::Decline(Decline::LargeAnswer))
         }
         Ok((_, Some(_))) => return Some(answered(&script.work)),
-        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => {
-            Box::pin(script.pause(engine)).await
+        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => None,
+        Ok((_, None)) => Some(Verdict::Decline(Decline::NeedsSession)),
+        Err(stop) => {
+            Some(reply_for(stop, Form::Statements, is_blocked(engine, forwarded, deadline)))
         }
-        Ok((_, None)) => script.decline(),
-        Err(Stop::Retry(Retry::Queued)) => script.put_off(engine),
-        Err(stop @ Stop::Abort(Abort::Dismissed)) => {
-            return Some(codec::encode(&Reply::Lost(stop.into_error())));
+    };
+    let reply = match verdict {
+        None => Box::pin(script.pause(engine)).await,
+        Some(Verdict::PutOff) => Box::pin(script.put_off(engine)).await,
+        Some(Verdict::Decline(reason)) => script.decline(engine, reason),
+        Some(Verdict::PassOver) => unreachable!("only a call is passed over"),
+        Some(Verdict::Dismiss(error)) => return Some(codec::encode(&Reply::Lost(error))),
+        Some(Verdict::Lose(error)) => {
+            if error.state == SqlState::CANNOT_CONNECT_NOW {
+                script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
+            }
+            drop(script);
+            return Some(codec::encode(&lost(engine, error).await));
         }
-        Err(stop) => match stop.into_error() {
-            // That this instance cannot serve does not mean that the origin cannot.
-            error if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked() => {
-                script.decline()
-            }
-            error => {
-                if error.state == SqlState::CANNOT_CONNECT_NOW {
-                    script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
-                }
-                drop(script);
-                if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
-                    engine.runtime().sleep(SILENCE_WHEN_UNSURE).await;
-                }
-                return Some(codec::encode(&Reply::Lost(error)));
-            }
-        },
     };
     // Even if it was declined, its origin will say farewell.
     if let Some(name) = name {
@@ -241,16 +228,17 @@ impl Script {
         &mut forwarded.chain
     }
 
-    fn decline(&mut self) -> Vec<u8> {
+    fn decline(&mut self, engine: &Engine, reason: Decline) -> Vec<u8> {
         self.work.transaction.rewind();
         self.work.locks.release_all();
-        codec::encode(&Reply::Declined)
+        codec::encode(&declined(engine, reason))
     }
 
     /// Has the origin send the new steps again.
-    fn put_off(&mut self, engine: &Engine) -> Vec<u8> {
+    async fn put_off(&mut self, engine: &Engine) -> Vec<u8> {
         self.steps.truncate(self.first);
-        self.start_over(engine);
+        let begun = self.start_over(engine, RetryCause::LockWait).await;
+        begun.expect("such an attempt is free, and waits for nothing");
         let tells = self.work.locks.is_queued_to_commit;
         codec::encode(&if tells { Reply::QueuedToCommit } else { Reply::Queued })
     }
@@ -267,7 +255,9 @@ impl Script {
     async fn pause(&mut self, engine: &Engine) -> Vec<u8> {
         // The transaction may have outlived changes up to this one.
         let version = engine.latest_catalog().version;
-        let Some(grants) = self.work.locks.hand_over().await else { return self.put_off(engine) };
+        let Some(grants) = self.work.locks.hand_over().await else {
+            return Box::pin(self.put_off(engine)).await;
+        };
         if !grants.is_empty() {
             engine.runtime().probe("sql: a hub handed locks to their origin");
         }

@@ -7,18 +7,18 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
+use conclave_execute::Engine;
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::work::Work;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Decline, Flow, Stop};
 use conclave_routing::{Chain, Forwarded, Pauses};
-use conclave_runtime::{Instant, Runtime};
+use conclave_runtime::Instant;
 use conclave_transaction::SessionId;
 use conclave_types::codec;
-use conclave_value::SqlState;
 use futures::future::poll_immediate;
 
-use super::hub::{BLOCKED_AFTER, ForwardedRequest, SILENCE_WHEN_UNSURE, until};
-use super::message::Reply;
+use super::hub::{ForwardedRequest, until};
+use super::reply::{BLOCKED_AFTER, Form, Verdict, declined, is_blocked, lost, reply_for};
 use super::stage::{Ground, OpenChain, Stage};
 use crate::script::{Ending, Script, Site};
 
@@ -103,13 +103,14 @@ impl Runner {
             Ok(_) => self.script = Some(script),
             Err(stop) => {
                 // The timeout of a later call has not begun with the chain's.
-                let stop = if position == 1 { script.blame_interruption(stop, None) } else { stop };
+                let (stop, form) = match position {
+                    1 => (script.blame_interruption(stop, None), Form::FirstCall),
+                    _ => (stop, Form::LaterCall),
+                };
                 drop(script);
-                let runtime = self.stage.grounds[open.ground].engine.runtime();
-                let last_word =
-                    Box::pin(Self::last_word((runtime, forwarded), stop, position - 1, deadline))
-                        .await;
-                last_word.inspect(|reply| chain.add_answer(&codec::encode(reply)));
+                let engine = &self.stage.grounds[open.ground].engine;
+                let verdict = reply_for(stop, form, is_blocked(engine, forwarded, deadline));
+                Box::pin(end_chain(engine, &mut chain, verdict)).await;
             }
         }
         chain
@@ -151,7 +152,7 @@ impl Runner {
         }
         let work = &mut script.work;
         engine.router().renew_forwarded(&mut work.transaction, forwarded);
-        let last_time = work.context.now.max(work.strategy.latest_time);
+        let last_time = work.context.now.max(work.history.latest_time);
         work.renew(
             catalog,
             configuration,
@@ -164,7 +165,7 @@ impl Runner {
         work.transaction.time_with(forwarded.stopwatch.clone());
         work.transaction.limit_waits(forwarded.wait_limits());
         work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
-        work.strategy.is_brief = call.is_predicted;
+        work.history.is_brief = call.is_predicted;
 
         // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
         let (mut fetched, end) = (Ok(()), (forwarded, open.occasion.pid, deadline));
@@ -172,7 +173,7 @@ impl Runner {
             let fetch = async {
                 let hub =
                     engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
-                hub.map_or(Ok(()), |_| Err(Stop::Retry(Retry::Declined)))
+                hub.map_or(Ok(()), |_| Err(Stop::declined(Decline::OtherHome)))
             };
             fetched = Box::pin(until(engine, end, fetch)).await;
         }
@@ -208,30 +209,15 @@ impl Runner {
             script.work.rest();
         }
     }
+}
 
-    /// What to say of a call that has stopped. One that only its chain's time has stopped is passed over.
-    async fn last_word(
-        (runtime, forwarded): (&Runtime, &Forwarded),
-        stop: Stop,
-        position: u32,
-        deadline: Instant,
-    ) -> Option<Reply<'static>> {
-        let (now, is_dismissed) = (runtime.now(), matches!(stop, Stop::Abort(Abort::Dismissed)));
-        let was_blocked = now >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
-        if matches!(stop, Stop::Retry(_)) && !was_blocked {
-            return Some(Reply::Declined);
-        }
-        let error = stop.into_error();
-        if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
-            runtime.sleep(SILENCE_WHEN_UNSURE).await;
-        } else if error.state == SqlState::CANNOT_CONNECT_NOW && !is_dismissed {
-            if position > 0 {
-                return None;
-            } else if !was_blocked {
-                // That this instance cannot serve does not mean that the origin cannot.
-                return Some(Reply::Declined);
-            }
-        }
-        Some(Reply::Lost(error))
-    }
+/// Tells the origin of the call that has stopped.
+async fn end_chain(engine: &Engine, chain: &mut Chain, verdict: Verdict) {
+    let reply = match verdict {
+        Verdict::Decline(reason) => declined(engine, reason),
+        Verdict::Dismiss(error) | Verdict::Lose(error) => lost(engine, error).await,
+        Verdict::PassOver => return,
+        Verdict::PutOff => unreachable!("a call keeps no place in a queue"),
+    };
+    chain.add_answer(&codec::encode(&reply));
 }

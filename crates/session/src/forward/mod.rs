@@ -9,19 +9,20 @@
 
 mod batch;
 mod doubt;
+mod forwarding;
 mod hub;
 mod links;
 pub(super) mod message;
 mod origin;
 mod queueing;
+mod reply;
 mod stage;
 mod worker;
 
 pub(super) use self::batch::send_batch;
 pub(super) use self::doubt::keeping_locks;
+pub(super) use self::forwarding::{Forwarding, Halt};
 pub(super) use self::hub::ForwardedRequest;
 pub(super) use self::message::farewell;
-pub(super) use self::origin::{
-    HUBS_MAX, HUBS_OF_ROLE_MAX, REQUEST_BYTES_MAX, hub_or_heir, time_left_for_hub,
-};
+pub(super) use self::origin::{REQUEST_BYTES_MAX, hub_or_heir, time_left_for_hub};
 pub(crate) use self::worker::HubWorker;

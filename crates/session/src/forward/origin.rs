@@ -10,12 +10,13 @@ use conclave_execute::executor::{Origin, interruptible, timed_out};
 use conclave_execute::{Engine, Identity};
 use conclave_locks::Grants;
 use conclave_plan::protocol::Response;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Abort, Flow, Stop};
 use conclave_routing::{Standing, Terms};
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
 
 use super::doubt::forward_commit;
+use super::forwarding::{Forwarding, Halt};
 use super::message::{Borrowed, Call, Message, Reference, Reply, Request, Stay};
 use crate::remote::{Deadlines, RemoteSession};
 use crate::script::{Ended, Ending, Phase, Script, Site};
@@ -28,11 +29,6 @@ const SCHEMAS_MAX: usize = 8;
 pub(crate) const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// A request may have so many more, since a batch of many small calls needs the hub as much as one does.
 const BYTES_PER_STEP: usize = 64;
-/// How many hubs may die under one transaction before its origin runs it.
-pub(crate) const HUBS_MAX: usize = 3;
-/// How many may die under a role's before it fails. A hub that panics or aborts names the request that is to
-/// blame, but one that the kernel kills cannot.
-pub(crate) const HUBS_OF_ROLE_MAX: usize = 2;
 
 /// For a commit that the hub applies at the last moment to become durable, and to be told of.
 const TIME_TO_REPLY: Duration = Duration::from_millis(500);
@@ -127,7 +123,7 @@ impl Script {
         mut hub: Member,
         access_set: &AccessSet,
     ) -> Flow<Option<Ended>> {
-        let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
+        let (runtime, mut forwarding) = (engine.runtime(), Forwarding::default());
         let (deadlines, identity) = (self.deadlines(runtime), origin.identity);
         // A whole transaction has done so on its way here.
         if self.first > 0 || self.work.request.is_interactive {
@@ -143,30 +139,35 @@ impl Script {
             hub = on_duty;
             let stay = self.stay(engine, hub, identity);
             let time_left = time_left_for_hub(identity, engine, runtime.now())?;
-            let request = self.request(stay, (time_left, deadlines.patience(engine)), with_texts);
+            let request =
+                self.request(stay, (time_left, deadlines.patience(engine)), forwarding.sends_texts);
             if request.len() > REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len() {
                 return Ok(None);
             }
-            let reply =
-                match self.send(engine, identity, (hub, opening.take()), &request, deadlines).await
-                {
-                    Err(Stop::Retry(Retry::Conflict)) => {
-                        let Some(next) = self.next_hub(engine, access_set, hubs)? else {
-                            return Ok(None);
-                        };
-                        (hub, hubs) = (next, hubs + 1);
-                        continue;
-                    }
-                    reply => reply?,
-                };
-            match codec::decode(&reply).map_err(|_| Error::Unknown)? {
-                Reply::Answered { version, answers, drawn } => {
+            let sent =
+                self.send(engine, identity, (hub, opening.take()), &request, deadlines).await;
+            if sent.as_ref().is_err_and(Stop::is_conflict) {
+                let next = self.next_hub(engine, access_set, &mut forwarding)?;
+                let Some(next) = next else { return Ok(None) };
+                hub = next;
+                continue;
+            }
+            match codec::decode(&sent?).ok() {
+                Some(Reply::Answered { version, answers, drawn }) => {
                     engine.hear_of_schema(version);
                     self.note_ended_on_hub(engine);
                     self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Paused { version, answers, drawn, draws, choices, grants, is_awaited } => {
+                Some(Reply::Paused {
+                    version,
+                    answers,
+                    drawn,
+                    draws,
+                    choices,
+                    grants,
+                    is_awaited,
+                }) => {
                     engine.hear_of_schema(version);
                     if !self.accept(engine, grants, is_awaited) {
                         continue;
@@ -177,23 +178,36 @@ impl Script {
                     self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
                 }
-                reply @ (Reply::Queued | Reply::QueuedToCommit)
-                    if Box::pin(self.queues_on(engine, origin, hub, deadlines, &reply)).await? => {}
-                Reply::Queued | Reply::QueuedToCommit => return Ok(None),
-                Reply::Lost(error) => {
-                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
-                    return Err(Stop::Abort(Abort::Lost(error)));
+                Some(reply @ (Reply::Queued | Reply::QueuedToCommit)) => {
+                    if !Box::pin(self.queues_on(engine, origin, hub, deadlines, &reply)).await? {
+                        return Ok(None);
+                    }
                 }
-                // A remote session that began again for want of a text would have to repeat its answers.
-                Reply::Unacquainted if !with_texts => with_texts = true,
-                refusal @ (Reply::Unacquainted | Reply::Declined) => {
-                    self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
-                    if matches!(refusal, Reply::Declined) || stay.is_none_or(|it| it.known == 0) {
+                reply => {
+                    let omits_steps = stay.is_some_and(|it| it.known > 0);
+                    if !self.sends_again(forwarding.judge(reply), omits_steps)? {
                         runtime.probe("sql: a hub declined a transaction");
                         return Ok(None);
                     }
                 }
             }
+        }
+    }
+
+    /// Returns false if the new steps must run here. The request that has met `halt` may have left out earlier ones.
+    fn sends_again(&mut self, halt: Halt, omits_steps: bool) -> Flow<bool> {
+        match halt {
+            // A remote session that began again for want of a text would have to repeat its answers.
+            Halt::NotBegun => Ok(true),
+            Halt::Forgotten | Halt::Declined => {
+                self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
+                Ok(omits_steps && matches!(halt, Halt::Forgotten))
+            }
+            Halt::Failed(error) => {
+                self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+                Err(Stop::Abort(Abort::Lost(error)))
+            }
+            Halt::Unknown => Err(Error::Unknown.into()),
         }
     }
 
@@ -272,21 +286,23 @@ impl Script {
         }
     }
 
-    /// Where to go on once so many hubs have died, unless that is here.
+    /// Where to go on now that a hub has died, unless that is here. Only the administrator's work runs here once it is suspect.
     fn next_hub(
         &self,
         engine: &Engine,
         access_set: &AccessSet,
-        dead: usize,
+        forwarding: &mut Forwarding,
     ) -> Flow<Option<Member>> {
-        if engine.role().is_some() && dead >= HUBS_OF_ROLE_MAX {
+        forwarding.deaths += 1;
+        let is_suspect = forwarding.is_suspect(engine.role().is_none());
+        if is_suspect && engine.role().is_some() {
             return Err(Error::Unavailable.into());
         }
         let next = match self.site {
             Site::Remote(_) => engine.router().other_owner_of(access_set),
             _ => engine.router().route(access_set),
         };
-        Ok(next.filter(|_| dead < HUBS_MAX))
+        Ok(next.filter(|_| !is_suspect))
     }
 
     fn stay(&mut self, engine: &Engine, hub: Member, identity: &Identity) -> Option<Stay> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use conclave_plan::stop::Decline;
 use conclave_routing::{Chain, Forwarded, Pauses, Worker};
 use conclave_types::codec;
 
@@ -10,6 +11,7 @@ use super::hub::run_request;
 use super::links::Runner;
 use super::message::{Message, Reply};
 use super::queueing::refused;
+use super::reply::declined;
 use super::stage::OpenChain;
 use crate::server::Server;
 
@@ -89,6 +91,6 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
         Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
             Some(codec::encode(&Reply::Unacquainted))
         }
-        Err(_) => Some(codec::encode(&Reply::Declined)),
+        Err(_) => Some(codec::encode(&declined(engine, Decline::OtherPlans))),
     }
 }

@@ -1,4 +1,4 @@
-//! One run of a transaction's steps, up to its commit or its confirmation.
+//! One attempt at a transaction's steps, up to its commit or its confirmation.
 
 use conclave_execute::change::Changer;
 use conclave_execute::executor::{Executor, Origin, timed_out};
@@ -7,7 +7,7 @@ use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, routine};
 use conclave_plan::catalog::Oid;
 use conclave_plan::protocol::Response;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Abort, Decline, Detour, Flow, Stop};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
@@ -28,13 +28,13 @@ impl Script {
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<()> {
-        if start == 0 && !self.work.request.is_interactive && !self.work.strategy.wants_snapshot {
+        if start == 0 && !self.work.request.is_interactive && !self.work.wants_snapshot() {
             self.work.transaction.prefetch(access_set).await?;
         }
         if let Site::Forwarded(forwarded) = &self.site {
             // A snapshot need not have the commits of its chain, which have yet to be answered.
             if self.work.request.is_chained && self.work.will_read_snapshot() {
-                return Err(Stop::Retry(Retry::Declined));
+                return Err(Stop::declined(Decline::NeedsSnapshot));
             }
             self.work.read_catalog(engine).await?;
             forwarded.require_same_plans(
@@ -46,7 +46,7 @@ impl Script {
         Ok(())
     }
 
-    pub(crate) async fn attempt(
+    pub(super) async fn attempt(
         &mut self,
         engine: &Engine,
         mut origin: Option<&mut Origin<'_>>,
@@ -91,7 +91,7 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
-            if let Stop::Retry(Retry::Barred(table)) = stop {
+            if let Stop::Detour(Detour::Barred(table)) = stop {
                 Box::pin(executor.holding().outlast_hold(table)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
@@ -138,7 +138,7 @@ impl Script {
             let outcome =
                 self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
             self.work.transaction.check_notes_for(None);
-            let Err(Stop::Retry(Retry::Locked)) = outcome else { return outcome };
+            let Err(Stop::Detour(Detour::Locked)) = outcome else { return outcome };
             self.phase = Phase::Running;
             let origin = origin.as_deref_mut().map(Origin::reborrow);
             let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
@@ -232,7 +232,7 @@ async fn vouch_for_answers(
     executor.work.answers.require_caught_up()?;
     executor.require_effects()?;
     let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_ATTEMPT);
-    if stays && is_slow && executor.work.strategy.is_replayable {
+    if stays && is_slow && executor.work.history.is_replayable {
         Box::pin(Changer::new(executor).run_again_if_missed()).await?;
     }
     if stays && !executor.work.attempt.portals.is_empty() {
@@ -266,7 +266,7 @@ async fn take_step(
     }
     let has_answered = outcome.is_ok();
     let outcome = match outcome {
-        Err(Stop::Retry(Retry::Barred(table))) => {
+        Err(Stop::Detour(Detour::Barred(table))) => {
             Box::pin(wait_out_bar(step, table, executor)).await
         }
         outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.holding().has_unsettled_absences() => {
@@ -300,7 +300,7 @@ async fn take_step(
                 executor.work.forget_step(undo);
             } else {
                 // Those rows may show values that it has drawn and locks that it has taken.
-                executor.work.strategy.is_replayable = false;
+                executor.work.history.is_replayable = false;
             }
             executor.identity()?.canceller.reset();
             *step =
@@ -337,7 +337,7 @@ async fn reach_end(is_guarded: bool, executor: &mut Executor<'_>) -> Flow<bool> 
 }
 
 async fn wait_out_bar(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
-    let is_query = !executor.work.strategy.expects_writes
+    let is_query = !executor.work.history.expects_writes
         && matches!(step, Step::Execute(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
     let identity = executor.identity().ok().filter(|_| is_query);
     let _noted = identity.map(|it| it.activity.note_barred_query());

@@ -7,8 +7,8 @@
 //! | module | idea |
 //! |---|---|
 //! | `route` | predicting the new steps, and choosing where they run |
-//! | `retry` | that loop, and the measures against the next conflict |
-//! | `attempt` | one run of the steps, up to its commit |
+//! | `retry` | that loop, and the session's part in choosing the next attempt |
+//! | `attempt` | one attempt at the steps, up to its commit |
 
 mod attempt;
 mod retry;
@@ -33,7 +33,7 @@ use crate::remote::RemoteSession;
 use crate::respond::drop_portal;
 use crate::step::Step;
 
-/// A role's turns for quicker runs compete with others' as any load does.
+/// An ordinary role's attempt that takes this long must back off before it gets priority, or it could stall payments.
 const SLOW_ATTEMPT: Duration = Duration::from_millis(50);
 
 pub(super) struct Script {
@@ -192,7 +192,7 @@ impl Script {
     /// Between two batches, so that the next is judged without the portal.
     pub fn drop_portal(&mut self, portal: u64) {
         let was_open = drop_portal(&mut self.work, portal);
-        if was_open && self.work.strategy.is_replayable {
+        if was_open && self.work.history.is_replayable {
             self.steps.push(Step::Drop { portal, was_open });
             self.work.step_bytes += size_of::<Step>();
         }
@@ -270,7 +270,7 @@ impl Script {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.deliver(client, true);
         self.work.keep_openings();
-        self.block.undone.drain(..).for_each(|it| self.work.strategy.note_undone(it));
+        self.block.undone.drain(..).for_each(|it| self.work.history.note_undone(it));
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
         Step::announce(answered, &self.work.attempt.catalog);
         failed.inspect(|_| self.work.tape.failures.note_failure(self.work.attempt.statement));
@@ -282,7 +282,7 @@ impl Script {
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
         if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
-            (self.steps, self.work.strategy.is_replayable) = (Vec::new(), false);
+            (self.steps, self.work.history.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;
         }

@@ -1,32 +1,339 @@
-//! Running a transaction again for as long as conflicts call for it, and the measures against the next.
+//! The loop that makes attempts until one ends for good, and the session's part in `conclave_execute::retry`:
+//! the facts that only it knows, and the waits that need it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_execute::executor::{Executor, Origin, interruptible};
+use conclave_execute::replay::read_committed::StatementStart;
+use conclave_execute::retry::{
+    self, Contention, Facts, GiveUp, Groundwork, Next, Place, Queue, Reads, Start, Wait,
+};
 use conclave_execute::{Engine, routine};
 use conclave_plan::catalog::Table;
 use conclave_plan::plan::Body;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop, snapshot_too_old};
+use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop, snapshot_too_old};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::AccessSet;
+use conclave_transaction::{AccessSet, Error};
 use conclave_value::{SqlError, SqlState};
 
 use super::{Ended, Phase, SLOW_ATTEMPT, Script};
 use crate::command::Block;
 use crate::step::Step;
 
-/// A transaction with fewer gets through by chance soon enough, and needs no lane.
+/// A transaction with fewer gets through by chance soon enough, and needs no serial queue.
 const WIDE_STATEMENTS: usize = 10;
 /// How long a replay that has been interrupted may wait for a lock, to save its savepoints.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 
+/// What the attempts of one request on one instance share.
+#[derive(Default)]
+struct Series<'a, 'o> {
+    /// Absent on a hub.
+    origin: Option<&'a mut Origin<'o>>,
+    access_set: Option<&'a AccessSet>,
+    /// When the transaction last started again, or else the request began, unless it is the administrator's.
+    began: Option<Instant>,
+    was_snapshot_too_old: bool,
+    /// Present as long as a conflict has only the new statements run again.
+    statements: Option<Box<NewStatements>>,
+}
+
+/// How things stood before the new statements of `READ COMMITTED`.
+struct NewStatements {
+    start: StatementStart,
+    savepoints: usize,
+}
+
+impl Series<'_, '_> {
+    #[inline]
+    fn start_clock(&mut self, engine: &Engine) {
+        self.began = self.origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
+    }
+}
+
 impl Script {
+    /// Runs the new steps here, and again for as long as the policy calls for it.
+    pub async fn run(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+        access_set: &AccessSet,
+    ) -> Flow<Ended> {
+        assert!(
+            self.phase != Phase::InDoubt,
+            "invariant 7: work that may have committed is run again"
+        );
+        if self.phase == Phase::Running
+            && let Some(cause) = self.cause_of_replay()
+        {
+            Box::pin(self.start_over(engine, cause)).await?;
+        }
+        if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
+            Box::pin(self.work.transaction.follow_into_lane()).await;
+        }
+        let mut series = Series { origin, access_set: Some(access_set), ..Series::default() };
+        series.start_clock(engine);
+        if self.phase == Phase::Running
+            && self.first > 0
+            && self.work.is_read_committed()
+            && let Err(stop) = Box::pin(self.begin_statements(engine, &mut series)).await
+        {
+            Box::pin(self.retry(engine, stop, &mut series)).await?;
+        }
+        loop {
+            let is_behind = std::mem::replace(&mut self.phase, Phase::Running) == Phase::Behind;
+            let start = if is_behind { 0 } else { self.first };
+            match self.attempt(engine, series.origin.as_deref_mut(), start, access_set).await {
+                Ok(ended) => return Ok(ended),
+                Err(stop) => Box::pin(self.retry(engine, stop, &mut series)).await?,
+            }
+        }
+    }
+
+    /// Has the next [`Self::run`] begin with the first step, for a cause that is found between two attempts.
+    pub async fn start_over(&mut self, engine: &Engine, cause: RetryCause) -> Flow<()> {
+        self.retry(engine, Stop::Retry(cause), &mut Series::default()).await
+    }
+
+    /// Why the new steps cannot go on from the answered ones, if they cannot.
+    fn cause_of_replay(&self) -> Option<RetryCause> {
+        // A rollback needs no replay, which could only fail.
+        if self.work.has_given_up_tables() && !self.only_rolls_back() {
+            return Some(RetryCause::TableLockUndone);
+        }
+        self.has_early_snapshot().then_some(RetryCause::EarlySnapshot)
+    }
+
+    fn only_rolls_back(&self) -> bool {
+        self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback))
+    }
+
+    /// Whether its first query would read a snapshot that was taken for a `Parse` or a `SAVEPOINT`.
+    fn has_early_snapshot(&self) -> bool {
+        let work = &self.work;
+        !work.attempt.has_queried
+            && work.transaction.is_on_snapshot()
+            && !work.is_draft()
+            && work.history.is_replayable
+            && self.new_steps().iter().any(Step::is_query)
+    }
+
+    /// In `READ COMMITTED`, forgets what the answered steps have read, and notes where the new ones begin.
+    async fn begin_statements(&mut self, engine: &Engine, series: &mut Series<'_, '_>) -> Flow<()> {
+        if self.block.is_failed || self.only_rolls_back() {
+            return Ok(());
+        }
+        let start = self.work.forget_answered_reads(engine).await?;
+        let has_portals = !self.work.attempt.portals.is_empty();
+        let can_be_undone = |it: &Step| it.can_be_undone() || (it.is_fetch() && !has_portals);
+        let savepoints = self.block.savepoint_count();
+        series.statements = start
+            .filter(|_| self.new_steps().iter().all(can_be_undone))
+            .map(|start| Box::new(NewStatements { start, savepoints }));
+        Ok(())
+    }
+
+    /// Readies the next attempt after one that has ended with `stop`. An error says that there is none here.
+    async fn retry(
+        &mut self,
+        engine: &Engine,
+        mut stop: Stop,
+        series: &mut Series<'_, '_>,
+    ) -> Flow<()> {
+        loop {
+            let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
+            let next = self.choose_and_wait(engine, (cause, stop), series).await?;
+            match self.begin_attempt(engine, &next, series).await {
+                // The whole transaction may still get through.
+                Err(further) if next.from == Start::NewStatements => {
+                    (stop, series.statements) = (further, None);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Returns nothing if no attempt can follow `stop`.
+    fn cause_of(&mut self, stop: &Stop, series: &Series<'_, '_>) -> Option<RetryCause> {
+        match stop {
+            Stop::Retry(cause) => Some(*cause),
+            Stop::Abort(Abort::Lost(error)) if error.state == SqlState::DISK_FULL => {
+                Some(RetryCause::DiskFull)
+            }
+            Stop::Abort(Abort::Interrupted(error)) if self.blame_new_step(error) => {
+                series.origin.iter().for_each(|origin| origin.identity.canceller.reset());
+                Some(RetryCause::Interrupted)
+            }
+            _ => None,
+        }
+    }
+
+    /// Asks the policy, and waits as it says.
+    async fn choose_and_wait(
+        &mut self,
+        engine: &Engine,
+        (cause, stop): (RetryCause, Stop),
+        series: &mut Series<'_, '_>,
+    ) -> Flow<Next> {
+        let mut facts = self.facts(engine, cause, series);
+        loop {
+            let next = match retry::next(cause, self.work.strategy(), &facts) {
+                Ok(next) => next,
+                Err(GiveUp::AsRaised) => return Err(stop),
+                Err(GiveUp::SnapshotTooOld) => {
+                    return Err(Stop::Abort(Abort::Lost(snapshot_too_old())));
+                }
+                Err(GiveUp::DiskFull) => return Err(Error::NoSpace.into()),
+            };
+            // Whatever commit it has tried has had no effect.
+            self.phase = Phase::Running;
+            if next.from != Start::NewStatements {
+                series.was_snapshot_too_old = facts.was_snapshot_too_old;
+            }
+            match next.wait {
+                Wait::Nothing => {}
+                Wait::BackOff(time) => {
+                    self.executor(engine, series).holding().rest_before_turn(time).await?
+                }
+                Wait::TableLocks => {
+                    self.executor(engine, series).holding().hold_against_rivals().await?
+                }
+                Wait::InQueue(queue) => {
+                    self.enter_queue(engine, queue, series).await;
+                    facts.contention = Contention {
+                        has_queued: true,
+                        loses_on_spared_tables: self.work.spare_other_tables(),
+                        keeps_losing: self.work.transaction.keeps_losing(),
+                        ..facts.contention
+                    };
+                    continue;
+                }
+            }
+            return Ok(next);
+        }
+    }
+
+    async fn begin_attempt(
+        &mut self,
+        engine: &Engine,
+        next: &Next,
+        series: &mut Series<'_, '_>,
+    ) -> Flow<()> {
+        match next.place {
+            Place::Here => {}
+            Place::Home => {
+                engine.runtime().probe("sql: left the queue of a row that had become hot");
+                self.work.locks.release_all();
+            }
+            Place::Origin => return Err(Stop::declined(Decline::NeedsBulk)),
+        }
+        let becomes_bulk = next.strategy.reads() == Reads::Bulk && !self.work.is_draft();
+        let groundwork = Groundwork {
+            tables: becomes_bulk.then(|| self.tables_in_use()).flatten(),
+            statements: series.statements.as_mut().map(|it| &mut it.start),
+            was_snapshot_too_old: series.was_snapshot_too_old,
+        };
+        self.work.begin_attempt(engine, next, groundwork).await?;
+        match series.statements.as_ref().filter(|_| next.from == Start::NewStatements) {
+            Some(statements) => self.block.reopen(statements.savepoints),
+            None => {
+                (self.phase, self.block, series.statements) =
+                    (Phase::Behind, Block::default(), None);
+                series.start_clock(engine);
+            }
+        }
+        if next.place == Place::Home { Err(Stop::Detour(Detour::Rerouted)) } else { Ok(()) }
+    }
+
+    fn facts(&mut self, engine: &Engine, cause: RetryCause, series: &mut Series<'_, '_>) -> Facts {
+        let mut facts = self.work.facts();
+        facts.is_at_origin = series.origin.is_some();
+        facts.was_snapshot_too_old |= series.was_snapshot_too_old;
+        facts.can_repeat_statements = (series.statements.as_ref())
+            .is_some_and(|it| self.work.can_repeat_statements(engine, &it.start, cause));
+        if cause.is_conflict() && !facts.can_repeat_statements {
+            facts.contention = self.contention(engine, series);
+        }
+        facts
+    }
+
+    fn contention(&mut self, engine: &Engine, series: &mut Series<'_, '_>) -> Contention {
+        let belongs_elsewhere = self.work.can_be_rerouted()
+            && series.access_set.is_some_and(|it| engine.router().belongs_elsewhere(it));
+        if belongs_elsewhere {
+            engine.runtime().probe("sql: a loser followed its rows to their home");
+            return Contention { belongs_elsewhere, ..Contention::default() };
+        }
+        // A short request that loses for long is blocked by a failure, and must not stop all others.
+        let is_long =
+            series.origin.as_ref().is_some_and(|it| it.identity.deadline.is_long_by_nature());
+        let is_starving = is_long && self.work.transaction.is_starving();
+        let time = series.began.map(|it| engine.runtime().now() - it);
+        Contention {
+            belongs_elsewhere,
+            is_outrun: self.work.is_long_writer(engine) || self.work.is_outrun_migration(engine),
+            loses_on_spared_tables: self.work.spare_other_tables(),
+            is_starving,
+            can_lock_rivals_out: is_starving
+                && !self.executor(engine, series).holding().tables_of_rivals().is_empty(),
+            queue: self.queue(series),
+            has_queued: false,
+            keeps_losing: self.work.transaction.keeps_losing(),
+            slow_attempt: time.filter(|&it| is_long && it >= SLOW_ATTEMPT),
+        }
+    }
+
+    fn executor<'a>(
+        &'a mut self,
+        engine: &'a Engine,
+        series: &'a mut Series<'_, '_>,
+    ) -> Executor<'a> {
+        let origin = series.origin.as_deref_mut().map(Origin::reborrow);
+        Executor::new(engine, &mut self.work, origin, routine::call)
+    }
+
+    /// The serial queue for the transaction's kind, if it has one.
+    fn queue(&self, series: &Series<'_, '_>) -> Option<Queue> {
+        if self.is_wide() {
+            return self.work.transaction.has_writes().then_some(Queue::OfWide);
+        }
+        // Many attempts that are too long for a hub would, on one row, take each other's processors.
+        let is_long = self.work.history.is_dear && series.origin.is_some() && self.may_queue();
+        self.work.attempt.written.first().copied().filter(|_| is_long).map(Queue::OfLong)
+    }
+
+    async fn enter_queue(&mut self, engine: &Engine, queue: Queue, series: &mut Series<'_, '_>) {
+        let Queue::OfLong(written) = queue else { return self.work.transaction.enter_lane().await };
+        let identity = series.origin.as_ref().expect("only its origin queues it there").identity;
+        // The next attempt notices a cancel, or that the time is up.
+        let timeout = self.work.attempt.configuration.statement_timeout;
+        let deadline = timeout.map(|it| engine.runtime().now() + it);
+        let entering = self.work.transaction.enter_lane_of_long(written);
+        interruptible(engine, identity, deadline, entering).await;
+    }
+
+    /// Whether the transaction has many statements, and may wait in a serial queue.
+    #[inline]
+    fn is_wide(&self) -> bool {
+        self.steps.len() >= WIDE_STATEMENTS
+            && self.may_queue()
+            && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
+    }
+
+    /// Whether nobody can be waiting for the transaction.
+    fn may_queue(&self) -> bool {
+        self.first == 0
+            && !self.work.request.is_interactive
+            && self.work.locks.locker().is_none()
+            && !self.work.is_draft()
+    }
+
     /// All that the transaction will use, if that can be told.
     fn tables_in_use(&self) -> Option<Vec<Arc<Table>>> {
         let mut tables =
-            (!self.work.request.is_interactive).then(|| self.work.strategy.subjects.clone())?;
+            (!self.work.request.is_interactive).then(|| self.work.history.subjects.clone())?;
         for step in &self.steps {
             if let Step::Execute(run) = step
                 && run.prepared.statement.planned().is_some()
@@ -39,239 +346,6 @@ impl Script {
             }
         }
         Some(tables)
-    }
-
-    /// Has the next run begin with the first step.
-    pub fn start_over(&mut self, engine: &Engine) {
-        self.work.rewind(engine);
-        (self.phase, self.block) = (Phase::Behind, Block::default());
-    }
-
-    /// Runs the new steps here, and all of them again for as long as conflicts call for it.
-    pub async fn run(
-        &mut self,
-        engine: &Engine,
-        mut origin: Option<Origin<'_>>,
-        access_set: &AccessSet,
-    ) -> Flow<Ended> {
-        let mut start = self.first_to_run(engine);
-        let mut was_too_old = false;
-        if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
-            Box::pin(self.work.transaction.follow_into_lane()).await;
-        }
-        loop {
-            let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
-            let outcome = self.attempt_at_level(engine, origin.as_mut(), start, access_set).await;
-            was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
-            let was_draft = self.work.is_draft();
-            let was_on_snapshot = self.work.transaction.is_on_snapshot();
-            if matches!(outcome, Err(Stop::Retry(Retry::Again | Retry::Long | Retry::TooLarge))) {
-                self.work.tape.spending.forgive_other_steps();
-            }
-            let is_long = match outcome.map_err(|stop| self.work.blame_full_disks(stop)) {
-                Err(Stop::Abort(Abort::Interrupted(error))) if self.blame_new_step(&error) => {
-                    origin.iter().for_each(|origin| origin.identity.canceller.reset());
-                    start = self.begin_again(engine);
-                    continue;
-                }
-                Err(stop @ Stop::Retry(Retry::Again | Retry::Unbarred))
-                    if self.work.strategy.is_replayable =>
-                {
-                    self.work.tape.spending.lose_attempt()?;
-                    start = self.begin_again_after(&stop, engine);
-                    continue;
-                }
-                Err(Stop::Retry(Retry::Conflict)) if self.should_leave(engine, access_set) => {
-                    return Err(Stop::Retry(Retry::Queued));
-                }
-                Err(Stop::Retry(Retry::Conflict)) if self.work.strategy.is_replayable => {
-                    Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
-                }
-                Err(Stop::Retry(Retry::Diverged))
-                    if origin.is_some() && self.work.may_need_its_plans() =>
-                {
-                    true
-                }
-                Err(Stop::Retry(Retry::Conflict | Retry::Diverged)) if was_too_old => {
-                    return Err(Stop::Abort(Abort::Lost(snapshot_too_old())));
-                }
-                Err(Stop::Abort(Abort::Lost(error)))
-                    if error.state == SqlState::DISK_FULL && self.work.spare_space() =>
-                {
-                    false
-                }
-                Err(Stop::Retry(Retry::Long)) if self.work.strategy.is_replayable => true,
-                Err(Stop::Retry(Retry::TooLarge))
-                    if self.work.strategy.is_replayable
-                        && self.work.strategy.expects_writes
-                        && !self.work.strategy.prefers_loads =>
-                {
-                    self.work.strategy.prefers_loads = true;
-                    true
-                }
-                other => return other,
-            };
-            if is_long && !self.work.is_draft() {
-                origin.as_ref().ok_or(Stop::Retry(Retry::Declined))?;
-                engine.runtime().probe("sql: a transaction became a draft");
-                self.work.start_drafting(engine, self.tables_in_use());
-            }
-            Box::pin(self.restart(engine, was_too_old)).await?;
-            // A long query has asked for a snapshot or for a wider one, or a write to leave it.
-            if !was_draft && (was_on_snapshot || self.work.will_read_snapshot()) {
-                self.work.tape.spending.forgive_other_steps();
-            }
-            (start, self.block) = (0, Block::default());
-        }
-    }
-
-    /// Whether its rows have got another home since it began. Each further run here would take their leaves from there.
-    fn should_leave(&self, engine: &Engine, access_set: &AccessSet) -> bool {
-        let leaves = self.work.can_be_rerouted() && engine.router().belongs_elsewhere(access_set);
-        if leaves {
-            engine.runtime().probe("sql: a loser followed its rows to their home");
-        }
-        leaves
-    }
-
-    /// Replaces an attempt that was lost. An earlier one may have had a snapshot that `was_too_old`.
-    async fn restart(&mut self, engine: &Engine, was_too_old: bool) -> Flow<()> {
-        self.phase = Phase::Running;
-        self.work.tape.spending.lose_attempt()?;
-        if self.work.answers.given().is_some() {
-            engine.runtime().probe("sql: replayed an interactive transaction");
-        }
-        match self.work.restart(engine).await {
-            Err(Stop::Abort(Abort::Lost(error)))
-                if was_too_old && error.state == SqlState::SERIALIZATION_FAILURE =>
-            {
-                Err(Stop::Abort(Abort::Lost(snapshot_too_old())))
-            }
-            outcome => outcome,
-        }
-    }
-
-    /// After a conflict, takes the measures that this layer has against the next. A role's run `began` then.
-    async fn needs_draft(
-        &mut self,
-        engine: &Engine,
-        origin: Option<&mut Origin<'_>>,
-        began: Option<Instant>,
-    ) -> Flow<bool> {
-        if self.work.is_long_writer(engine)
-            || self.work.is_outrun_migration(engine)
-            || self.work.spare_other_tables()
-        {
-            return Ok(true);
-        } else if self.is_starving(origin.as_deref()) {
-            return Ok(!self.relieve(engine, origin).await?);
-        }
-        let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
-        let written = self.work.attempt.written.first().copied().filter(|_| self.is_dear());
-        if let Some((origin, written)) = origin.as_ref().zip(written) {
-            self.phase = Phase::Running;
-            // The next run notices a cancel, or that the time is up.
-            let timeout = self.work.attempt.configuration.statement_timeout;
-            let deadline = timeout.map(|it| engine.runtime().now() + it);
-            let entering = self.work.transaction.enter_lane_of_long(written);
-            interruptible(engine, origin.identity, deadline, entering).await;
-            if self.work.spare_other_tables() {
-                return Ok(true);
-            }
-        }
-        // A lane brings a turn too, so this comes after it.
-        if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
-            && run_time >= SLOW_ATTEMPT
-            && self.work.transaction.keeps_losing()
-        {
-            self.phase = Phase::Running;
-            let mut executor =
-                Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
-            executor.holding().rest_before_turn(run_time).await?;
-        } else if self.is_wide() && self.work.transaction.has_writes() {
-            self.phase = Phase::Running;
-            self.work.transaction.enter_lane().await;
-            return Ok(self.work.spare_other_tables());
-        }
-        Ok(false)
-    }
-
-    /// Whether it has many statements, and nobody can be waiting for it.
-    #[inline]
-    fn is_wide(&self) -> bool {
-        self.steps.len() >= WIDE_STATEMENTS
-            && self.holds_nobody_up()
-            && !self.work.is_draft()
-            && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
-    }
-
-    /// The same for one whose run was too long for a hub. Many of those on one row would take each other's processors.
-    fn is_dear(&self) -> bool {
-        self.work.strategy.is_dear
-            && self.holds_nobody_up()
-            && !self.work.is_draft()
-            && !self.is_wide()
-    }
-
-    fn holds_nobody_up(&self) -> bool {
-        self.first == 0 && !self.work.request.is_interactive && self.work.locks.locker().is_none()
-    }
-
-    /// A short request that loses for long is blocked by a failure, and must not stop all others.
-    fn is_starving(&self, origin: Option<&Origin<'_>>) -> bool {
-        self.work.transaction.is_starving()
-            && origin.is_some_and(|it| it.identity.deadline.is_long_by_nature())
-    }
-
-    /// Has the next run read a snapshot, or keep its rivals out. Returns false if only a draft can help.
-    async fn relieve(&mut self, engine: &Engine, origin: Option<&mut Origin<'_>>) -> Flow<bool> {
-        self.phase = Phase::Running;
-        if !self.work.strategy.expects_writes {
-            self.work.strategy.wants_snapshot = true;
-            return Ok(true);
-        }
-        let origin = origin.map(Origin::reborrow);
-        Executor::new(engine, &mut self.work, origin, routine::call)
-            .holding()
-            .hold_against_rivals()
-            .await
-    }
-
-    fn first_to_run(&mut self, engine: &Engine) -> usize {
-        // A rollback needs no replay, which could only fail.
-        let only_rolls_back =
-            self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback));
-        match std::mem::replace(&mut self.phase, Phase::Running) {
-            Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
-            Phase::Behind => 0,
-            _ if self.work.has_given_up_tables() && !only_rolls_back => self.begin_again(engine),
-            _ if self.has_early_snapshot() => self.begin_again(engine),
-            Phase::Running => self.first,
-        }
-    }
-
-    /// Whether its first query would read a snapshot that was taken for a `Parse` or a `SAVEPOINT`.
-    fn has_early_snapshot(&self) -> bool {
-        let work = &self.work;
-        !work.attempt.has_queried
-            && work.transaction.is_on_snapshot()
-            && !work.is_draft()
-            && work.strategy.is_replayable
-            && self.new_steps().iter().any(Step::is_query)
-    }
-
-    /// Returns the step to begin with.
-    fn begin_again(&mut self, engine: &Engine) -> usize {
-        self.work.rewind(engine);
-        self.block = Block::default();
-        0
-    }
-
-    fn begin_again_after(&mut self, stop: &Stop, engine: &Engine) -> usize {
-        let Stop::Retry(Retry::Unbarred) = stop else { return self.begin_again(engine) };
-        self.work.begin_again_on_snapshot(engine);
-        self.block = Block::default();
-        0
     }
 
     /// Has the first new step fail with what has interrupted a replay, if a savepoint is to outlive that.

@@ -8,7 +8,7 @@ use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity};
 use conclave_plan::configuration::Isolation;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
-use conclave_plan::stop::{Abort, Flow, Retry, Stop};
+use conclave_plan::stop::{Abort, Detour, Flow, Stop};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
 use conclave_value::{SqlError, SqlState, fuel};
@@ -79,15 +79,11 @@ impl Script {
                 (self.phase, may_be_rerouted) = (Phase::Running, false);
             }
             self.work.request.may_be_rerouted =
-                std::mem::take(&mut may_be_rerouted) && self.work.strategy.is_brief;
-            match self.run(engine, Some(origin.reborrow()), access_set).await {
-                Err(Stop::Retry(Retry::Queued)) if self.work.request.may_be_rerouted => {}
+                std::mem::take(&mut may_be_rerouted) && self.work.history.is_brief;
+            match self.run(engine, Some(&mut origin), access_set).await {
+                Err(Stop::Detour(Detour::Rerouted)) => access_set.clear(),
                 outcome => return outcome,
             }
-            engine.runtime().probe("sql: left the queue of a row that had become hot");
-            self.work.locks.release_all();
-            self.start_over(engine);
-            access_set.clear();
         }
     }
 
@@ -142,8 +138,8 @@ impl Script {
             return false;
         }
         let (mut is_forwardable, mut only_reads, mut scans) = (
-            work.strategy.is_replayable
-                && !work.strategy.wants_snapshot
+            work.history.is_replayable
+                && !work.wants_snapshot()
                 && work.attempt.configuration.can_be_borrowed(),
             true,
             false,
@@ -203,7 +199,7 @@ impl Script {
                 _ => return false,
             }
         }
-        work.strategy.is_brief = is_forwardable && self.first == 0 && !work.request.is_interactive;
+        work.history.is_brief = is_forwardable && self.first == 0 && !work.request.is_interactive;
         if only_reads && scans && start == 0 && !self.work.request.is_interactive {
             self.expect_trees();
         }
