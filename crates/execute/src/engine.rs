@@ -23,6 +23,7 @@ use crate::loader::Loader;
 use crate::locks::bars::LastingBars;
 use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::oversight::Rests;
+use crate::retry::RetryCounts;
 use crate::statement::StatementCache;
 
 #[derive(Clone, Debug)]
@@ -166,6 +167,7 @@ struct Shared {
     budget: Arc<Budget>,
     spill_budget: Arc<Budget>,
     samples: Samples,
+    retry_counts: RetryCounts,
     feed: crate::feed::Feed,
     /// The threads on which the workers of long queries may compute: half of all.
     worker_threads: Semaphore,
@@ -183,6 +185,7 @@ impl Engine {
             Arc::new(Shared {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
+                retry_counts: RetryCounts::default(),
                 feed: Default::default(),
                 locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
@@ -314,6 +317,10 @@ impl Engine {
 
     pub fn samples(&self) -> &Samples {
         &self.0.samples
+    }
+
+    pub fn retry_counts(&self) -> &RetryCounts {
+        &self.0.retry_counts
     }
 
     /// Leave to compute, for a worker of a long query. While payments wait, only one has it at a time.

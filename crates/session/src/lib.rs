@@ -49,6 +49,7 @@ use conclave_execute::activity::{Activity, Listing};
 use conclave_execute::executor::{HeldCursors, Interrupts, Origin};
 use conclave_execute::locks::advisory::{AdvisoryLocks, release_is_blocked};
 use conclave_execute::locks::held::TransactionLocks;
+pub use conclave_execute::retry::RetryCounts;
 use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;

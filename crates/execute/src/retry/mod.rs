@@ -9,11 +9,13 @@
 //! a short back-off, a claim on the leaves, and priority over younger writers.
 
 mod begin;
+mod counts;
 mod policy;
 #[cfg(test)]
 mod tests;
 
 pub use self::begin::Groundwork;
+pub use self::counts::RetryCounts;
 pub use self::policy::{
     Contention, Facts, GiveUp, Loss, Next, Patches, Place, Queue, Reads, Space, Start, Strategy,
     Wait, next,

@@ -37,6 +37,7 @@ impl Subject for Vitals {
         membership(&mut page, &stack);
         requests(&mut page, &stack.profiler.profile());
         transactions(&mut page, &stack);
+        attempts(&mut page, &stack);
         pages(&mut page, &stack.pages.statistics());
         runs(&mut page, &stack.compactor.statistics());
         page.one(
@@ -67,6 +68,15 @@ impl Subject for Vitals {
 
 fn lowercase(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
+}
+
+fn snake_case(variant: impl std::fmt::Debug) -> String {
+    let mut name = String::new();
+    for letter in format!("{variant:?}").chars() {
+        name.extend((letter.is_uppercase() && !name.is_empty()).then_some('_'));
+        name.push(letter.to_ascii_lowercase());
+    }
+    name
 }
 
 #[rustfmt::skip]
@@ -108,6 +118,14 @@ fn transactions(page: &mut Exposition, Stack { router, membership, .. }: &Stack)
     page.one("conclave_conflicts_total", "Runs of transactions that were thrown away.", counts.conflicts);
     page.one("conclave_forwarded_total", "Transactions sent to the hub.", counts.forwarded);
     page.one("conclave_instance_is_hub", "Whether the hot rows are kept here.", u8::from(counts.hub == Some(membership.me())));
+}
+
+#[rustfmt::skip]
+fn attempts(page: &mut Exposition, Stack { engine, .. }: &Stack) {
+    let causes = engine.retry_counts().causes().map(|(cause, count)| (label("cause", snake_case(cause)), count));
+    let declines = engine.retry_counts().declines().map(|(reason, count)| (label("reason", snake_case(reason)), count));
+    page.each("conclave_failed_attempts_total", "Attempts at SQL transactions that ended early here. Most are repeated unseen.", causes);
+    page.each("conclave_declines_total", "Forwarded transactions that it gave back to their origin.", declines);
 }
 
 #[rustfmt::skip]
@@ -220,4 +238,25 @@ fn space(page: &mut Exposition, usage: &conclave_storage::Status) {
     page.each("conclave_cluster_disk_used_bytes", "Extents that belong to files.", each(|disk| disk.used_bytes));
     page.each("conclave_cluster_disk_headroom_bytes", "Each disk's share of the room that only deleting and compacting may use.", each(|disk| disk.headroom_bytes));
     page.each("conclave_cluster_disk_resync_remaining_bytes", "What a resync has yet to copy.", each(|disk| disk.resync.map_or(0, |it| it.total_bytes.saturating_sub(it.done_bytes))));
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_session::RetryCounts;
+
+    use super::*;
+
+    /// The labels are made from the names of variants, and dashboards rest on them.
+    #[test]
+    fn the_manual_explains_every_cause_and_reason() {
+        let (manual, counts) =
+            (include_str!("../../../../docs/monitoring.md"), RetryCounts::default());
+        let (causes, reasons) = manual.split_once("| reason |").unwrap();
+        let causes = counts.causes().map(|(cause, _)| (snake_case(cause), causes));
+        for (label, table) in
+            causes.chain(counts.declines().map(|(it, _)| (snake_case(it), reasons)))
+        {
+            assert!(table.contains(&format!("`{label}`")), "{label}");
+        }
+    }
 }

@@ -64,9 +64,9 @@ pub(super) fn reply_for(stop: Stop, form: Form, is_blocked: bool) -> Verdict {
     }
 }
 
-/// The one way to decline work.
+/// The one way to decline work, and so the one place where that is counted.
 pub(super) fn declined(engine: &Engine, reason: Decline) -> Reply<'static> {
-    let _ = (engine, reason);
+    engine.retry_counts().count_decline(reason);
     Reply::Declined
 }
 

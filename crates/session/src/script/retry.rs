@@ -136,6 +136,7 @@ impl Script {
     }
 
     /// Readies the next attempt after one that has ended with `stop`. An error says that there is none here.
+    /// Every cause passes through this, and is counted here.
     async fn retry(
         &mut self,
         engine: &Engine,
@@ -144,6 +145,7 @@ impl Script {
     ) -> Flow<()> {
         loop {
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
+            engine.retry_counts().count_cause(cause);
             let next = self.choose_and_wait(engine, (cause, stop), series).await?;
             match self.begin_attempt(engine, &next, series).await {
                 // The whole transaction may still get through.

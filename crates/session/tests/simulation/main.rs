@@ -33,6 +33,7 @@ mod repeatable_read;
 mod replays;
 mod reports;
 mod reservations;
+mod retries;
 mod rights;
 mod row_locks;
 mod schema;
