@@ -32,7 +32,7 @@
 //!    The log ends only before a block that
 //!    so many deny that it cannot have had a quorum. Otherwise sealing waits for the disks that are away, or
 //!    fails. Each block names the view of its writer, which adds an empty one when the seats change.
-//!    A seat that has just moved denies what both its disks do.
+//!    A seat that has just moved denies what both its disks do. Until it is first written, it denies all of later views.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
 //!    fenced. It writes the last blocks and the directory to every online vote disk before it tells anyone an end,
 //!    even one that it has only read. Its successor begins only when it too has been fenced.

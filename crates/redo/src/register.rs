@@ -106,6 +106,7 @@ impl Ring {
         let denies = |copy: &Bytes| label.is_some_and(|it| self.format.has_sector_up_to(copy, it));
         let since = newest.as_ref().map_or(since, |it| since.max(it.version().seating));
         let deny = seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies)))
+            | self.untouched_seats((&quorum, since), &copies)
             | self
                 .denials_of_new_seats((&quorum, since), (R::places(), R::places()), denies)
                 .await?;

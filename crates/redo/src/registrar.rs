@@ -318,6 +318,7 @@ impl Registrar {
             .await?;
             directory.open = Some((member.incarnation, ring.quorum()?.seating()));
             kept.store(directory).await?;
+            self.runtime.probe("redo: a log has been opened");
         }
         let (_, opening) = kept.directory.open_log(member.node).expect("it has been opened");
         Ok((opening, kept.directory.sealed.clone()))

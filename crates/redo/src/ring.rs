@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::VoteSeat;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, File, Options, Priority, is_untouched};
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
 use futures::future::try_join_all;
@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use crate::Error;
 use crate::block::{Format, Label, Testimony};
 use crate::directory::Directory;
-use crate::quorum::{Quorum, SeatSet, Seating};
+use crate::quorum::{Quorum, SeatSet, Seating, seat_set};
 use crate::register::CutMark;
 
 const NAME_PREFIX: &str = "db/redo-";
@@ -221,6 +221,21 @@ impl Ring {
             deny |= SeatSet::from(new.is_some_and(|it| is_untouched(&it))) << index;
         }
         Ok(if self.quorum()?.seats == quorum.seats { deny } else { 0 })
+    }
+
+    /// The seats that have had one disk `since`, and whose `copies` of some leading blocks are as they were before it got
+    /// its vote. Any write by that seating or a later one has gone to that disk, so it denies them all.
+    pub(crate) fn untouched_seats(
+        &self,
+        (quorum, since): (&Quorum, Seating),
+        copies: &[Option<Bytes>],
+    ) -> SeatSet {
+        let untouched = seat_set(copies.iter().map(|it| it.as_deref().is_some_and(is_untouched)));
+        let deny = untouched & quorum.those(|seat| seat.moved <= since.epoch);
+        if deny != 0 {
+            self.runtime.probe("redo: a seat is untouched since before a log's opening");
+        }
+        if self.runtime.planted(Bug("UntouchedSeatDeniesNothing")) { 0 } else { deny }
     }
 
     /// Writes one copy durably. Returns false, and perhaps does not, if the seat changes first.

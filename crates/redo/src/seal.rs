@@ -148,7 +148,7 @@ impl Search<'_> {
                 .damage(format!("block {next} was durable, and is now on no copy")));
         }
         let deny = beyond.blocks.first().map_or(0, |hole| hole.deny)
-            | self.short_of(next, &beyond.quorum).await?
+            | self.short_of(next, (&beyond.quorum, seating)).await?
             | self.denials_of_new_seats(next, (&beyond.quorum, seating)).await?;
         if beyond.quorum.may_have_been_durable(deny, seating) || end.lsn < self.cut.position {
             self.ring.runtime.probe("redo: too few deny the block after a log's end");
@@ -167,14 +167,21 @@ impl Search<'_> {
         Ok((end, kept))
     }
 
-    /// The seats of `quorum` whose reach denies block `number`.
-    async fn short_of(&self, number: u64, quorum: &Quorum) -> Result<SeatSet, Error> {
+    /// The seats of `quorum` whose reach denies block `number`, or has never been written. The block before it was
+    /// written by the seating `since`.
+    async fn short_of(
+        &self,
+        number: u64,
+        (quorum, since): (&Quorum, Seating),
+    ) -> Result<SeatSet, Error> {
         let (now, copies) = self.ring.read_all(REACH, Priority::Redo).await?;
+        if now.seats != quorum.seats {
+            return Ok(0);
+        }
         let label = Label::of_reach(self.member.incarnation, number);
-        let denies = |copy: &Bytes| {
-            now.seats == quorum.seats && self.ring.format.has_sector_up_to(copy, label)
-        };
-        Ok(seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies))))
+        let denies = |copy: &Bytes| self.ring.format.has_sector_up_to(copy, label);
+        Ok(seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies)))
+            | self.ring.untouched_seats((quorum, since), &copies))
     }
 
     /// No disk is sent a block before its reach is written.

@@ -119,6 +119,38 @@ fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
     });
 }
 
+/// The first life dies as the seat moves, and the next as its log opens, so neither has written its cut mark there.
+/// Another seat then leaves and returns.
+async fn end_two_lives_beside_an_untouched_seat(world: World) {
+    // With more failure groups, the three seats would become five.
+    let scene = Scene::with(&world, 3, 3, 1 << 20).await;
+    kill_the_writer_at_the_move(&scene);
+    scene.order_move(1 + world.seed() as u16 % 2, 11).await;
+    world.until(PATIENCE, || !scene.cluster.node(2).is_alive()).await;
+    scene.kill_writer().await;
+    let mut victims = Some([scene.cluster.node(2), scene.cluster.disk(3)]);
+    world.observe(move |_, Probe(name)| {
+        let victims = victims.take_if(|_| *name == "redo: a log has been opened");
+        victims.iter().flatten().for_each(|victim| victim.kill());
+    });
+    scene.cluster.node(2).revive();
+    world.until(PATIENCE, || !scene.cluster.disk(3).is_alive()).await;
+    scene.stop(&[3]).await;
+    scene.kill_writer().await;
+    scene.bring_back(&[3]).await;
+    assert_eq!(scene.seats().await.len(), 3);
+    scene.expect(Outcome::Whole).await;
+}
+
+#[test]
+fn a_seat_that_no_life_has_written_denies_a_later_cut() {
+    simulate(0..4, end_two_lives_beside_an_untouched_seat)
+        .assert_reached(&["redo: a seat is untouched since before a log's opening"]);
+    let failure =
+        catch_bug(Bug("UntouchedSeatDeniesNothing"), 0..1, end_two_lives_beside_an_untouched_seat);
+    assert!(failure.contains("how far it was cut"), "{failure}");
+}
+
 /// The seats then come to count in other groups, and nothing tells which of them is the new one.
 #[test]
 #[should_panic(expected = "the outcome is Stops")]
