@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_types::BLOCK_SIZE;
-use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Aligned, Direction, Transfer};
@@ -30,10 +30,7 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
     }
     let mut file = claim(path, create_size.is_some())?;
     // Through the cache, a block whose write-back has failed stays readable, and passes for durable.
-    rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).map_err(|error| {
-        let why = format!("it has no direct I/O ({error}); use a block device, or ext4 or XFS");
-        io::Error::new(io::ErrorKind::Unsupported, why)
-    })?;
+    rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).map_err(no_direct_io)?;
     let mut size = file.seek(io::SeekFrom::End(0))?;
     if let (0, Some(create_size)) = (size, create_size) {
         file.set_len(create_size)?;
@@ -44,14 +41,30 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
     Ok((file, size))
 }
 
-/// What direct I/O must be aligned to is the device's sector. Where that is not told, the least is assumed.
+fn no_direct_io(cause: impl std::fmt::Display) -> io::Error {
+    let why = format!("it has no direct I/O ({cause}); use a block device, or ext4 or XFS");
+    io::Error::new(io::ErrorKind::Unsupported, why)
+}
+
+/// What direct I/O must be aligned to is the device's sector.
 pub(super) fn sector_bytes(file: &File) -> io::Result<u32> {
     let of_file = || rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-    let told = match file.metadata()?.file_type().is_block_device() {
-        true => rustix::fs::ioctl_blksszget(file)?,
-        false => of_file().map_or(0, |it| it.stx_dio_offset_align),
-    };
-    check_sector(told.max(SECTOR_BYTES_MIN))
+    let is_told = |it: &Statx| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0;
+    sector_for(match file.metadata()?.file_type().is_block_device() {
+        true => Some(rustix::fs::ioctl_blksszget(file)?),
+        false => of_file().ok().filter(is_told).map(|it| it.stx_dio_offset_align),
+    })
+}
+
+/// Where the system tells no `alignment`, the least is assumed. Zero is its word for a file that takes the flag
+/// for direct I/O, and goes through the cache all the same.
+fn sector_for(alignment: Option<u32>) -> io::Result<u32> {
+    match alignment {
+        Some(0) => {
+            Err(no_direct_io("its file system would cache it, as ext4 does with data=journal"))
+        }
+        _ => check_sector(alignment.unwrap_or_default().max(SECTOR_BYTES_MIN)),
+    }
 }
 
 /// A larger sector would hold several blocks, and a write of one could tear the others.
@@ -168,6 +181,13 @@ mod tests {
         let accepted = [512, 520, 4096, 8192].map(|bytes| check_sector(bytes).is_ok());
         assert_eq!(accepted, [true, false, true, false]);
         assert!(sector_bytes(&tempfile::tempfile().unwrap()).unwrap() >= SECTOR_BYTES_MIN);
+    }
+
+    #[test]
+    fn an_alignment_of_zero_is_refused_and_an_unknown_one_is_not() {
+        let sectors = [None, Some(1), Some(4096)].map(|it| sector_for(it).unwrap());
+        assert_eq!(sectors, [512, 512, 4096]);
+        assert!(sector_for(Some(0)).unwrap_err().to_string().contains("no direct I/O"));
     }
 
     #[test]
