@@ -53,7 +53,7 @@ pub enum Change {
     RemoveDisk(DiskId),
     /// An odd number of disks in the group.
     SetVoteDisks(BTreeSet<DiskId>),
-    /// For good. Refused unless `instances` are members, every disk answers, and all support `level`.
+    /// For good. Refused unless `instances` are members, every disk answers, all support `level`, and the votes lie in three failure groups.
     RaiseLevel {
         level: Level,
         instances: BTreeSet<NodeId>,
@@ -88,6 +88,12 @@ pub enum Refusal {
     Offline(DiskId),
     #[error("there must be 1, 3 or 5 vote disks, not {0}")]
     VoteCount(usize),
+    #[error(
+        "the votes need three failure groups, and have {0}: a host that returns with old disks could hide commits. \
+         Give a further host a small disk that only votes, with `conclave init --vote-hosts HOST` or, in a running \
+         cluster, `conclave disks add ID --vote-only --host HOST`"
+    )]
+    FewVoteGroups(usize),
     #[error("the mirror set {0:?} has no online disk")]
     NoOnlineDisk(Vec<DiskId>),
     #[error("the storage root has changed meanwhile")]
@@ -312,6 +318,7 @@ fn raise_level(
     if view.level >= level {
         return Ok(());
     }
+    crate::check_vote_groups(view.vote_disks().map(|disk| view.disks[&disk].failure_group))?;
     for &node in instances.iter().chain(view.members.iter().map(|member| &member.node)) {
         if view.member_on(node).is_none() || draft.seats[&node].newest_level < level {
             return Err(Refusal::InstanceLacksLevel(node, level));

@@ -130,7 +130,7 @@ pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
 pub use role::{Lives, Role, RoleChange};
-pub use seats::VoteSeat;
+pub use seats::{VOTE_GROUPS_MIN, VoteSeat, check_vote_groups};
 pub use upgrade::join_to_upgrade;
 pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};
 pub use waits::{DiskWait, Need, Waiting};

@@ -5,10 +5,17 @@ use std::collections::BTreeSet;
 use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, View, Zones};
+use crate::{Disk, Refusal, View, Zones};
 
 /// With fewer failure groups than these, no quorum outlasts the loss of each.
-const GROUPS_MIN: usize = 3;
+pub const VOTE_GROUPS_MIN: usize = 3;
+
+/// Refuses votes that would lie in too few of these failure `groups`. Only a cluster of release 0.5 or before
+/// can have such votes, or a minority that has been opened.
+pub fn check_vote_groups(groups: impl IntoIterator<Item = u16>) -> Result<(), Refusal> {
+    let count = BTreeSet::from_iter(groups).len();
+    if count < VOTE_GROUPS_MIN { Err(Refusal::FewVoteGroups(count)) } else { Ok(()) }
+}
 
 /// A vote, and one copy of each file that the vote disks keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,8 +72,8 @@ impl View {
     }
 
     fn are_seats_narrow(&self) -> bool {
-        let failure_group = |seat: &StoredSeat| self.disks[&seat.disk].failure_group;
-        BTreeSet::from_iter(self.vote_seats.iter().map(failure_group)).len() < GROUPS_MIN
+        check_vote_groups(self.vote_seats.iter().map(|it| self.disks[&it.disk].failure_group))
+            .is_err()
     }
 
     /// Gives each vote disk a seat that has no past.
@@ -223,6 +230,18 @@ mod tests {
         let five = with_votes(&moved, &[2, 3, 4, 5, 6]);
         assert_eq!(dates(&five), [(6, 2, 2), (2, 0, 0), (3, 0, 0), (4, 3, 3), (5, 3, 3)]);
         assert_eq!(dates(&with_votes(&five, &[1, 3, 5])), [(1, 4, 4), (3, 0, 0), (5, 3, 3)]);
+    }
+
+    #[test]
+    fn level_6_waits_for_votes_in_three_failure_groups() {
+        let mut record = next(&fixture::first_record(1, 4, &[]));
+        record.view.level = conclave_types::Level::V0_5;
+        record.view.disks.get_mut(&DiskId(3)).unwrap().failure_group =
+            record.view.disks[&DiskId(1)].failure_group;
+        let (level, instances) = (conclave_types::Level::V0_6, BTreeSet::new());
+        let outcome =
+            Change::RaiseLevel { level, instances }.apply(&mut record, &Default::default());
+        assert_eq!(outcome, Err(Refusal::FewVoteGroups(2)));
     }
 
     #[test]

@@ -233,6 +233,7 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
     place.run(("restore", "Restored"), async |runtime, progress| {
         let deployment = crate::secrets::load_and_follow(runtime, directory)?;
         let config = &deployment.config;
+        crate::init::check_votes(config)?;
         let settings = conclave_instance::Settings::of(config, &config.instances[0]);
         let (backup, route) = choice.open(runtime).await?;
         if route.is_none()

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use conclave_cluster::{View, Zones};
+use conclave_cluster::{View, Zones, check_vote_groups};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::config::{ByteSize, ConfigEdit, DiskConfig, Layout};
 use conclave_instance::{Deployment, Directory};
@@ -124,6 +124,13 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
         Command::Keep { id } => request.keep = Some(DiskId(id)),
         Command::Rebalance => {}
         Command::Sync => return print("cluster.toml lists the cluster's disks.\n"),
+    }
+    // Votes spread to three failure groups as soon as there are so many, and the control node then keeps them so.
+    let groups = view.disks.values().map(|disk| disk.failure_group);
+    if (new.is_some() || request.remove.is_some()) && check_vote_groups(groups).is_err() {
+        let staying = view.disks.iter().filter(|(id, _)| request.remove != Some(**id));
+        let groups = staying.map(|(_, disk)| disk.failure_group);
+        check_vote_groups(groups.chain(new.as_ref().map(|disk| disk.failure_group)))?;
     }
     let bytes = match &new {
         Some(disk) => operator.begin_with(&view, disk, &mut request).await?,

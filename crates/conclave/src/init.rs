@@ -1,8 +1,9 @@
 //! `conclave init`, whose flags `up` shares.
 
 use anyhow::Result;
+use conclave_cluster::{Refusal, check_vote_groups};
 use conclave_instance::Directory;
-use conclave_instance::config::{ByteSize, Layout, Tolerance};
+use conclave_instance::config::{ByteSize, Config, Layout, Tolerance};
 use conclave_runtime::Runtime;
 use conclave_types::ClusterId;
 
@@ -107,10 +108,16 @@ pub fn run(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()
 
 pub fn create(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<Tolerance> {
     let config = shape.layout().plan(ClusterId(runtime.random())).map_err(WrongUsage)?;
+    check_votes(&config).map_err(|refusal| WrongUsage(refusal.to_string()))?;
     directory.create(runtime, &config)?;
     let tolerance = Tolerance::of(&config.disks);
     for warning in tolerance.warning().into_iter().chain(crate::sites::warning(&config)) {
         eprintln!("conclave: WARNING: {warning}");
     }
     Ok(tolerance)
+}
+
+/// For each command that makes a new cluster. Reading `cluster.toml` asks for less, so that older ones still open.
+pub fn check_votes(config: &Config) -> Result<(), Refusal> {
+    check_vote_groups(config.disks.iter().filter(|disk| disk.vote).map(|disk| disk.failure_group))
 }

@@ -231,6 +231,7 @@ fn block_on(command: impl AsyncFnOnce(&Runtime) -> Result<()>) -> Result<()> {
 
 async fn format(runtime: &Runtime, directory: &Directory, discard_restore: bool) -> Result<()> {
     let deployment = directory.load()?;
+    init::check_votes(&deployment.config)?;
     let settings = Settings::of(&deployment.config, &deployment.config.instances[0]);
     let restore =
         if discard_restore { UnfinishedRestore::Discard } else { UnfinishedRestore::Refuse };

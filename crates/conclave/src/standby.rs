@@ -123,6 +123,7 @@ fn create(directory: &Directory, place: &Place, reading: &Reading, other: &Other
     let backup = reading.settings()?;
     place.run(("make a standby by way of", "Copied"), async |runtime, progress| {
         let deployment = load_and_follow(runtime, directory)?;
+        crate::init::check_votes(&deployment.config)?;
         let mut settings =
             conclave_instance::Settings::of(&deployment.config, &deployment.config.instances[0]);
         settings.backup.bytes_per_second = backup.bytes_per_second;

@@ -5,8 +5,10 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output, Stdio};
 
+use conclave_instance::config::{DiskConfig, Layout};
 use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_testbed::{Options, Process, Testbed};
+use conclave_types::Level;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -328,15 +330,46 @@ fn spread_from_two_hosts(disks: u16) {
         "init --instances 2 --disks {disks} --disk-size 256MiB --cache 32MiB --redo 16MiB \
          --instance-hosts {host} --disk-hosts {host}1,{host}2"
     );
-    assert_fails(cluster.run(init.split(' '), &[]), 0, "WARNING: One of the disks' 2 hosts");
+    let refusal = "the votes need three failure groups, and have 2";
+    assert_fails(cluster.run(init.split(' '), &[]), 2, refusal);
+    assert!(!cluster.directory().exists());
+
+    // What `init` and `format` of release 0.5 made of that.
+    succeed(format!("{init},{host}3"));
+    let layout = Layout {
+        disks,
+        disk_hosts: vec![format!("{host}1"), format!("{host}2")],
+        ..Layout::default()
+    };
+    let mut config = cluster.config();
+    for (disk, planned) in config.disks.iter_mut().zip(layout.plan(config.id).unwrap().disks) {
+        *disk = DiskConfig { size: disk.size, ..planned };
+    }
+    fs::write(cluster.directory().join("cluster.toml"), config.to_toml()).unwrap();
+    assert_fails(cluster.run(["format"], &[]), 1, refusal);
+    assert_fails(cluster.run(["up", "--detach"], &[]), 1, refusal);
+    let disk_servers = Vec::from_iter((1..=disks).map(Process::Disk));
+    cluster.succeed(["down"]);
+    disk_servers.iter().for_each(|disk| cluster.launch(*disk));
+    cluster.format_at(Level::V0_5);
+    cluster.kill_all(&disk_servers);
+
     cluster.succeed(["up", "--detach"]);
     let text = cluster.succeed(["status"]);
     assert!(text.starts_with("Needs attention") && text.contains("2 hosts"), "{text}");
     assert_eq!(cluster.status().tolerance.spare_hosts, 0);
     cluster.succeed(["fs", "create", "kept", "1MiB"]);
 
+    for change in
+        ["upgrade finalize", "disks add 7", "disks replace 1 --with 7", "disks remove 1 --dry-run"]
+    {
+        assert_fails(cluster.run(change.split(' '), &[]), 1, refusal);
+    }
+
     for id in 7..=9 {
         succeed(format!("disks add {id} --vote-only --host {host}{id} --size 128MiB"));
+        // One is enough.
+        cluster.succeed(["upgrade", "finalize"]);
     }
     let status = cluster.status();
     assert_eq!((status.tolerance.spare_hosts, status.tolerance.spare_vote_groups), (1, 2));

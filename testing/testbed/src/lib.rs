@@ -43,9 +43,9 @@ use std::time::{Duration, Instant};
 
 use conclave_instance::config::{Address, ByteSize, Config, DiskConfig, Layout, Tuning};
 use conclave_instance::status::{InstanceState, Status};
-use conclave_instance::{Deployment, Directory};
+use conclave_instance::{Deployment, Directory, Settings};
 use conclave_runtime::{Bug, Runtime};
-use conclave_types::{ClusterId, DiskId, NodeId};
+use conclave_types::{ClusterId, DiskId, Level, NodeId};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -158,10 +158,25 @@ impl Testbed {
     pub fn start(program: impl Into<PathBuf>, options: Options) -> Self {
         let testbed = Self::new(program, options);
         testbed.disks().into_iter().for_each(|disk| testbed.launch(disk));
-        testbed.succeed(["format"]);
+        match testbed.options.failure_groups {
+            // Earlier releases made such clusters, and the command no longer does.
+            ..3 => testbed.format_at(Level::CURRENT),
+            _ => drop(testbed.succeed(["format"])),
+        }
         testbed.instances().into_iter().for_each(|instance| testbed.launch(instance));
         testbed.await_all_serving();
         testbed
+    }
+
+    /// Formats the running disks as the release of `level` would, whatever their failure groups.
+    pub fn format_at(&self, level: Level) {
+        let deployment = self.directory.load().expect("the cluster's directory can be read");
+        let mut settings = Settings::of(&deployment.config, &deployment.config.instances[0]);
+        settings.cluster.first_level = level;
+        let format =
+            async |runtime| conclave_instance::format(&runtime, &deployment, &settings).await;
+        let run = || Runtime::run(1, format).expect("an executor").expect("the disks are blank");
+        std::thread::scope(|scope| scope.spawn(run).join()).expect("the format did not panic");
     }
 
     /// Writes a cluster's directory, and starts nothing.

@@ -183,6 +183,7 @@ impl Launcher<'_> {
                             mark.display()
                         );
                     }
+                    crate::init::check_votes(config)?;
                     let settings = Settings::of(config, &config.instances[0]);
                     match conclave_instance::format(self.runtime, self.deployment, &settings).await
                     {

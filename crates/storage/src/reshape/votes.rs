@@ -3,15 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use conclave_cluster::{View, VoteSeat};
+use conclave_cluster::{VOTE_GROUPS_MIN, View, VoteSeat};
 use conclave_types::{DiskId, Epoch};
 
 use crate::metadata::layout::Geometry;
+use crate::register::span_of;
 
 /// The vote disks among those of `staying`. A vote that leaves goes to an online disk, in the failure
 /// group that has fewest. Five votes become three if there is no other way to keep them apart.
 ///
-/// `None` if a majority outlasts the loss of any failure group now, and would not then.
+/// `None` if a majority outlasts the loss of any failure group now, and would not then, or if they would cease to span three.
 pub(crate) fn votes_after(
     view: &View,
     staying: &Geometry,
@@ -19,7 +20,7 @@ pub(crate) fn votes_after(
 ) -> Option<BTreeSet<DiskId>> {
     let old: BTreeSet<DiskId> = view.vote_disks().collect();
     if old.iter().all(|disk| staying.disks.contains_key(disk)) {
-        return Some(with_idle_disk_seated(old, staying, online));
+        return Some(in_three_groups(with_idle_disk_seated(old, staying, online), staying, online));
     }
     let was_spread = is_spread(old.iter().map(|disk| view.disks[disk].failure_group).collect());
     let group = |disk: &DiskId| staying.disks[disk].failure_group;
@@ -47,13 +48,45 @@ pub(crate) fn votes_after(
             let left = staying.disks.keys().filter(eligible).filter(|it| !votes.contains(*it));
             votes.insert(*left.min_by_key(demerit)?);
         }
+        let votes = in_three_groups(votes, staying, online);
         let has_majority = votes.intersection(online).count() > count / 2;
         (has_majority
+            && keeps_its_groups(view, votes.iter().map(group))
             && (!was_spread || is_spread(votes.iter().map(group).collect()))
             && (!spanned_zones || is_spread(votes.iter().map(zone).collect())))
         .then_some(votes)
     };
     elect(old.len()).or_else(|| elect(3))
+}
+
+/// Whether votes in these failure `groups` span three, or as many as those of `view` do.
+fn keeps_its_groups(view: &View, groups: impl Iterator<Item = u16>) -> bool {
+    let before = span_of(view.vote_disks().map(|disk| view.disks[&disk].failure_group));
+    span_of(groups) >= before.min(VOTE_GROUPS_MIN)
+}
+
+/// Until they span three failure groups, votes leave the most crowded one for one that has none.
+fn in_three_groups(
+    mut votes: BTreeSet<DiskId>,
+    staying: &Geometry,
+    online: &BTreeSet<DiskId>,
+) -> BTreeSet<DiskId> {
+    let shape = |disk: &DiskId| &staying.disks[disk];
+    while span_of(votes.iter().map(|it| shape(it).failure_group)) < VOTE_GROUPS_MIN.min(votes.len())
+    {
+        let crowd =
+            |disk: DiskId| votes.iter().filter(|it| staying.fail_together(**it, disk)).count();
+        let apart =
+            staying.disks.keys().copied().filter(|it| online.contains(it) && crowd(*it) == 0);
+        let Some(new) = apart.min_by_key(|it| shape(it).holds_data) else { break };
+        let old = votes
+            .iter()
+            .copied()
+            .max_by_key(|it| (crowd(*it), !online.contains(it), shape(it).holds_data));
+        votes.remove(&old.expect("some disks vote"));
+        votes.insert(new);
+    }
+    votes
 }
 
 /// How many of `count` votes a zone should have at most. One without data may be far away, and commits can pass only one seat.
@@ -176,7 +209,8 @@ pub(crate) fn mended_votes(
         let merit = (new.has_begun, view.irreplaceable_since(new.disk).is_none(), new.room_left);
         // Of a zone's seats, those that it was lent go first.
         let need = evens_out.then(|| Reverse((demerit(seat.disk), seat.moved)));
-        (is_due && stays_spread)
+        let groups = others().map(|other| group(other.disk)).chain([group(new.disk)]);
+        (is_due && stays_spread && keeps_its_groups(view, groups))
             .then(|| (seat.online, demerit(new.disk), need, Reverse(merit), seat.disk, new.disk))
     };
     let Some((.., old, new)) = moves.filter_map(rank).min() else {
@@ -222,6 +256,19 @@ fn is_spread(groups: Vec<u16>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_with_data_in_a_third_failure_group_takes_a_vote_too() {
+        let geometry = Geometry::example(&[1, 1, 2, 2, 3], 1);
+        let mut online = BTreeSet::from_iter(geometry.disks.keys().copied());
+        let narrow = BTreeSet::from([1, 2, 3].map(DiskId));
+        assert_eq!(
+            in_three_groups(narrow.clone(), &geometry, &online),
+            [1, 3, 5].map(DiskId).into()
+        );
+        online.remove(&DiskId(5));
+        assert_eq!(in_three_groups(narrow.clone(), &geometry, &online), narrow);
+    }
 
     #[test]
     fn a_disk_without_data_takes_a_vote_from_the_most_crowded_failure_group() {
