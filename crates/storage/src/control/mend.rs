@@ -53,19 +53,12 @@ impl Control {
         let geometry = Geometry::of(view, self.node.root.extent_size);
         let (to_fill, leaving) = (self.geometry_to_fill().ok()?, self.leaving());
         let candidates = self.catalog.read(|catalog| {
-            let files = catalog.contents().files.values();
-            let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
-            let maps = Vec::from_iter(files.map(|file| &file.extents).chain([catalog.metadata()]));
             let candidate = |&disk: &DiskId| {
-                let shape = &geometry.disks[&disk];
-                let lacking = maps.iter().filter(|map| !map.disks().contains(&disk));
-                let needed: u64 = lacking.map(|map| map.len()).sum();
-                let free = u64::from(shape.extents.saturating_sub(catalog.space().taken_on(disk)));
                 Some((
-                    needed,
+                    catalog.extents_lacking_for_a_seat(disk),
                     Candidate {
                         disk,
-                        room_left: free.checked_sub(needed)?,
+                        room_left: catalog.room_beside_a_seat(disk, &geometry.disks[&disk])?,
                         has_begun: catalog.metadata().disks().contains(&disk),
                         has_settled: self.has_settled(view, disk),
                     },

@@ -3,7 +3,7 @@
 //! Each step follows from the catalog and the view alone, so nothing is lost with the control node,
 //! or with the command that set the goal. In order: the new pairs become mirror sets, so that the
 //! cluster service protects them before any data depends on one. Votes leave the disks that are to go.
-//! Data moves. Pairs that hold nothing any more are dissolved, and the empty disks removed.
+//! Data moves, even if a vote has nowhere to go. Pairs that hold nothing any more are dissolved, and the empty disks removed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,13 +20,16 @@ use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
-use crate::reshape::{Distribution, Goal, Shift, votes_after};
+use crate::reshape::{Distribution, Goal, Outcome, Shift, votes_after};
 use crate::{Error, Mistake, NewDisk, Obstacle, Placement, Rebalancing, Reshape};
 
 /// How long an order waits to see a disk either answer or go offline.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
 
 const REFUSED_MENDING: &str = "the data of an absent disk cannot be copied to the others";
+
+const NO_ROOM_FOR_A_VOTE: &str = "no disk that could take the vote has room for its logs and other \
+    files; add a disk, which may be --vote-only, or delete some data";
 
 /// Why a step was not taken.
 pub(super) enum Halt {
@@ -70,9 +73,24 @@ impl Control {
         let named = [request.keep, request.add.as_ref().map(|new| new.id)];
         let mut absent = &self.unpaired_disks(&view) | overdue;
         absent.retain(|&disk| is_offline(&view, disk) && !named.contains(&Some(disk)));
-        let (leaving, geometry) =
+        let Outcome { leaving, staying, paired: mut geometry, online } =
             request.outcome(&view, extent_size, before.as_ref(), copies.into(), &absent)?;
+        // Data that has lost a copy does not wait for the votes of an earlier order.
+        if overdue.is_empty() {
+            votes_after(&view, &staying, &online).ok_or(Mistake::Votes)?;
+        }
         self.require_room_for_a_vote(&view, &request)?;
+        if request.remove.is_some_and(|old| view.vote_disks().any(|disk| disk == old)) {
+            let votes = self.votes_that_fit(&view, &staying, &online);
+            // The votes move first, and so take their room from the data.
+            for disk in votes.map_err(Error::Refused)? {
+                let lacking = self.catalog.read(|it| it.extents_lacking_for_a_seat(disk));
+                geometry
+                    .disks
+                    .entry(disk)
+                    .and_modify(|it| it.extents = it.extents.saturating_sub(lacking as u32));
+            }
+        }
         let pairs = geometry.pairs.clone();
         // A second copy that nobody has asked for must not take the room that clients are about to need.
         let spare_bytes = match overdue.is_empty() {
@@ -117,19 +135,31 @@ impl Control {
         Ok(to_move * extent_size)
     }
 
-    /// What the metadata and the other files of a vote disk take on each.
-    fn extents_of_a_seat(&self) -> u64 {
-        self.catalog.read(|catalog| {
-            let files = catalog.contents().files.values();
-            let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
-            files.map(|file| file.extents.len()).sum::<u64>() + catalog.metadata().len()
-        })
+    /// The vote disks among those of `staying`, or why there are none. A lack of room may pass, so it never makes five votes three.
+    fn votes_that_fit(
+        &self,
+        view: &View,
+        staying: &Geometry,
+        online: &BTreeSet<DiskId>,
+    ) -> Result<BTreeSet<DiskId>, String> {
+        let wanted =
+            votes_after(view, staying, online).ok_or_else(|| Mistake::Votes.to_string())?;
+        let mut roomy = online.clone();
+        roomy.retain(|disk| {
+            let fits =
+                |shape| self.catalog.read(|it| it.room_beside_a_seat(*disk, shape).is_some());
+            staying.disks.get(disk).is_some_and(fits)
+        });
+        let fewest = wanted.len().min(view.vote_disks().count());
+        let votes = votes_after(view, staying, &roomy).filter(|votes| votes.len() >= fewest);
+        votes.ok_or_else(|| NO_ROOM_FOR_A_VOTE.to_owned())
     }
 
     /// Refuses a new disk that is meant for a vote, and could never hold one.
     fn require_room_for_a_vote(&self, view: &View, request: &Reshape) -> Result<(), Error> {
         let votes = |disk: DiskId| view.disks.get(&disk).is_some_and(|it| it.vote);
-        let needed = self.extents_of_a_seat() * self.node.root.extent_size;
+        let needed = self.catalog.read(|it| it.maps_of_a_seat().map(|map| map.len()).sum::<u64>())
+            * self.node.root.extent_size;
         match &request.add {
             Some(new)
                 if new.capacity_bytes < needed
@@ -294,24 +324,23 @@ impl Control {
         }
         let mut staying = self.geometry()?;
         staying.disks.retain(|disk, shape| !goal.leaving.contains(disk) && shape.extents > 0);
-        // A vote that waited for a disk which can never hold it would keep all data from moving.
-        let needed = self.extents_of_a_seat() * self.node.root.extent_size;
-        let able = view.disks.iter().filter(|(_, disk)| disk.vote || disk.capacity >= needed);
-        let online = able.map(|(id, _)| *id).filter(|it| view.is_online(*it)).collect();
-        let votes = votes_after(&view, &staying, &online);
-        if self.move_seats(&view, votes.ok_or(Obstacle::Other(Mistake::Votes.to_string()))?).await?
-        {
-            return Ok(());
-        }
-        self.move_data(view, goal, geometry, reshaping).await
+        let online = view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
+        let stuck_votes = match self.votes_that_fit(&view, &staying, &online) {
+            Ok(votes) => match self.move_seats(&view, votes).await? {
+                true => return Ok(()),
+                false => None,
+            },
+            Err(why) => Some(Obstacle::Other(why)),
+        };
+        self.move_data(view, (goal, geometry), stuck_votes, reshaping).await
     }
 
-    /// The steps that follow once the pairs and the votes are as the goal has them.
+    /// The steps that follow once the pairs and the votes are as the goal has them. With `stuck_votes` no disk is removed.
     async fn move_data(
         &self,
         view: Arc<View>,
-        goal: Goal,
-        geometry: Geometry,
+        (goal, geometry): (Goal, Geometry),
+        stuck_votes: Option<Obstacle>,
         reshaping: MutexGuard<'_, ()>,
     ) -> Result<(), Halt> {
         let (now, settings) = (self.node.runtime.now(), &self.node.settings);
@@ -329,6 +358,7 @@ impl Control {
         if distribution.strays() == 0
             && needed_back.is_none()
             && let Some(change) = conclusion(&view, &goal, &geometry)
+            && (stuck_votes.is_none() || !matches!(change, Change::RemoveDisk(_)))
         {
             // No more strays can arise, but members may still be doing I/O to truncated ones.
             // What is truncated later has none, and waiting for that too might never end.
@@ -371,23 +401,38 @@ impl Control {
             self.unvouched.lock().retain(|_, (_, found_at)| now - *found_at < patience);
             return Err(Obstacle::LastCopy(disk).into());
         }
+        if let Some(obstacle) =
+            stuck_votes.or_else(|| self.last_obstacle(&view, &geometry, &distribution))
+        {
+            return Err(obstacle.into());
+        }
+        tracing::info!("the disk group is balanced");
+        Ok(self.commit(Record::Aim(None)).await?)
+    }
+
+    /// What keeps a goal from ending, once no more data can move.
+    fn last_obstacle(
+        &self,
+        view: &View,
+        geometry: &Geometry,
+        distribution: &Distribution,
+    ) -> Option<Obstacle> {
         let has_died = |id, disk: &Disk| {
-            disk.capacity > 0 && self.is_overdue(&view, id, settings.vote_patience)
+            disk.capacity > 0 && self.is_overdue(view, id, self.node.settings.vote_patience)
         };
         let unseated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
         let unseated = unseated.filter(|(id, disk)| !has_died(**id, disk));
         let mut needed = geometry.disks.keys().chain(unseated.map(|(id, _)| id));
         if let Some(&disk) = needed.find(|disk| !view.is_online(**disk)) {
-            return Err(Obstacle::Away(disk).into());
+            return Some(Obstacle::Away(disk));
         }
         if distribution.strays() > 0 {
             // A third copy may have no other place than on a disk that has lost the rest.
-            let away = self.unpaired_disks(&view).into_iter().find(|it| !view.is_online(*it));
+            let away = self.unpaired_disks(view).into_iter().find(|it| !view.is_online(*it));
             let away = away.filter(|_| distribution.strays_with_two_copies() == 0);
-            return Err(away.map_or(Obstacle::NoRoom, Obstacle::Away).into());
+            return Some(away.map_or(Obstacle::NoRoom, Obstacle::Away));
         }
-        tracing::info!("the disk group is balanced");
-        Ok(self.commit(Record::Aim(None)).await?)
+        None
     }
 
     pub(super) async fn propose(&self, change: Change) -> Result<(), Error> {

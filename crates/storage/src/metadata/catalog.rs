@@ -5,12 +5,13 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use conclave_cluster::{FORMATTER, Stamp};
-use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
+use conclave_types::{BLOCK_SIZE, DiskId, Incarnation, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::absences::{Absence, Absences};
 use super::attested::{Attestation, Attested};
-use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
+use super::layout::DiskShape;
+use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Placement, Run, Sequence};
 use super::space::Space;
 use super::sums::{self, groups_of};
 use super::tenure::Zeroing;
@@ -289,6 +290,23 @@ impl Catalog {
 
     pub fn metadata(&self) -> &ExtentMap {
         &self.metadata
+    }
+
+    /// Of the metadata, and of the other files that each vote disk has.
+    pub fn maps_of_a_seat(&self) -> impl Iterator<Item = &ExtentMap> {
+        let files = self.contents.files.values();
+        let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
+        files.map(|file| &file.extents).chain([&self.metadata])
+    }
+
+    pub fn extents_lacking_for_a_seat(&self, disk: DiskId) -> u64 {
+        self.maps_of_a_seat().filter(|map| !map.disks().contains(&disk)).map(|map| map.len()).sum()
+    }
+
+    /// How many extents `disk` would have free with a vote. `None` if it has no room for one.
+    pub fn room_beside_a_seat(&self, disk: DiskId, shape: &DiskShape) -> Option<u64> {
+        let free = shape.extents.saturating_sub(self.space.taken_on(disk));
+        u64::from(free).checked_sub(self.extents_lacking_for_a_seat(disk))
     }
 
     /// The id that the next file will get.

@@ -156,9 +156,20 @@ impl Goal {
     }
 }
 
+/// What the disks would be like after a [`Reshape`].
+pub(crate) struct Outcome {
+    pub leaving: BTreeSet<DiskId>,
+    /// All the others.
+    pub staying: Geometry,
+    /// Those of them that are for data, with their pairs.
+    pub paired: Geometry,
+    /// A new disk counts as such.
+    pub online: BTreeSet<DiskId>,
+}
+
 impl Reshape {
-    /// The disks that are to leave and the shape of the rest, given the `goal` so far
-    /// and the most `copies` that any file has. Whether the data fits is for a [`Distribution`] to say.
+    /// Goes by the `goal` so far, and the most `copies` that any file has. Whether the data fits is
+    /// for a [`Distribution`] to say, and whether the votes can move for [`votes_after`].
     /// The `unpaired` disks stay, but get no data.
     pub(crate) fn outcome(
         &self,
@@ -167,7 +178,7 @@ impl Reshape {
         goal: Option<&Goal>,
         copies: usize,
         unpaired: &BTreeSet<DiskId>,
-    ) -> Result<(BTreeSet<DiskId>, Geometry), Mistake> {
+    ) -> Result<Outcome, Mistake> {
         let mut leaving = goal.map(|goal| goal.leaving.clone()).unwrap_or_default();
         leaving.retain(|disk| view.disks.contains_key(disk) && Some(*disk) != self.keep);
         if let Some(disk) = self.keep.filter(|disk| !view.disks.contains_key(disk)) {
@@ -207,8 +218,7 @@ impl Reshape {
         let old = goal.map_or(&before.pairs, |goal| &goal.pairs);
         let old = Vec::from_iter(old.iter().map(|pair| pair.map(|disk| self.successor_of(disk))));
         after.pairs = pairs::after(&old, &after, &online);
-        votes_after(view, &staying, &online).ok_or(Mistake::Votes)?;
-        Ok((leaving, after))
+        Ok(Outcome { leaving, staying, paired: after, online })
     }
 
     /// A replacement takes the very place of the old disk, so that no other data has to move.

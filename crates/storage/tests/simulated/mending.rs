@@ -291,6 +291,52 @@ fn a_disk_that_is_too_small_for_a_vote_holds_up_no_mending() {
     });
 }
 
+/// Disks 1 to 3 vote, and do nothing else. Their files take three quarters of a disk.
+async fn start_with_large_seats(world: &World) -> Cluster {
+    world.configure(|settings| settings.time_limit = 3600 * SECOND);
+    let shape =
+        Shape { disk_capacity: CAPACITY, vote_only_disks: 3, ..Shape::new(NODES as u16, 9) };
+    let settings = Settings { copy_patience: Some(COPY_PATIENCE), ..testing::settings() };
+    let cluster = Cluster::start(world, shape, settings).await;
+    cluster.group(1).await.create("marks", CAPACITY * 3 / 4, Options::register(1)).await.unwrap();
+    cluster
+}
+
+#[test]
+fn an_order_whose_vote_has_no_room_is_refused() {
+    simulate(0..2, |world| async move {
+        let cluster = start_with_large_seats(&world).await;
+        let group = cluster.group(1).await;
+        group.create("file", CAPACITY, Options::database()).await.unwrap();
+        let order = Reshape { dry_run: world.seed() % 2 == 0, ..crate::reshape::remove(1) };
+        let refusal = group.reshape(order).await.expect_err("it is accepted").to_string();
+        assert!(refusal.contains("no disk that could take the vote has room"), "{refusal}");
+        assert_eq!(group.status().await.unwrap().rebalancing, None);
+    });
+}
+
+/// The one disk that has room for the vote does not answer.
+#[test]
+fn a_vote_that_has_no_room_holds_up_no_mending_and_moves_once_it_has() {
+    simulate(0..2, |world| async move {
+        let cluster = start_with_large_seats(&world).await;
+        let group = cluster.group(1).await;
+        group.create("file", CAPACITY, Options::database()).await.unwrap();
+        let mut order = crate::reshape::replace(1, 11);
+        order.add.as_mut().unwrap().holds_data = false;
+        group.reshape(order).await.unwrap();
+        assert_ne!(extents_on(&cluster, "file", &[9]).await, [0; 0]);
+        cluster.disk(9).kill();
+        world.sleep(3 * COPY_PATIENCE).await;
+        assert_eq!(extents_on(&cluster, "file", &[9]).await, [0; 0], "the mending is held up");
+        assert!(!is_paired(&group.view().unwrap(), DiskId(9)));
+        let obstacle = obstacle(&cluster).await.unwrap().to_string();
+        assert!(obstacle.contains("no disk that could take the vote has room"), "{obstacle}");
+        cluster.start_disk(11);
+        view_where(&cluster, PATIENCE, |view| !view.disks.contains_key(&DiskId(1))).await;
+    });
+}
+
 #[test]
 fn a_bad_sector_beside_a_sound_copy_of_a_run_holds_up_no_move() {
     simulate(0..2, |world| async move {
@@ -343,14 +389,13 @@ fn a_move_frees_no_copy_that_it_could_not_read_beside_a_rotten_one() {
 
 #[test]
 fn nor_one_that_a_disk_which_stays_misreads() {
-    add_disks_while_others_misread_for(15 * SECOND);
+    add_disks_while_others_misread_for(15 * SECOND, false);
 }
 
-/// Until it ends, the disks answer just as if the blocks had rotted on both copies.
+/// That is beyond the fault model: until it ends, the disks answer just as if the blocks had rotted on both copies.
 #[test]
-#[should_panic(expected = "the move has freed the last copy")]
-fn known_issue_a_move_outlasts_a_disk_that_misreads_for_minutes() {
-    add_disks_while_others_misread_for(120 * SECOND);
+fn a_block_that_is_misread_for_minutes_in_a_move_beside_a_rotten_mirror_is_an_error() {
+    add_disks_while_others_misread_for(120 * SECOND, true);
 }
 
 /// The same disks as there, but the blocks never come back. No wait is long enough for one history and short enough for the other.
@@ -375,7 +420,7 @@ fn blocks_that_have_rotted_on_both_copies_keep_no_new_disk_waiting() {
     });
 }
 
-fn add_disks_while_others_misread_for(length: Duration) {
+fn add_disks_while_others_misread_for(length: Duration, loses_blocks: bool) {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 3, u16::MAX).await;
         let group = cluster.group(1).await;
@@ -402,10 +447,14 @@ fn add_disks_while_others_misread_for(length: Duration) {
             assert!(group.status().await.unwrap().rebalancing.is_none());
             group.check(true).await.unwrap();
         }
+        let mut lost = 0;
         for index in 0..24 {
-            let block = file.read(index * group.extent_size(), BLOCK_SIZE, Priority::Read).await;
-            assert!(block == Ok(block_of(7)), "the move has freed the last copy");
+            match file.read(index * group.extent_size(), BLOCK_SIZE, Priority::Read).await {
+                Err(Error::Rotten { .. }) => lost += 1,
+                block => assert!(block == Ok(block_of(7)), "a block is wrong"),
+            }
         }
+        assert_eq!(lost > 0, loses_blocks, "the move has freed the last copy of {lost} blocks");
     });
 }
 
