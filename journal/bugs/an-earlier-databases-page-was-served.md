@@ -17,7 +17,7 @@ The pages of a database that is formatted or restored at level 5 also name it, s
 
 **Two databases of earlier releases** have no names. Where sound copies differ, a move now asks for the mark, and so does a resync for a page that was not written without its disk (`so_does_a_move`, `a_short_resync_tells_two_databases_of_earlier_releases_apart`).
 
-**Open:** a full resync still takes the higher version, and the page is then lost, with an error. The disks look the same after a write whose mark was dropped. To prefer the marked copy would there serve an old page in silence, although the online copy has lost nothing,
+**Until [such a database is named](../decisions/801-naming-an-old-database.md)** a full resync still takes the higher version, and the page is then lost, with an error. The disks look the same after a write whose mark was dropped. To prefer the marked copy would there serve an old page in silence, although the online copy has lost nothing,
 which the guarantees forbid: `a_strangers_page_looks_to_a_full_resync_like_a_write_whose_mark_was_dropped`.
 
 **Tests.** `a_page_of_an_earlier_database_neither_is_served_nor_replaces_its_mirror` and the four after it (pages).

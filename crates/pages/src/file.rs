@@ -9,7 +9,7 @@ use conclave_types::BLOCK_SIZE;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, Body, DATA_FILE, PageId, Tag, Version};
+use crate::page::{self, Body, DATA_FILE, PageId, Tag, Tags, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
 
@@ -31,10 +31,13 @@ pub(crate) async fn create(group: &DiskGroup, size: u64) -> Result<(), conclave_
         .map(drop)
 }
 
-pub(crate) fn tag_of(file: &File) -> Tag {
+pub(crate) fn tags_of(file: &File) -> Tags {
     match file.format() {
-        Some(BlockFormat::Versioned { tag }) => Tag(tag),
-        _ => Tag::NAMELESS,
+        Some(BlockFormat::Versioned { tag }) => Tags::only(Tag(tag)),
+        Some(BlockFormat::Retagged { tag, other }) => {
+            Tags { written: Tag(tag), also_read: Tag(other) }
+        }
+        _ => Tags::only(Tag::NAMELESS),
     }
 }
 
@@ -56,7 +59,6 @@ pub(crate) struct DataFile {
     context: Context,
     group: DiskGroup,
     file: File,
-    pub tag: Tag,
     witness: Witness,
     growing: tokio::sync::Mutex<()>,
     /// What these pages are to hold, should a load find them lost. It takes out those that it stores.
@@ -72,6 +74,11 @@ impl DataFile {
         &self.file
     }
 
+    /// Blocks that have been read are judged by those from after the read.
+    pub fn tags(&self) -> Tags {
+        tags_of(&self.file)
+    }
+
     pub fn note_loss(&self, page: PageId) {
         self.file.note_loss(page.0);
     }
@@ -84,7 +91,6 @@ impl DataFile {
         Ok(Self {
             context: context.clone(),
             group: group.clone(),
-            tag: tag_of(&file),
             file,
             witness,
             growing: Default::default(),
@@ -134,7 +140,7 @@ impl DataFile {
             let again = self.witness.read(first.0..first.0 + count, priority);
             testimony = Box::pin(again).await?;
         }
-        Ok(Stored { tag: self.tag, first, copies, testimony })
+        Ok(Stored { tags: self.tags(), first, copies, testimony })
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {

@@ -21,7 +21,7 @@
 //! | `standby` | `Standby` | making the hub's death or departure cheap |
 //! | `recovery` | `Recovery` | lock reconfiguration, and finding the redo of lost pages |
 //! | `checkpoint` | `Checkpointer` | bounding the logs |
-//! | `instance` | [`Pages`] | all of these put together; draining, checks and export |
+//! | `instance` | [`Pages`] | all of these put together; draining, checks, naming and export |
 //!
 //! The logs are write-ahead logs (WAL), and a position in one is an LSN.
 //!

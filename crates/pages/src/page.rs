@@ -4,7 +4,7 @@
 //! |--------|-----------------------------------------------------|
 //! | 0..4   | CRC-32C of the rest of the block                    |
 //! | 4      | format, now 1; 0 once marked a page that was lost   |
-//! | 5..8   | its database, or zeros if that was made below level 5 |
+//! | 5..8   | its database, or zeros if that has no name yet      |
 //! | 8..16  | the page's id                                       |
 //! | 16..24 | its version                                         |
 //! | 24..   | its body                                            |
@@ -43,6 +43,23 @@ impl Tag {
 
     pub fn of(block: &[u8]) -> Self {
         Self(u32::from_le_bytes(block[4..8].try_into().expect("four bytes")))
+    }
+}
+
+/// Those that a database's pages may have. They differ only while it is being given a name (`instance::naming`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tags {
+    pub written: Tag,
+    pub also_read: Tag,
+}
+
+impl Tags {
+    pub const fn only(tag: Tag) -> Self {
+        Self { written: tag, also_read: tag }
+    }
+
+    pub fn contains(self, tag: Tag) -> bool {
+        tag == self.written || tag == self.also_read
     }
 }
 
@@ -110,10 +127,10 @@ pub(crate) enum Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    pub fn parse(tag: Tag, page: PageId, block: &'a [u8]) -> Self {
+    pub fn parse(tags: Tags, page: PageId, block: &'a [u8]) -> Self {
         let (header, body) = (&block[..HEADER_SIZE], body_of(block));
         let (found, version) = label_of(block);
-        let is_ours = Tag::of(block) == tag && found == page;
+        let is_ours = tags.contains(Tag::of(block)) && found == page;
         let is_sound = is_ours && header[..4] == crc32c::crc32c(&block[4..]).to_le_bytes();
         if is_sound {
             Self::Sound(version, body)
@@ -180,6 +197,8 @@ pub(crate) fn seal(tag: Tag, block: &mut [u8]) {
 mod tests {
     use super::*;
 
+    const NAMELESS: Tags = Tags::only(Tag::NAMELESS);
+
     fn block(page: u64, version: u64) -> Vec<u8> {
         let mut block = Vec::new();
         append_block(&mut block, PageId(page), Version(version), &[7; BODY_SIZE]);
@@ -192,7 +211,7 @@ mod tests {
         let mut block = block(5, 9);
         seal(Tag::naming(0x0403_02ff), &mut block);
         assert_eq!(block[4..8], [1, 2, 3, 4]);
-        assert_eq!(Block::parse(Tag::NAMELESS, PageId(5), &block), Block::Damaged);
+        assert_eq!(Block::parse(NAMELESS, PageId(5), &block), Block::Damaged);
     }
 
     #[test]
@@ -207,22 +226,22 @@ mod tests {
     fn any_changed_byte_is_noticed() {
         let sound = block(5, 9);
         assert_eq!(
-            Block::parse(Tag::NAMELESS, PageId(5), &sound),
+            Block::parse(NAMELESS, PageId(5), &sound),
             Block::Sound(Version(9), &[7; BODY_SIZE])
         );
         for offset in 0..BLOCK_SIZE {
             let mut damaged = sound.clone();
             damaged[offset] ^= 1;
-            assert_eq!(Block::parse(Tag::NAMELESS, PageId(5), &damaged), Block::Damaged);
+            assert_eq!(Block::parse(NAMELESS, PageId(5), &damaged), Block::Damaged);
         }
     }
 
     #[test]
     fn misplaced_and_condemned_blocks_are_damaged() {
-        assert_eq!(Block::parse(Tag::NAMELESS, PageId(6), &block(5, 9)), Block::Damaged);
+        assert_eq!(Block::parse(NAMELESS, PageId(6), &block(5, 9)), Block::Damaged);
         let mut condemned = block(0, 0);
         condemned[4..8].copy_from_slice(&FORMAT_CONDEMNED.to_le_bytes());
-        assert_eq!(Block::parse(Tag::NAMELESS, PageId(0), &condemned), Block::Damaged);
+        assert_eq!(Block::parse(NAMELESS, PageId(0), &condemned), Block::Damaged);
     }
 
     #[test]
@@ -242,7 +261,7 @@ mod tests {
         conclave_simulator::fuzz("pages", &[&sound, &zeros], |input| {
             let mut block = input.to_vec();
             block.resize(BLOCK_SIZE, 0);
-            match Block::parse(Tag::NAMELESS, PageId(5), &block) {
+            match Block::parse(NAMELESS, PageId(5), &block) {
                 Block::Sound(..) => assert_eq!(block, sound),
                 Block::Zeros => assert_eq!(block, zeros),
                 Block::Damaged | Block::SetAside => return None,

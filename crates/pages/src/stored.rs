@@ -4,7 +4,7 @@ use conclave_storage::{Copies, MISSED, is_stray};
 use conclave_types::BLOCK_SIZE;
 use smallvec::SmallVec;
 
-use crate::page::{self, Block, Body, PageId, Tag, Version};
+use crate::page::{self, Block, Body, PageId, Tags, Version};
 use crate::witness::{Mark, Testimony};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -12,7 +12,7 @@ static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 /// Neighbouring pages. Their copies and their marks are read side by side, so a write that is under way
 /// can make a page look outdated, but never current. No mark is older than its copies.
 pub(crate) struct Stored {
-    pub tag: Tag,
+    pub tags: Tags,
     pub first: PageId,
     pub copies: Copies,
     pub testimony: Testimony,
@@ -20,12 +20,12 @@ pub(crate) struct Stored {
 
 impl Stored {
     pub fn page(&self, page: PageId) -> StoredPage<'_> {
-        StoredPage::among((self.tag, self.first, &self.copies), page, self.testimony.mark(page))
+        StoredPage::among((self.tags, self.first, &self.copies), page, self.testimony.mark(page))
     }
 }
 
 pub(crate) struct StoredPage<'a> {
-    tag: Tag,
+    tags: Tags,
     page: PageId,
     /// Just one, if all that are online are equal.
     pub copies: SmallVec<[&'a [u8]; 3]>,
@@ -39,7 +39,7 @@ pub(crate) struct StoredPage<'a> {
 impl<'a> StoredPage<'a> {
     /// Of `copies` that begin with page `first`.
     pub fn among(
-        (tag, first, copies): (Tag, PageId, &'a Copies),
+        (tags, first, copies): (Tags, PageId, &'a Copies),
         page: PageId,
         mark: Mark,
     ) -> Self {
@@ -49,8 +49,8 @@ impl<'a> StoredPage<'a> {
         let mut copies: SmallVec<[_; 3]> = copies.of_block(index).map(plain).collect();
         // Equal copies need only one checksum.
         copies.dedup();
-        let blocks = copies.iter().map(|copy| Block::parse(tag, page, copy)).collect();
-        let mut stored = Self { tag, page, copies, blocks, is_complete, mark };
+        let blocks = copies.iter().map(|copy| Block::parse(tags, page, copy)).collect();
+        let mut stored = Self { tags, page, copies, blocks, is_complete, mark };
         stored.disown_strangers();
         stored
     }
@@ -75,7 +75,7 @@ impl<'a> StoredPage<'a> {
     /// What the mark would be if the newest copy that passes its checksum were believed.
     pub fn mark_by_copies(&self) -> Option<Mark> {
         let is_sound =
-            |copy: &&&[u8]| matches!(Block::parse(self.tag, self.page, copy), Block::Sound(..));
+            |copy: &&&[u8]| matches!(Block::parse(self.tags, self.page, copy), Block::Sound(..));
         self.copies.iter().filter(is_sound).map(|copy| Mark::of(copy)).max_by_key(|it| it.version)
     }
 
@@ -108,7 +108,7 @@ impl<'a> StoredPage<'a> {
 
     /// Whether this is what the page's last write held.
     fn is_marked(&self, version: Version, body: &Body) -> bool {
-        self.mark.names((self.tag, self.page), version, body)
+        self.mark.names((self.tags, self.page), version, body)
     }
 
     /// The best copy, unless a later write has ended.

@@ -53,6 +53,8 @@ pub enum BlockFormat {
     /// Storage labels each sector, and believes the newest of those that two failure groups have sound.
     /// See [`crate::File::read_editions`].
     Register { tag: u32 },
+    /// Like `Versioned`, while its owner changes the tag. It writes `tag`, and `other` is as sound. From level 6 on.
+    Retagged { tag: u32, other: u32 },
 }
 
 /// How good a copy of a block is. A greater one is never overwritten with a lesser.
@@ -78,7 +80,7 @@ impl Quality {
 
 impl BlockFormat {
     pub(crate) fn is_labelled(self) -> bool {
-        matches!(self, Self::Versioned { .. })
+        matches!(self, Self::Versioned { .. } | Self::Retagged { .. })
     }
 
     pub(crate) fn is_write_once(self) -> bool {
@@ -87,6 +89,7 @@ impl BlockFormat {
 
     /// Judges a copy of the file's block number `place`.
     pub(crate) fn quality(self, place: u64, block: &[u8]) -> Quality {
+        let has_label = |tag: u32| block[4..8] == tag.to_le_bytes() && number_at(block, 8) == place;
         let is_ours = match self {
             Self::Opaque if block == UNREADABLE => return Quality::Junk,
             Self::Opaque => return Quality::Sound(0, 0),
@@ -100,9 +103,8 @@ impl BlockFormat {
                 }
                 false
             }
-            Self::Versioned { tag } => {
-                block[4..8] == tag.to_le_bytes() && number_at(block, 8) == place
-            }
+            Self::Versioned { tag } => has_label(tag),
+            Self::Retagged { tag, other } => has_label(tag) || has_label(other),
         };
         match is_ours.then(|| checksum_error(block)) {
             Some(0) => Quality::Sound(number_at(block, 8), number_at(block, 16)),

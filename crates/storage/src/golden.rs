@@ -165,6 +165,19 @@ fn a_move_whose_file_is_deleted_counts_towards_the_goal() {
 }
 
 #[test]
+fn a_file_changes_its_tag() {
+    let format = BlockFormat::Retagged { tag: 1, other: 0x201 };
+    let record = Record::Reformat(FileId(3), format);
+    assert_eq!(hex(&codec::encode(&record)), "130305018104");
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    every_kind_of_record().iter().take(3).for_each(|record| catalog.apply(record));
+    let file = catalog.named("c").unwrap().id;
+    catalog.apply(&Record::Reformat(file, format));
+    let stored = Contents::decode(&catalog.contents().encode()).unwrap();
+    assert_eq!(stored.files[&file].options.format, format);
+}
+
+#[test]
 fn attested_versions_follow_the_rest_of_a_checkpoint() {
     let record = Record::Attest(FileId(2), vec![(3, Some(9)), (4, None)]);
     assert_eq!(hex(&codec::encode(&record)), "1102020301090400");

@@ -14,7 +14,7 @@ use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
 use crate::mirror::{Bequest, Blocks, Chunks, Estate};
-use crate::{Purpose, Rebalancing, Reshape};
+use crate::{BlockFormat, Purpose, Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -55,6 +55,8 @@ pub(crate) enum ControlRequest {
     Attest(FileId, Attestation),
     /// `Vec<Option<u64>>`: the attested version of each of these blocks of a file of checksums.
     Attested(FileId, Range<u64>),
+    /// `()`; see [`File::reformat`](crate::File::reformat). From level 6 on.
+    Reformat { file: FileId, from: BlockFormat, to: BlockFormat },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

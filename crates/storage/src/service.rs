@@ -111,6 +111,9 @@ async fn answer_as_control(
             reply(control.change(request, &name, change).await)
         }
         ControlRequest::Label(file, blocks) => reply(control.label(file, blocks).await),
+        ControlRequest::Reformat { file, from, to } => {
+            reply(control.reformat(file, from, to).await)
+        }
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
         ControlRequest::Reshape(request) => reply(control.reshape(from, request).await),

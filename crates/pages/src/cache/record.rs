@@ -68,6 +68,20 @@ impl Record<'_> {
         entry::append_change_by(&mut self.entries, page, version, |output| {
             make(latch.contents.body_mut(), output)
         });
+        self.note_change(latch);
+    }
+
+    /// Gives the page its next version with the body that it has, which takes room for an image.
+    pub(crate) fn raise_version(&mut self, latch: &mut WriteLatch<'_>) {
+        latch.contents.version = latch.version().next();
+        let mut body = Vec::new();
+        image::append(&mut body, latch.body());
+        entry::append_image(&mut self.entries, latch.page(), latch.version(), &body);
+        self.note_change(latch);
+    }
+
+    #[inline(always)]
+    fn note_change(&mut self, latch: &mut WriteLatch<'_>) {
         if !latch.unlogged {
             latch.unlogged = true;
             self.changed_pages += 1;

@@ -130,7 +130,7 @@ impl Loader {
         for ((page, redo), mark) in run.into_iter().zip(marks) {
             let stored = copies.as_ref().ok().zip(mark);
             let stored = stored.map(|(copies, mark)| {
-                StoredPage::among((self.file.tag, first, copies), page, mark)
+                StoredPage::among((self.file.tags(), first, copies), page, mark)
             });
             self.take_in(page, Job::Rebuild(redo), stored);
         }
@@ -224,7 +224,7 @@ impl Loader {
     fn leads_to(&self, page: PageId, start: (Version, &Body), redo: &LostRedo, mark: Mark) -> bool {
         let mut copy = PageCopy::new(page, start.0, start.1);
         redo.replay_up_to(mark.version, self.apply, &mut copy)
-            && mark.names((self.file.tag, page), copy.version, &copy.body)
+            && mark.names((self.file.tags(), page), copy.version, &copy.body)
     }
 
     /// The current page, if any copy and `redo` give it. A copy that is set aside counts only if that leads
@@ -360,7 +360,7 @@ impl Loader {
             // No log leads to it, so it is on the disks before anybody can change it.
             let (version, mut block) = (stored.floor().next(), Vec::new());
             page::append_block(&mut block, page, version, &body);
-            page::seal(self.file.tag, &mut block);
+            page::seal(self.file.tags().written, &mut block);
             let stored = self.file.store(&[page], block, Priority::Read).await;
             return Ok(stored.map(|()| PageCopy { page, version, body }));
         }

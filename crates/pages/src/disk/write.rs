@@ -119,7 +119,8 @@ impl PageWriter {
 
     /// Returns the batch's blocks once they may leave.
     async fn seal(&self, mut batch: Batch) -> Result<Vec<u8>, Error> {
-        batch.blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(self.file.tag, block));
+        let tag = self.file.tags().written;
+        batch.blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(tag, block));
         if !self.context.runtime.planted(Bug("WriteBeforeRedo")) {
             self.redo.durable(batch.logged_at).await?;
         }

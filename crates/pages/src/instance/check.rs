@@ -378,7 +378,7 @@ impl Pages {
     }
 
     /// Returns whether the page's copies were seen to be sound afterwards.
-    async fn repair(&self, page: PageId) -> Result<bool, Error> {
+    pub(super) async fn repair(&self, page: PageId) -> Result<bool, Error> {
         let batches = Arc::new(Semaphore::new(1));
         for _ in 0..REPAIR_ATTEMPTS {
             let mut claim = self.0.locks.claim(self.0.locks.age_now());

@@ -119,7 +119,7 @@ impl Import {
         for copy in &pages {
             page::append_block(&mut blocks, copy.page, copy.version, &copy.body);
         }
-        let tag = file::tag_of(&self.file);
+        let tag = file::tags_of(&self.file).written;
         blocks.chunks_mut(BLOCK_SIZE).for_each(|block| page::seal(tag, block));
         let (marks, ids) = (marks_of(&blocks), Vec::from_iter(pages.into_iter().map(|it| it.page)));
         self.file.fill(join_neighbours(&ids, blocks.into()), Priority::Background).await?;

@@ -1,7 +1,7 @@
 //! The parts put together, behind one handle. This is the only module that knows them all.
 //!
 //! `dispatch` hands each message to its part, and `generation` leads the parts through each change of
-//! members. Draining (`handover`), `check` and `export` are built on the parts, and keep no state.
+//! members. Draining (`handover`), `check`, `naming` and `export` are built on the parts, and keep no state.
 //! `impasse` has the member evicted if its tasks wait for each other.
 
 pub(crate) mod check;
@@ -10,6 +10,7 @@ pub mod export;
 mod generation;
 mod handover;
 mod impasse;
+mod naming;
 
 use std::sync::Arc;
 
@@ -177,6 +178,7 @@ impl Pages {
             () = instance.recovery.opened(view.duties_since) => {
                 let pages = Self(instance.clone());
                 pages.advise_resyncs();
+                pages.name_if_nameless();
                 Ok(pages)
             }
         }

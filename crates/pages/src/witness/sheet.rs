@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut};
 use conclave_storage::{Edition, Heard, Options, PART_BYTES, PARTS};
 use serde::{Deserialize, Serialize};
 
-use crate::page::{self, Body, PageId, Tag, Version};
+use crate::page::{self, Body, PageId, Tag, Tags, Version};
 
 /// How the witness is stored.
 pub const OPTIONS: Options = Options::register(u32::from_le_bytes(*b"wit2"));
@@ -66,11 +66,14 @@ impl Mark {
     }
 
     /// Whether this is the mark of a write with these contents.
-    pub fn names(self, (tag, page): (Tag, PageId), version: Version, body: &Body) -> bool {
+    pub fn names(self, (tags, page): (Tags, PageId), version: Version, body: &Body) -> bool {
         let mut block = Vec::new();
         page::append_block(&mut block, page, version, body);
-        page::seal(tag, &mut block);
-        version > Version(0) && Self::of(&block) == self
+        let mut has_mark = |tag: Tag| {
+            page::seal(tag, &mut block);
+            Self::of(&block) == self
+        };
+        version > Version(0) && (has_mark(tags.written) || has_mark(tags.also_read))
     }
 
     /// Of a page's block that is sound, or zeros.

@@ -54,6 +54,8 @@ struct History {
     /// The states that clients have been told of.
     told: HashMap<PageId, BTreeMap<Version, State>>,
     acknowledged: u64,
+    /// A page may get a version by no transaction, with the body that it had.
+    allows_rewrites: bool,
 }
 
 #[derive(Clone)]
@@ -79,6 +81,11 @@ impl Workload {
 
     pub fn capacity(&self) -> u64 {
         self.page_count * self.stride
+    }
+
+    #[allow(dead_code, reason = "not every test program names a database")]
+    pub fn allow_rewrites(&self) {
+        self.history.lock().allows_rewrites = true;
     }
 
     pub fn acknowledged(&self) -> u64 {
@@ -199,6 +206,11 @@ impl Workload {
             let mut state = State::of(page, copy.version(), copy.body());
             let mut line: HashSet<State> = [state].into_iter().collect();
             while state.version > Version(0) {
+                if history.allows_rewrites && !history.parents.contains_key(&state) {
+                    state.version.0 -= 1;
+                    line.insert(state);
+                    continue;
+                }
                 let &(parent, transaction) =
                     history.parents.get(&state).expect("nobody made this state");
                 *surviving.entry(transaction).or_default() += 1;

@@ -30,7 +30,10 @@ pub async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
 }
 
 pub async fn prepare_with(world: &World, setup: Setup) -> (Rig, Vec<Mirror>) {
-    let rig = quiet(world, setup).await;
+    prepare_on(quiet(world, setup).await).await
+}
+
+pub async fn prepare_on(rig: Rig) -> (Rig, Vec<Mirror>) {
     change(&rig, 1, PAGE).await.unwrap();
     checkpoint(&rig).await;
     let identity = [PAGE.0, 1].map(u64::to_le_bytes).concat();

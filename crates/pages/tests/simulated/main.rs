@@ -7,6 +7,7 @@ mod common;
 mod damage;
 mod faults;
 mod last_copy;
+mod naming;
 mod one_bad_disk;
 mod reading;
 mod rig;

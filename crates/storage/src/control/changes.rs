@@ -1,4 +1,4 @@
-//! Creating, extending, truncating and deleting files.
+//! Creating, extending, truncating, reformatting and deleting files.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use crate::metadata::map::{FileId, Kind, Location, Options, Placement};
 use crate::metadata::sums;
 use crate::mirror::{Payload, Put};
 use crate::protocol::{FileChange, FileState, MemberRequest};
-use crate::{Error, File, FileMap, Purpose};
+use crate::{BlockFormat, Error, File, FileMap, Purpose};
 
 const NAME_LENGTH_MAX: usize = 255;
 
@@ -202,6 +202,25 @@ impl Control {
         let stays_foreign = !file.size.is_multiple_of(extent_size)
             && resyncing.any(|(&id, disk)| file.tenure.may_be_foreign(last, (id, disk)));
         Ok(if stays_foreign { Epoch::default() } else { view.epoch })
+    }
+
+    /// See [`File::reformat`].
+    pub async fn reformat(
+        &self,
+        file: FileId,
+        from: BlockFormat,
+        to: BlockFormat,
+    ) -> Result<(), Error> {
+        let changing = self.changing.lock().await;
+        if self.find_id(file).map.is_some_and(|map| map.options.format == from) {
+            self.commit(Record::Reformat(file, to)).await?;
+        }
+        drop(changing);
+        self.node.stamps.raise().await?;
+        self.node.runtime.probe("storage: step file reformatted");
+        // A member admitted after this view can only be given the new format.
+        let (view, news) = (self.node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
+        self.node.ask_all::<()>(&view, news).await.map(drop)
     }
 
     async fn shrink(self: &Arc<Self>, file: FileId, record: Record) -> Result<FileId, Error> {

@@ -27,7 +27,7 @@ use crate::mirror::{Misreads, Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{Error, Location, Placement, Room};
+use crate::{BlockFormat, Error, Location, Placement, Room};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -137,8 +137,15 @@ impl File {
     }
 
     /// `None` once the file is deleted.
-    pub fn format(&self) -> Option<crate::BlockFormat> {
+    pub fn format(&self) -> Option<BlockFormat> {
         self.cached.map().map(|map| map.options.format)
+    }
+
+    /// Changes the tags of a labelled file, if it has the format `from`. Either way, on return no member reads, writes
+    /// or copies by an older format than the one it then has. It needs level 6.
+    pub async fn reformat(&self, from: BlockFormat, to: BlockFormat) -> Result<(), Error> {
+        assert!(from.is_labelled() && to.is_labelled(), "only the tags of a file can change");
+        self.node.ask_control(ControlRequest::Reformat { file: self.id(), from, to }).await
     }
 
     pub fn kind(&self) -> Kind {

@@ -15,9 +15,9 @@ use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Placement, Run
 use super::space::Space;
 use super::sums::{self, groups_of};
 use super::tenure::Zeroing;
-use crate::Error;
 use crate::mirror::{Blocks, Estate};
 use crate::reshape::Goal;
+use crate::{BlockFormat, Error};
 
 /// A half of the metadata has at least one extent, of which the attested versions take a sixteenth or less.
 const EXTENT_BYTES_PER_ATTESTED: u64 = 256;
@@ -143,6 +143,8 @@ pub(crate) enum Record {
     Attest(FileId, Attestation),
     /// See [`Contents::has_new_sums`].
     SumsRenewed,
+    /// From level 6 on.
+    Reformat(FileId, BlockFormat),
 }
 
 impl Record {
@@ -420,6 +422,7 @@ impl Catalog {
                 self.vacate(*file, old.runs_beyond(extents));
             }
             Record::Label { file, blocks } => self.remap(*file).tenure.note_labels(blocks.clone()),
+            Record::Reformat(file, format) => self.remap(*file).options.format = *format,
             Record::Attest(file, news) => self.attest(*file, news),
             Record::SumsRenewed => self.contents.has_new_sums = true,
             Record::BeginMove { file, planned } => {

@@ -81,7 +81,7 @@ impl Verifier<'_> {
     }
 
     /// Puts the last write of each block in the place of sound `sources` that would outrank it, as an earlier
-    /// database's may. `other` gives one more copy that has missed no write, if there is one.
+    /// database's may until this one has a name. `other` gives one more copy that has missed no write, if there is one.
     async fn disown_strangers<'a>(
         &self,
         sources: &mut Copies,
@@ -219,8 +219,8 @@ impl Verifier<'_> {
         let is_proven = self.sums.is_some() && found != ZEROS && held.is_sound();
         let place = self.first + index as u64;
         if is_suspect && place >= self.foreign_from && !is_proven {
-            return match (held.is_sound(), offered, self.format) {
-                (true, Quality::Junk, BlockFormat::Versioned { .. }) if best != UNREADABLE => {
+            return match (held.is_sound(), offered) {
+                (true, Quality::Junk) if self.format.is_labelled() && best != UNREADABLE => {
                     self.doubt(index, found, sources)
                 }
                 _ if !offered.is_sound()
@@ -269,7 +269,9 @@ impl Verifier<'_> {
                 UNREADABLE[..].into()
             }
             _ if sources.of_block(index).any(|it| is_same_write(it, found)) => return found.into(),
-            BlockFormat::Versioned { .. } => invert_checksum(found).into(),
+            BlockFormat::Versioned { .. } | BlockFormat::Retagged { .. } => {
+                invert_checksum(found).into()
+            }
         };
         let (file, block) = (self.file, self.first + index as u64);
         tracing::warn!(file, block, "a block is sound only on a disk where it may be out of date");
