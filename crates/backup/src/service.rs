@@ -314,7 +314,7 @@ impl Service {
             return Err(Refusal::ForGood(why));
         }
         let still = self.still_logs(&view, hold_limit).await;
-        let instant = self.pages.runtime().now();
+        let instant = self.pages.runtime().raw_now();
         let durable = self.call_all(&view, Call::Release).await;
         self.pages.runtime().probe("backup: commits were released");
         let Some(Still { logs: live, runs, has_gap }) =

@@ -118,6 +118,7 @@ use std::io;
 use conclave_types::codec::Malformed;
 use conclave_types::{DiskId, NodeId};
 
+pub use agent::clocks::DiskClocks;
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
 pub use conclave_disk::{BootId, Stamp};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};

@@ -90,6 +90,8 @@ pub(crate) enum MemoryRequest {
     Survey,
     Beat { member: Member, payload: Bytes, bytes_wanted: usize },
     Confirm { member: Member },
+    // Only from level 6 on.
+    TimeOfDay,
 }
 
 /// Answered once its effect would survive a power cut.
@@ -136,6 +138,11 @@ pub(crate) fn split<T: DeserializeOwned>(mut frame: Bytes) -> Result<(T, Bytes),
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn golden_bytes_of_the_request_for_the_time() {
+        assert_eq!(codec::encode(&ControlRequest::Memory(MemoryRequest::TimeOfDay)), [0, 4]);
+    }
 
     #[test]
     fn fuzz_requests() {

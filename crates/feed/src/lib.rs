@@ -11,7 +11,7 @@
 //! | `decode`, `pgoutput` | from change logs to messages |
 //! | `selection` | which publications a client's names mean at each position |
 //! | `send` | reading a slot, and moving it on |
-//! | `positions`, `identifiers`, `counter` | numbers that must go on rising in another history, or after all members have died |
+//! | `positions`, `identifiers` | numbers that must go on rising in another history, or after all members have died |
 //!
 //! # Invariants
 //!
@@ -27,12 +27,12 @@
 //! 6. **Memory is bounded** by a few segments and the largest row, however large a transaction is.
 //! 7. **A copy's slots begin above the positions of the database that it was copied from,** whatever the clocks say. (`positions`)
 //!    No commit is passed over for a position that lies beyond the end, or that the stream has leapt over. (`send`)
-//! 8. **A transaction's identifier is above all that were given before it was asked for,** likewise. (`identifiers`, `counter`)
+//! 8. **A transaction's identifier is above all that its history has given,** whatever the clocks say.
+//!    With right clocks it is also above those that a restore or a promotion has left out. (`identifiers`)
 //! 9. **One commit makes or drops a slot, and the client is told the outcome of that,** whatever befalls the other steps. (`create`, `tenure`)
 
 #![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
 
-mod counter;
 mod create;
 mod decode;
 mod identifiers;
@@ -56,17 +56,14 @@ use conclave_plan::stop::{error, not_serving};
 use conclave_runtime::Runtime;
 use conclave_stream::{Error, Kind, Order, Reach, Request, Stream, Survey};
 use conclave_transaction::Database;
-use conclave_types::{Epoch, codec};
+use conclave_types::codec;
 use conclave_value::{Lsn, Result, SqlError};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::counter::Reserve;
-pub use crate::counter::pass_counter_on;
-use crate::identifiers::Ceiling;
-pub use crate::slot::COUNTER_KEY;
+use crate::identifiers::Reserve;
 use crate::tenure::Tenure;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -80,9 +77,6 @@ pub struct Feed {
     stream: Stream,
     /// Those of this member's sessions, by name.
     temporary_slots: Arc<Mutex<BTreeMap<String, Weak<Tenure>>>>,
-    started_in: Epoch,
-    /// One that has been stored. Absent until this member has given out an identifier.
-    ceiling: Arc<Mutex<Option<Ceiling>>>,
     /// Only the control node has one.
     reserve: Arc<tokio::sync::Mutex<Option<Reserve>>>,
 }
@@ -93,11 +87,9 @@ impl Feed {
             database: database.clone(),
             stream: stream.clone(),
             temporary_slots: Arc::default(),
-            started_in: database.membership().view().epoch,
-            ceiling: Arc::default(),
             reserve: Arc::default(),
         };
-        feed.serve_counter();
+        feed.serve_identifiers();
         database.runtime().spawn(feed.clone().keep_sweeping());
         feed
     }

@@ -30,8 +30,7 @@ const SLOT_PREFIX: u8 = 12;
 const RELATIONS_PREFIX: u8 = 13;
 pub(crate) const MARK_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'p'];
 pub(crate) const CEILING_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b't'];
-pub(crate) const AGE_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'a'];
-pub const COUNTER_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'n'];
+pub(crate) const COUNTER_KEY: &[u8] = &[RELATIONS_PREFIX, 0, b'n'];
 
 /// All published tables, at some position.
 pub(crate) type Relations = Arc<BTreeMap<Oid, Arc<Relation>>>;

@@ -82,6 +82,9 @@ pub struct Status {
     pub runs: Option<Runs>,
     /// Over the last second, if anything was committed in it.
     pub ios_per_commit: Option<f64>,
+    /// The clocks of instances and vote disks that differ from the cluster's time of day by 0.1 s or more.
+    #[serde(default)]
+    pub wrong_clocks: Vec<conclave_stream::WrongClock>,
     /// When the first of this host's certificates does, if it has any.
     pub certificates_expire_unix_ms: Option<u64>,
     /// The recent epochs, oldest first.
@@ -291,6 +294,7 @@ impl Status {
             homes: HomeStatus::all(&instances),
             sites: SiteStatus::all(&seen, &instances),
             ios_per_commit: progress_of(&instances).ios_per_commit(),
+            wrong_clocks: wrong_clocks(reports.values().flatten()),
             lost_mirror_sets,
             disk_waits: disk_waits.collect(),
             settled: seen.settled,
@@ -506,6 +510,12 @@ fn instance_status(
         activity: report.and_then(|report| report.as_ref().ok()?.activity.clone()),
         catalog_error: report.and_then(|report| report.as_ref().ok()?.catalog_error.clone()),
     }
+}
+
+/// Every instance tells of a disk's clock, and one account is enough.
+fn wrong_clocks<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<conclave_stream::WrongClock> {
+    let all = reports.flat_map(|report| &report.wrong_clocks);
+    BTreeMap::from_iter(all.map(|clock| (clock.owner, *clock))).into_values().collect()
 }
 
 fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> DiskStatus {

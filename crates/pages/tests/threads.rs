@@ -175,7 +175,7 @@ async fn start_alone(runtime: &Runtime, directory: &Path, port: u16) -> (Pages, 
 }
 
 #[test]
-fn the_clock_gives_each_thread_a_later_time_than_any_has_had_or_heard_of() {
+fn the_clock_gives_no_thread_an_earlier_time_than_any_has_had() {
     let directory = tempfile::tempdir().unwrap();
     let run = async move |runtime: Runtime| {
         let (pages, _servers) = start_alone(&runtime, directory.path(), 7500).await;
@@ -184,17 +184,17 @@ fn the_clock_gives_each_thread_a_later_time_than_any_has_had_or_heard_of() {
             let (pages, latest) = (pages.clone(), latest.clone());
             let take = move |round: u64| {
                 let (clock, before) = (pages.clock(), latest.load(Ordering::SeqCst));
-                let floor = if round.is_multiple_of(64) { before + 100 } else { 0 };
-                let (steady, time) = (clock.steady_time(), clock.unique_time(floor));
-                assert!(before <= steady && steady.max(floor) < time);
+                if round.is_multiple_of(64) {
+                    // On a machine whose steady time leads, this puts its origin back.
+                    clock.steer();
+                }
+                let time = clock.steady_time();
+                assert!(before <= time, "the steady time has run back");
                 latest.fetch_max(time, Ordering::SeqCst);
-                time
             };
-            runtime.spawn_owned(async move { Vec::from_iter((0..200_000).map(take)) })
+            runtime.spawn_owned(async move { (0..200_000).for_each(take) })
         };
-        let mut times = futures::future::try_join_all((0..4).map(start)).await.unwrap().concat();
-        times.sort_unstable();
-        assert!(times.is_sorted_by(|one, next| one < next), "a time was given twice");
+        futures::future::try_join_all((0..4).map(start)).await.unwrap();
     };
     Runtime::run(6, run).unwrap();
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::{Change, Lives, Membership, Role, RoleChange, Timeline};
-use conclave_feed::{COUNTER_KEY, pass_counter_on};
 use conclave_mesh::Channel;
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Break, Kind, Link, Stream, Time};
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock};
 
 use crate::digest::{self, Question};
-use crate::follower::{Follower, read_root_row};
+use crate::follower::Follower;
 use crate::{Bookmark, Error, Progress, Result, decode, for_now, refused};
 
 /// The longest that one reader keeps the next batch waiting.
@@ -381,12 +380,7 @@ impl Service {
             let subscribe = conclave_stream::Order::Subscribe { reader, start: Default::default() };
             bookmark.handover = Some(self.order(subscribe).await?);
             runtime.probe("switchover: step subscribed");
-            let counter = read_root_row(&self.0.database, COUNTER_KEY).await?;
-            let counter =
-                counter.and_then(|row| pass_counter_on(&row, (bookmark.followed, timeline)));
-            let changes =
-                counter.map(|row| (COUNTER_KEY.to_vec(), Some(row))).into_iter().collect();
-            bookmark.commit(&self.0.database, &changes).await?;
+            bookmark.commit(&self.0.database, &Default::default()).await?;
             runtime.probe("switchover: step noted");
         } else {
             bookmark.commit(&self.0.database, &Default::default()).await?;

@@ -14,10 +14,8 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use conclave_pages::CommitHeader;
-use conclave_types::{Epoch, Level, Member};
+use conclave_types::{Epoch, Member};
 use serde::{Deserialize, Serialize};
-
-use crate::Break;
 
 /// Microseconds since 1970. It is written and parsed as in RFC 3339.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,9 +62,6 @@ pub(crate) const SKEW_MAX: Duration = Duration::from_secs(1);
 /// A smaller lead is no more than the error of measuring it.
 const LEAD_MIN: Duration = Duration::from_micros(50);
 
-/// Below level 5 no second period can begin, and a larger step back breaks the stream.
-const UNRECORDED_STEP_MAX: Duration = Duration::from_secs(60);
-
 fn distance(one: i64, other: i64) -> Duration {
     Duration::from_micros(one.abs_diff(other))
 }
@@ -106,8 +101,6 @@ pub(crate) struct Dating {
     /// No commit of the present tick gets a later time.
     #[serde(skip)]
     ceiling: Time,
-    #[serde(skip)]
-    has_periods: bool,
     /// Those whose clocks agreed when most last did, as far as this collector has seen.
     #[serde(skip)]
     witnesses: Vec<Member>,
@@ -115,7 +108,7 @@ pub(crate) struct Dating {
 
 impl Dating {
     /// Comes before the commits of each tick.
-    pub fn begin_tick(&mut self, clocks: &Clocks, level: Level) -> Result<(), Break> {
+    pub fn begin_tick(&mut self, clocks: &Clocks) {
         let (Clocks { leads, .. }, Period { since, lead: before }) = (clocks, self.period);
         let middle = [leads.len() - 1, leads.len()].map(|count| leads[count / 2]);
         // A newcomer's lead is zero if the steady time has leapt to its clock, so that shows nothing.
@@ -126,32 +119,27 @@ impl Dating {
         let lead = if distance(lead, 0) < LEAD_MIN { 0 } else { lead };
         let [began, ended] =
             [clocks.began, clocks.ended].map(|time| Time(time.saturating_sub_signed(lead)));
-        (self.tick, self.has_periods) = ((began, ended), level >= Level::V0_5);
-        if self.has_periods {
-            let agreeing = leads.iter().filter(|it| distance(it.0, lead) < SKEW_MAX).map(|it| it.1);
-            let do_most_agree = 2 * agreeing.clone().count() > leads.len();
-            // A member that is alone agrees with nobody.
-            if do_most_agree && leads.len() > 1 {
-                self.witnesses = agreeing.collect();
-            }
-            let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
-            match do_most_agree {
-                true if has_stepped || since == Time::NEVER => self.period.since = ended,
-                // A clock that goes on as most did before needs no other to agree.
-                false if has_stepped || is_unproven => self.period.since = Time::NEVER,
-                _ => {}
-            }
-            if has_stepped {
-                (self.closed, self.floor) = (self.closed.min(began), self.floor.min(began));
-                self.latest.clear();
-            }
-            self.period.lead = lead;
-        } else if self.closed.since(began) > UNRECORDED_STEP_MAX {
-            return Err(Break::ClockWentBack);
+        self.tick = (began, ended);
+        let agreeing = leads.iter().filter(|it| distance(it.0, lead) < SKEW_MAX).map(|it| it.1);
+        let do_most_agree = 2 * agreeing.clone().count() > leads.len();
+        // A member that is alone agrees with nobody.
+        if do_most_agree && leads.len() > 1 {
+            self.witnesses = agreeing.collect();
         }
+        let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
+        match do_most_agree {
+            true if has_stepped || since == Time::NEVER => self.period.since = ended,
+            // A clock that goes on as most did before needs no other to agree.
+            false if has_stepped || is_unproven => self.period.since = Time::NEVER,
+            _ => {}
+        }
+        if has_stepped {
+            (self.closed, self.floor) = (self.closed.min(began), self.floor.min(began));
+            self.latest.clear();
+        }
+        self.period.lead = lead;
         // It must not fall below a time that has been given.
         self.ceiling = self.latest.values().copied().fold(ended, Time::max);
-        Ok(())
     }
 
     /// The time of the stream's next commit.
@@ -167,7 +155,7 @@ impl Dating {
             self.floor = dead.map(|(_, time)| time).fold(self.floor, Time::max);
         }
         let own = Time(header.unix_micros.saturating_sub_signed(self.period.lead));
-        if self.has_periods && own.since(self.ceiling) >= STEP_MIN {
+        if own.since(self.ceiling) >= STEP_MIN {
             // Its member has died with a lead that no tick has measured.
             self.period.since = self.period.since.max(self.tick.1);
         }
@@ -203,9 +191,7 @@ mod tests {
     #[test]
     fn times_stay_within_their_tick_and_do_not_fall_below_those_of_the_dead() {
         let mut dating = Dating::default();
-        dating
-            .begin_tick(&Clocks { began: 10, ended: 90, leads: of_members([0]) }, Level::V0_5)
-            .unwrap();
+        dating.begin_tick(&Clocks { began: 10, ended: 90, leads: of_members([0]) });
         dating.end_tick();
         let mut date = |node, generation, unix_micros| {
             let position = Position { generation: Epoch(generation), ..Position::default() };
@@ -232,7 +218,7 @@ mod tests {
         ] {
             let (now, leads) =
                 (now * second, of_members(leads.iter().map(|it| it * second as i64)));
-            dating.begin_tick(&Clocks { began: now, ended: now, leads }, Level::V0_5).unwrap();
+            dating.begin_tick(&Clocks { began: now, ended: now, leads });
             dating.end_tick();
             assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));
         }
@@ -244,7 +230,7 @@ mod tests {
         for leads in [&[0][..], &[0, 4_000_000]] {
             let clocks =
                 Clocks { began: 1 << 30, ended: 1 << 30, leads: of_members(leads.to_vec()) };
-            dating.begin_tick(&clocks, Level::V0_5).unwrap();
+            dating.begin_tick(&clocks);
         }
         assert_eq!(dating.period.since, Time::NEVER);
     }

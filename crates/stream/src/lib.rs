@@ -18,10 +18,10 @@
 //! # Invariants
 //!
 //! 1. **Every prefix of the stream holds all that its commits rest on.** Each log keeps its order, and of the
-//!    logs' next records the one with the least rank comes first. As far as the machines' clocks agree, a prefix also holds
+//!    logs' next records the one with the least rank comes first. While the machines' raw clocks keep pace, a prefix also holds
 //!    all that was acknowledged before any of its commits began. (`tick`, `rank`, `merge`)
-//! 2. **So does the part of it up to any time,** whatever the machines' clocks say. By the clocks of most members, it has all
-//!    commits that were acknowledged by then, and none that began later. Where those step, a new *period* begins, and
+//! 2. **So does the part of it up to any time,** whatever the machines' clocks say. By the cluster's time of day, it has all
+//!    commits that were acknowledged by then, and none that began later. Where that steps, a new *period* begins, and
 //!    times are compared only within one. (`dating`)
 //! 3. **Each durable commit since the stream began is in it once.** A segment says how far it has taken each
 //!    log, and the next goes on from there, whoever makes it. It is shown only once it is durable. (`spool`)
@@ -33,7 +33,7 @@
 //! 7. **Applying commits again does no harm,** if all later ones follow. Rows are written blindly. (`apply`)
 //! 8. **Nothing is given up while a disk that is away may have it.** The vote disks say how far the spool has been shown.
 //!    A collector goes on only from there, or once every copy has been heard. (`collector::takeover`, `register_file`)
-//! 9. **SQL, backups and the stream go by the same clocks.** (`timekeeper`)
+//! 9. **SQL, backups and the stream go by the same clocks:** those of most vote disks. No one clock moves that time. (`timekeeper`)
 
 mod apply;
 mod attachment;
@@ -67,6 +67,7 @@ pub use register::{Kind, Reader, Status};
 pub use segment::{Commit, Link, NO_TREE, Segment};
 pub use service::{Delivery, Request, Stream, check_file, kept_run};
 pub use spool::Place;
+pub use timekeeper::{ClockOwner, WrongClock};
 
 /// Begins the names of the stream's files in the disk group.
 pub const FILE_PREFIX: &str = "db/stream/";
@@ -85,6 +86,7 @@ pub enum Break {
     Lost,
     #[error("the cluster's disks went back to an earlier state of the stream")]
     Forked,
+    /// Only releases before 0.6 break a stream for this, but a stored reader may still name it.
     #[error("the instances' clocks went back")]
     ClockWentBack,
     #[error("the cluster gave its place to another")]

@@ -135,7 +135,7 @@ impl<'a> Merge<'a> {
         if progress.cursors.are_beyond(&tick.rings) {
             return Err(Break::Forked.into());
         }
-        progress.dating.begin_tick(&tick.clocks, tick.view.level)?;
+        progress.dating.begin_tick(&tick.clocks);
         let ranking = Arc::new(Ranking::new(database, tick.view.clone()));
         let chunks = progress.cursors.ahead(&tick.rings, chunk_bytes).ok_or(Break::RedoLost)?;
         let source = |&node: &NodeId| {

@@ -1,6 +1,6 @@
 //! The order of commits among all logs.
 //!
-//! It is that of their times, so it is what clients have seen, as far as the machines' clocks agree. But no conflict
+//! It is that of their steady times, so it is what clients have seen, while the machines' raw clocks keep pace. But no conflict
 //! rests on those clocks. Each part of a [`Rank`] rides on the members' readings (see [`conclave_pages::Clock`]). So a
 //! commit that rests on one of another log has a greater rank than *every* record of that log up to there.
 //!

@@ -340,7 +340,7 @@ pub(crate) mod tests {
             ended: 2000,
             leads: vec![(0, commits()[0].member)],
         };
-        progress.dating.begin_tick(&clocks, conclave_types::Level::V0_5).unwrap();
+        progress.dating.begin_tick(&clocks);
         for commit in commits() {
             progress.cursors.raise(commit.member, commit.end, false);
             progress.dating.date(commit.member, &commit.header, |_| false);

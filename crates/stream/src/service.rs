@@ -55,7 +55,12 @@ pub struct Delivery {
 pub(crate) enum Call {
     Tick(Round),
     Order(Order),
-    TellTime { has_stepped: bool },
+    /// Only at level 5.
+    TellTime {
+        has_stepped: bool,
+    },
+    /// Only from level 6 on.
+    TellAgreedTime,
 }
 
 /// One incarnation's handle on the change stream. Cheap to clone.
@@ -63,6 +68,7 @@ pub(crate) enum Call {
 pub struct Stream {
     database: Database,
     collector: Arc<Collector>,
+    timekeeper: Arc<Timekeeper>,
     slice_bytes: usize,
 }
 
@@ -72,15 +78,17 @@ impl Stream {
         let (pages, membership) = (database.forest().pages(), database.membership().clone());
         let slice_bytes = settings.segment_bytes;
         let collector = Collector::start(database, settings);
-        let served = (pages.clone(), collector.clone(), Timekeeper::start(pages));
+        let timekeeper = Timekeeper::start(pages);
+        let served = (pages.clone(), collector.clone(), timekeeper.clone());
         membership.mesh().serve_calls(Channel::Stream, move |asker, call| {
             let ((pages, collector, timekeeper), call) = (served.clone(), codec::decode(&call));
             async move {
                 match call.expect("members speak one protocol") {
                     Call::Tick(round) => codec::encode(&tick::answer(&pages, round).await),
                     Call::TellTime { has_stepped } => {
-                        codec::encode(&timekeeper.answer(has_stepped))
+                        codec::encode(&timekeeper.member_vote.answer(has_stepped))
                     }
+                    Call::TellAgreedTime => codec::encode(&timekeeper.agreed_time()),
                     Call::Order(order) => codec::encode(&collector.obey(asker, order).await),
                 }
             }
@@ -89,7 +97,7 @@ impl Stream {
             let membership = membership.clone();
             Box::pin(async move { ask(&membership, Order::NeedsRun(run)).await.unwrap_or(true) })
         }));
-        Self { database: database.clone(), collector, slice_bytes }
+        Self { database: database.clone(), collector, timekeeper, slice_bytes }
     }
 
     /// Absent unless this member is the control node.
@@ -128,12 +136,12 @@ impl Stream {
         outcome
     }
 
-    /// A time after `floor` and all that any member was given before the call, whatever their clocks say. It needs no reader.
-    pub async fn next_time(&self, floor: Time) -> Result<Time> {
-        tick::next_time(self.database.forest().pages(), floor).await
+    /// This member's own clock and those of the vote disks, if they are off.
+    pub fn wrong_clocks(&self) -> Vec<crate::WrongClock> {
+        self.timekeeper.wrong_clocks()
     }
 
-    /// The time of day at an earlier `instant`, by the clocks of most members.
+    /// The cluster's time of day at an earlier `instant` of the raw clock.
     pub async fn time_of_day_at(&self, instant: conclave_runtime::Instant) -> Result<Time> {
         tick::time_of_day_at(self.database.forest().pages(), instant).await
     }

@@ -17,7 +17,7 @@ use conclave_mesh::Channel;
 use conclave_pages::{CommitHeader, Pages, Position, Reading};
 use conclave_redo::LogSpan;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -55,13 +55,12 @@ pub(crate) struct Answer {
 /// A member's part.
 pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
     let clock = pages.clock();
-    if pages.membership().view().level >= Level::V0_5 {
-        // From now on ticks measure the lead.
-        clock.ignore_time_of_day();
-    }
     match round {
         Round::Tell => {}
-        Round::Raise(boundary) => clock.observe(boundary),
+        Round::Raise(boundary) => {
+            clock.steer();
+            clock.observe(boundary);
+        }
         Round::OutwaitWriters => pages.outwait_writers().await,
         Round::End => pages.durable(pages.log_end()).await.map_err(for_now)?,
     }
@@ -76,7 +75,7 @@ pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
 impl Tick {
     pub async fn close(pages: &Pages) -> Result<Self> {
         let (runtime, clock, view) = (pages.runtime(), pages.clock(), pages.membership().view());
-        let start = runtime.now();
+        let start = runtime.raw_now();
         ask_all(pages, &view, Round::Tell).await?;
         clock.enter(view.duties_since);
         let (mut timestamp, mut unix_micros) = (clock.now(), clock.unix_micros());
@@ -90,11 +89,9 @@ impl Tick {
         }
         let ends = ask_all(pages, &view, Round::End).await?;
         let ended = clock.steady_time();
-        let began = ended.saturating_sub((runtime.now() - start).as_micros() as u64 + 1);
+        let began = ended.saturating_sub((runtime.raw_now() - start).as_micros() as u64 + 1);
         let lead = |Answer { reading, now, .. }: &Answer| {
-            // The time in an earlier release's reading stands still between commits.
-            let steady = if view.level >= Level::V0_5 { reading.steady_time() } else { ended };
-            steady.wrapping_sub(now.0).cast_signed()
+            reading.steady_time().wrapping_sub(now.0).cast_signed()
         };
         let mut leads = Vec::from_iter(ends.iter().map(lead).zip(view.members.iter().copied()));
         leads.sort_unstable();
@@ -114,21 +111,13 @@ impl Tick {
     }
 }
 
-/// The first two rounds of a tick. Afterwards every member knows of the time, so it outlasts any of them.
-pub(crate) async fn next_time(pages: &Pages, floor: Time) -> Result<Time> {
-    let (clock, view) = (pages.clock(), pages.membership().view());
-    ask_all(pages, &view, Round::Tell).await?;
-    let time = Time(clock.unique_time(floor.0));
-    ask_all(pages, &view, Round::Raise(clock.reading())).await.map(|_| time)
-}
-
-/// The time of day at an earlier `instant`, by the clocks of most members. Of two that are as good it takes the
+/// The time of day at an earlier `instant` of the raw clock, as most members have it. Of two that are as good it takes the
 /// earlier: clients send again only what came after it.
 pub(crate) async fn time_of_day_at(pages: &Pages, instant: Instant) -> Result<Time> {
-    let (runtime, asked) = (pages.runtime(), pages.runtime().now());
+    let (runtime, asked) = (pages.runtime(), pages.runtime().raw_now());
     let answers = ask_all(pages, &pages.membership().view(), Round::Tell).await?;
     let mut times = Vec::from_iter(answers.iter().map(|answer| answer.now));
-    let (answered, own) = (runtime.now(), Time::from(pages.clock().day().now()));
+    let (answered, own) = (runtime.raw_now(), Time::from(pages.clock().day().now()));
     times.sort_unstable();
     let median = times[(times.len() - 1) / 2];
     let back = |time: Time, at: Instant| time.0.saturating_sub((at - instant).as_micros() as u64);

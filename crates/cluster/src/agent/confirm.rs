@@ -146,10 +146,7 @@ struct Voter {
 
 impl Voter {
     fn new(agent: &Agent, endpoint: Endpoint, is_detour: bool) -> Self {
-        let connect = if is_detour { ControlClient::detour } else { ControlClient::new };
-        let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
-        let client = connect(&agent.workers.urgent(), credentials, endpoint.clone(), settings);
-        let now = agent.workers.now();
+        let (client, now) = (agent.extra_client(endpoint.clone(), is_detour), agent.workers.now());
         Self { endpoint, client, questions: 0, asked: (0, now), rests_until: now, admitted: None }
     }
 }

@@ -87,6 +87,12 @@ impl Agent {
         link.detour.get_or_insert_with(connect).clone()
     }
 
+    /// A further connection to a disk, which is served on the node's ordinary threads.
+    pub(super) fn extra_client(&self, endpoint: Endpoint, is_detour: bool) -> ControlClient {
+        let connect = if is_detour { ControlClient::detour } else { ControlClient::new };
+        connect(&self.workers.urgent(), &self.config.credentials, endpoint, &self.settings().disk)
+    }
+
     pub(super) fn takes_detour(&self, disk: DiskId) -> bool {
         self.detours.read(|detours| detours.contains(&disk))
     }

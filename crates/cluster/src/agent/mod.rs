@@ -3,6 +3,7 @@
 //! Heartbeats, ballots and fences run on a thread of their own, so that a busy node is not taken
 //! for a dead one. Confirmations and the publishing of views run among the node's ordinary tasks.
 
+pub(crate) mod clocks;
 mod confirm;
 mod disks;
 mod enforce;

@@ -354,7 +354,10 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
     let sites = status.sites.iter().filter(|_| status.serving == Some(true));
     let layout =
         status.tolerance.warning().into_iter().chain(sites.filter_map(crate::sites::advice));
-    failing.chain(full).chain(behind).chain(layout).collect()
+    let clocks = status.wrong_clocks.iter().map(|clock| {
+        format!("The clock of {clock}. The cluster goes by those; check NTP on its host.")
+    });
+    failing.chain(full).chain(behind).chain(layout).chain(clocks).collect()
 }
 
 fn about_engines(status: &Status) -> Option<String> {

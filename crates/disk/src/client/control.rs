@@ -101,6 +101,11 @@ impl ControlClient {
         self.ask_memory(MemoryRequest::Confirm { member })
     }
 
+    /// The server's time of day, in microseconds since 1970. Only from level 6 on.
+    pub fn time_of_day(&self) -> Pending<u64> {
+        self.ask_memory(MemoryRequest::TimeOfDay)
+    }
+
     /// Installs `record`, then opens the disk for data if `open`. On success the record is durable,
     /// and no write of any other member will land. [`Error::Superseded`] promises as much of a
     /// newer record, and opens nothing.

@@ -184,6 +184,10 @@ impl ControlLane {
                 encode(&answer)
             }
             MemoryRequest::Confirm { member } => encode(&self.gate.confirm(member)),
+            MemoryRequest::TimeOfDay => {
+                let since_1970 = self.runtime.wall_clock().duration_since(std::time::UNIX_EPOCH);
+                encode(&(since_1970.unwrap_or_default().as_micros() as u64))
+            }
         })
     }
 

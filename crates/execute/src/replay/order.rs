@@ -54,7 +54,7 @@ impl Drawing<'_, '_> {
             .then(|| self.executor.work.tape.draws.repeat(Source::Clock));
         Ok(repeated.flatten().unwrap_or_else(|| {
             let clock = self.executor.engine.database().clock();
-            let now = timestamp_of(clock.stamp(self.executor.work.transaction.level()));
+            let now = timestamp_of(clock.stamp());
             self.executor.work.history.latest_time = now;
             self.executor.work.tape.record_anew(
                 Source::Clock,

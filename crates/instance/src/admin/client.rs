@@ -38,7 +38,10 @@ pub(crate) async fn ask_for_report(
     let (mut connection, report) = open(runtime, deployment, instance, Opening::Report).await?;
     // An instance that has none hangs up.
     let standstills = runtime.timeout(SEQUEL_PATIENCE, connection.reader.receive()).await;
-    Ok(Report { standstills: standstills.ok().and_then(Result::ok).unwrap_or_default(), ..report })
+    let standstills = standstills.ok().and_then(Result::ok).unwrap_or_default();
+    let wrong_clocks = runtime.timeout(SEQUEL_PATIENCE, connection.reader.receive()).await;
+    let wrong_clocks = wrong_clocks.ok().and_then(Result::ok).unwrap_or_default();
+    Ok(Report { standstills, wrong_clocks, ..report })
 }
 
 /// Has `instance` drain and end, as SIGTERM does, unless no other would serve. Returns whether it could be reached.

@@ -99,6 +99,9 @@ pub(crate) struct Report {
     /// These follow the report, as a message of their own.
     #[serde(skip)]
     pub standstills: Vec<conclave_cluster::Standstill>,
+    /// From level 6 on these follow the standstills, likewise.
+    #[serde(skip)]
+    pub wrong_clocks: Vec<conclave_stream::WrongClock>,
 }
 
 /// Each is described at its method of [`Session`].

@@ -86,12 +86,18 @@ impl Service {
         match (connection.reader.receive().await?, self.vitals.phase.get()) {
             (Opening::Report, phase) => {
                 let standstills = standstills_in(&phase);
+                let wrong_clocks = match &phase {
+                    Phase::Serving(stack) | Phase::Draining(stack) => stack.stream.wrong_clocks(),
+                    Phase::Joining | Phase::Opening(_) => Vec::new(),
+                };
                 connection.writer.send(&self.report(phase).await).await?;
-                if standstills.is_empty() {
-                    Ok(())
-                } else {
-                    connection.writer.send(&standstills).await
+                if !(standstills.is_empty() && wrong_clocks.is_empty()) {
+                    connection.writer.send(&standstills).await?;
                 }
+                if !wrong_clocks.is_empty() {
+                    connection.writer.send(&wrong_clocks).await?;
+                }
+                Ok(())
             }
             (Opening::Reading { window }, _) => {
                 connection.writer.send(&self.vitals.read(window)).await

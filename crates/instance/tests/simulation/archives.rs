@@ -67,17 +67,27 @@ impl Archive {
     /// Runs the command until it has all that was committed before, and a backup.
     pub async fn catch_up(&self) {
         let caught_up = async |archiver: Archiver| {
-            let mut through = Time(0);
+            let (mut through, mut periods, mut steps) = (Time(0), self.count_periods(), 0);
             // The clocks may be wrong. But the third tick has begun after the call.
-            for _ in 0..3 {
+            while steps < 3 {
                 through = archiver
                     .standing
                     .wait_until(|it| it.has_base && it.through != through)
                     .await
                     .through;
+                // Each period of a backlog is a step of its own, and shows no new tick.
+                let before = std::mem::replace(&mut periods, self.count_periods());
+                steps = if periods > before { 0 } else { steps + 1 };
             }
         };
         self.cluster.world.within(4 * PATIENCE, self.run_until(caught_up)).await;
+    }
+
+    /// Those after a stream's first, whose volumes' names end with their first moment.
+    fn count_periods(&self) -> usize {
+        let files = self.files.files.lock();
+        let volumes = files.keys().filter_map(|name| name.strip_prefix("stream/"));
+        std::collections::BTreeSet::from_iter(volumes.filter_map(|it| it.split('-').nth(4))).len()
     }
 
     /// One run of the command, which is killed at the `end`.
@@ -137,6 +147,8 @@ impl Archive {
     /// Demands that the archive of a cluster at rest leads to just its trees. Unless it has been broken, it must do
     /// so from its first backup.
     pub async fn verify(&self, first: u64) {
+        // The restore is in a world whose clocks begin anew, so it must have this from the archive.
+        let identifier = draw_identifier(&self.cluster).await;
         let trees = loop {
             let before = trees_of(&self.cluster).await;
             self.catch_up().await;
@@ -147,20 +159,13 @@ impl Archive {
         let base = self.last_break().is_none().then_some(first);
         let route =
             Route::plan(&*self.files, base, Goal::Latest).await.expect("an unbroken archive");
-        let identifier = draw_identifier(&self.cluster).await;
         let lives = self.cluster.stack(1).unwrap().membership.view().latest_lives.clone();
         let (files, runtime) = (self.files.clone(), self.cluster.world.runtime());
         let bug = BUGS_OF_A_RESTORE.into_iter().find(|&bug| runtime.planted(bug));
         elsewhere(runtime.random(), |world| async move {
             bug.inspect(|&bug| world.plant(bug));
             let run = restore(world, files, route).await;
-            let (mut restored, mut trees) = (trees_of(&run.cluster).await, trees);
-            // The restored cluster has begun a band of identifiers of its own.
-            for all in [&mut restored, &mut trees] {
-                all.get_mut(&TreeId::ROOT)
-                    .unwrap()
-                    .retain(|key, _| !matches!(key[..], [13, 0, b'n' | b'a']));
-            }
+            let restored = trees_of(&run.cluster).await;
             assert!(draw_identifier(&run.cluster).await > identifier, "identifiers fell");
             assert!(restored.keys().eq(trees.keys()), "the archive gives other trees");
             let masterships =

@@ -166,6 +166,7 @@ impl Faults {
 
     /// Goes through a few episodes. The last one's faults are over, but not its consequences.
     pub async fn strike(&self) {
+        let slewed = if self.world.chance(0.3) { self.slew_clocks() } else { Vec::new() };
         self.run.sleep_up_to(2 * SECOND).await;
         for _ in 0..EPISODES {
             match self.run.below(12) {
@@ -181,6 +182,7 @@ impl Faults {
         if self.world.chance(0.15) {
             self.corrupt_a_disk().await;
         }
+        slewed.iter().for_each(|process| process.slew_clocks(0));
         self.run.rush(50 * MILLISECOND);
     }
 
@@ -638,6 +640,15 @@ impl Faults {
             self.world.until(PATIENCE, || self.run.cluster.stack(id).is_some()).await;
         };
         join_all((0..count).map(restart)).await;
+    }
+
+    /// NTP slews some clocks, gently or as fast as chrony does. Returns their processes.
+    fn slew_clocks(&self) -> Vec<Process> {
+        let slewed = Vec::from_iter(self.everyone().into_iter().filter(|_| self.world.chance(0.4)));
+        for process in &slewed {
+            process.slew_clocks(*self.world.choose(&[-83_333, -3000, -500, 500, 3000, 83_333]));
+        }
+        slewed
     }
 
     /// Short faults of every kind, among them slow links, broken connections and clock jumps.

@@ -1,13 +1,17 @@
-//! Restores and promotions claim no commit that they lack, however the clocks jump.
+//! One wrong clock changes no answer, and restores and promotions claim no commit that they lack, however the clocks jump.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_backup::{Error, Goal, Refusal, Request, Route, Source, Time};
+use conclave_instance::Settings;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{Process, World, simulate};
 use conclave_standby::{Order, Pair, Peer};
+use conclave_stream::ClockOwner;
+use conclave_types::{DiskId, Level, NodeId};
 use futures::future::BoxFuture;
 
 use crate::archive_events::answer_at;
@@ -18,6 +22,43 @@ use crate::run::{MILLISECOND, PATIENCE, SECOND};
 use crate::switchovers::{Sites, query};
 
 const SUM: &str = "SELECT sum(n)::bigint FROM counts";
+
+pub fn jump_all_clocks(cluster: &SimulatedCluster, seconds: i64) {
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(|it| it.jump_wall_clock(seconds));
+}
+
+fn vote_disks(cluster: &SimulatedCluster) -> Vec<DiskId> {
+    cluster.deployment.config.disks.iter().filter(|it| it.vote).map(|it| it.id).collect()
+}
+
+/// Each of the first `count` hosts has an instance, while there are any, and a vote disk.
+fn jump_hosts(cluster: &SimulatedCluster, count: usize, seconds: i64) {
+    let disks = vote_disks(cluster).into_iter().map(|id| cluster.disk(id.0)).take(count);
+    cluster.nodes().into_iter().take(count).chain(disks).for_each(|it| it.jump_wall_clock(seconds));
+}
+
+/// At level 5 the instances' clocks decide, and from level 6 on the vote disks'.
+fn simulate_at_both_levels<F: Future<Output = ()>>(
+    seeds: Range<u64>,
+    test: impl Fn(World, Level) -> F + Sync,
+) {
+    for level in [Level::V0_5, Level::V0_6] {
+        simulate(seeds.clone(), |world| test(world, level));
+    }
+}
+
+async fn start_at(
+    world: &World,
+    level: Level,
+    instances: u16,
+    change: impl FnOnce(&mut Settings),
+) -> SimulatedCluster {
+    start(world, instances, |it| {
+        it.cluster.first_level = level;
+        change(it);
+    })
+    .await
+}
 
 /// The goals that a refusal names in place of the one that was asked for.
 pub fn offered_by(refusal: Error) -> Vec<Goal> {
@@ -46,16 +87,17 @@ impl Record {
     }
 }
 
-/// Each of so many clocks jumps by so many seconds, and later back.
+/// Each of so many hosts' clocks jumps by so many seconds, and later back.
 const JUMPS: [(usize, i64); 8] =
     [(3, 50), (3, 3600), (3, -3600), (3, 3), (3, -1), (1, 86_400), (1, -86_400), (2, 50)];
 
 #[test]
 fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_however_the_clocks_jump() {
-    simulate(0..3 * JUMPS.len() as u64, async |world: World| {
+    simulate_at_both_levels(0..3 * JUMPS.len() as u64, async |world: World, level| {
         let (count, seconds) = JUMPS[world.seed() as usize % JUMPS.len()];
         let variant = world.seed() as usize / JUMPS.len() % 3;
-        let cluster = &start(&world, 3, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let cluster =
+            &start_at(&world, level, 3, |it| it.stream.tick_period = 200 * MILLISECOND).await;
         let (archive, mut record) = (Archive::begin(cluster).await, Record::default());
         let keeping = archive.keep();
         for step in [seconds, -seconds] {
@@ -65,7 +107,7 @@ fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_however_the_clock
                     .await
                     .unwrap();
             }
-            cluster.nodes()[..count].iter().for_each(|node| node.jump_wall_clock(step));
+            jump_hosts(cluster, count, step);
         }
         if variant == 2 {
             cluster.nodes().iter().for_each(|node| drop(node.restart()));
@@ -99,7 +141,7 @@ fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump()
         let (count, seconds) = JUMPS[world.seed() as usize % JUMPS.len()];
         let is_relayed_when_mended = (world.seed() as usize / JUMPS.len()).is_multiple_of(2);
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
-        let jump = |step| first.nodes().iter().take(count).for_each(|it| it.jump_wall_clock(step));
+        let jump = |step| jump_hosts(first, count, step);
         let (mut relay, mut record) = (Some(sites.relay()), Record::default());
         record.extend(first).await;
         jump(seconds);
@@ -121,8 +163,9 @@ fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump()
 
 #[test]
 fn an_archive_does_not_go_over_to_the_fast_clock_of_a_newcomer() {
-    simulate(0..2, async |world: World| {
-        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+    simulate_at_both_levels(0..2, async |world: World, level| {
+        let cluster =
+            &start_at(&world, level, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
         let (archive, mut record) = (Archive::begin(cluster).await, Record::default());
         let newcomer = cluster.node(1 + world.seed() as u16 % 2);
         newcomer.kill();
@@ -145,7 +188,7 @@ fn an_archive_does_not_go_over_to_the_fast_clock_of_a_newcomer() {
 fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
     simulate(0..2, async |world: World| {
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
-        first.nodes().iter().for_each(|node| node.jump_wall_clock(1 + world.seed() as i64 % 2));
+        jump_all_clocks(first, 1 + world.seed() as i64 % 2);
         let (_relay, mut record) = (sites.relay(), Record::default());
         for _ in 0..3 {
             record.extend(first).await;
@@ -157,8 +200,9 @@ fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
 
 const CLOCK: &str = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
 
-async fn stamp_in_turn(world: World, skew: i64, restarts: usize) {
-    let cluster = &start(&world, 2, |it| it.routing.forwarding = world.seed() % 2 == 1).await;
+async fn stamp_in_turn(world: World, level: Level, skew: i64, restarts: usize) {
+    let cluster =
+        &start_at(&world, level, 2, |it| it.routing.forwarding = world.seed() % 2 == 1).await;
     cluster.node(2).jump_wall_clock(skew);
     if restarts > 0 {
         cluster.nodes().iter().rev().take(restarts).for_each(|node| drop(node.restart()));
@@ -182,31 +226,221 @@ async fn stamp_in_turn(world: World, skew: i64, restarts: usize) {
 
 #[test]
 fn the_clock_rises_under_a_lock_although_the_machines_differ() {
-    simulate(0..8, async |world: World| {
+    simulate_at_both_levels(0..8, async |world: World, level| {
         let skew = [-1, 1][world.seed() as usize / 2 % 2];
-        stamp_in_turn(world, skew, 0).await
+        stamp_in_turn(world, level, skew, 0).await
     });
 }
 
 #[test]
 fn the_clock_rises_under_a_lock_whatever_the_machines_say() {
-    simulate(0..8, async |world: World| {
+    simulate_at_both_levels(0..8, async |world: World, level| {
         let case = world.seed() as usize / 2;
-        stamp_in_turn(world, [-60, 60][case % 2], case / 2 % 2).await
+        stamp_in_turn(world, level, [-60, 60][case % 2], case / 2 % 2).await
     });
 }
 
-/// They look the same if it is the other's clock that is a minute ahead.
 #[test]
-#[should_panic(expected = "the clock has run back")]
-fn known_issue_the_clock_rises_under_a_lock_although_two_machines_have_never_agreed() {
-    simulate(0..1, |world| stamp_in_turn(world, -60, 2));
+fn the_clock_rises_under_a_lock_although_two_machines_have_never_agreed() {
+    simulate(0..4, async |world: World| {
+        let skew = [-60, 60][world.seed() as usize / 2 % 2];
+        stamp_in_turn(world, Level::V0_6, skew, 2).await
+    });
+}
+
+#[derive(Clone, Copy)]
+enum Flaw {
+    Off(i64),
+    /// By 0.8 s.
+    SlightlyAhead,
+    Slewed(i64),
+    StandsStill,
+    KeepsJumping,
+}
+
+const FLAWS: [Flaw; 7] = [
+    Flaw::Off(30),
+    Flaw::Off(-30),
+    Flaw::SlightlyAhead,
+    Flaw::Slewed(83_333),
+    Flaw::Slewed(-83_333),
+    Flaw::StandsStill,
+    Flaw::KeepsJumping,
+];
+
+/// A cluster in which the processes of one host share a wrong clock.
+struct Inspection<'a> {
+    cluster: &'a SimulatedCluster,
+    host: Vec<Process>,
+    flaw: Flaw,
+    times: Vec<i64>,
+}
+
+impl Inspection<'_> {
+    async fn spoil_the_clock(&self) {
+        for process in &self.host {
+            match self.flaw {
+                Flaw::Off(seconds) => process.jump_wall_clock(seconds),
+                Flaw::SlightlyAhead => process.slew_clocks(80_000),
+                Flaw::Slewed(rate) => process.slew_clocks(rate),
+                Flaw::StandsStill => process.stop_wall_clock(),
+                Flaw::KeepsJumping => process.jump_wall_clock(1000),
+            }
+        }
+        self.cluster.world.sleep(10 * SECOND).await;
+        if matches!(self.flaw, Flaw::SlightlyAhead) {
+            self.host.iter().for_each(|process| process.slew_clocks(0));
+        }
+    }
+
+    /// Each of these instances in turn reads both clocks of SQL under one lock.
+    async fn read_clocks(&mut self, instances: &[u16], stage: &str) {
+        let (world, now) = (&self.cluster.world, CLOCK.replace("clock_timestamp", "now"));
+        let truth = || Time::from(world.runtime().wall_clock()).0 as i64;
+        let sql = format!("BEGIN; {}; SELECT {now} UNION ALL SELECT {CLOCK}; COMMIT", increment(1));
+        for &instance in instances.iter().chain(instances) {
+            if matches!(self.flaw, Flaw::KeepsJumping) {
+                let step = *world.choose(&[-7, -1, 1, 7]);
+                self.host.iter().for_each(|process| process.jump_wall_clock(step));
+            }
+            let (began, shown) = (truth(), query(self.cluster, instance, &sql).await);
+            let right = began - 20_000..truth() + 20_000;
+            assert!(shown.iter().all(|it| right.contains(it)), "{stage}: {shown:?} for {right:?}");
+            self.times.push(shown[1]);
+            assert!(self.times.is_sorted(), "{stage}: the clock has run back: {:?}", self.times);
+        }
+    }
+
+    async fn await_whole(&self) {
+        self.cluster.world.sleep(3 * SECOND).await;
+        self.cluster.world.heal_and_demand(PATIENCE, self.cluster.whole()).await;
+    }
+}
+
+async fn one_clock_is_wrong(world: World) {
+    let (flaw, case) = (FLAWS[world.seed() as usize % 7], world.seed() / 7);
+    let instances = Vec::from_iter(1..=1 + (case % 3) as u16);
+    let forwards = world.chance(0.5);
+    let cluster =
+        &start(&world, instances.len() as u16, |it| it.routing.forwarding = forwards).await;
+    let (disks, instance) = (vote_disks(cluster), *world.choose(&instances));
+    let owners = [ClockOwner::Instance(NodeId(instance)), ClockOwner::Disk(disks[0])];
+    let owners = &owners[[0..2, 0..1, 1..2][case as usize / 3 % 3].clone()];
+    let process = |owner: &ClockOwner| match *owner {
+        ClockOwner::Instance(id) => cluster.node(id.0),
+        ClockOwner::Disk(id) => cluster.disk(id.0),
+    };
+    let host = owners.iter().map(process).collect();
+    let mut inspection = Inspection { cluster, host, flaw, times: Vec::new() };
+    assert_eq!(cluster.status().await.wrong_clocks, []);
+    inspection.spoil_the_clock().await;
+    inspection.read_clocks(&instances, "at first").await;
+    assert!(cluster.status().await.wrong_clocks.iter().map(|it| &it.owner).eq(owners));
+
+    cluster.disk(disks[1].0).kill();
+    world.sleep(3 * SECOND).await;
+    inspection.read_clocks(&instances, "without a right disk").await;
+    if instances.len() > 1 {
+        cluster.node(instance).restart();
+        world.sleep(3 * SECOND).await;
+        world.until(PATIENCE, || cluster.has_loaded_catalog(instance)).await;
+        inspection.read_clocks(&instances, "beside a newcomer").await;
+    }
+    inspection.await_whole().await;
+
+    instances.iter().filter(|&&it| it != instance).for_each(|&it| cluster.node(it).kill());
+    world.sleep(70 * SECOND).await;
+    inspection.read_clocks(&[instance], "alone").await;
+    cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+    inspection.await_whole().await;
+    inspection.read_clocks(&instances, "after the disks' restart").await;
+
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power);
+    inspection.await_whole().await;
+    inspection.read_clocks(&instances, "after a cold start").await;
+}
+
+#[test]
+fn the_time_is_right_and_rises_under_a_lock_with_any_one_wrong_clock() {
+    simulate(0..63, one_clock_is_wrong);
+}
+
+/// This is beyond the fault model. The instance looks just the same if it is its own clock that has jumped.
+#[test]
+fn if_most_vote_disks_clocks_are_wrong_all_instances_go_by_those_and_status_tells() {
+    simulate(0..2, async |world: World| {
+        let (cluster, step) =
+            (&start(&world, 2, |_| {}).await, [60, -60][world.seed() as usize % 2]);
+        let disks = vote_disks(cluster);
+        disks[1..].iter().for_each(|id| cluster.disk(id.0).jump_wall_clock(step));
+        world.sleep(2 * SECOND).await;
+        for instance in [1, 2] {
+            let shown = query(cluster, instance, &format!("SELECT {CLOCK}")).await[0];
+            let error = shown - Time::from(world.runtime().wall_clock()).0 as i64;
+            assert_eq!((error as f64 / 1e6).round() as i64, step);
+        }
+        let named = Vec::from_iter(cluster.status().await.wrong_clocks.iter().map(|it| it.owner));
+        let [one, two] = [1, 2].map(|id| ClockOwner::Instance(NodeId(id)));
+        assert_eq!(named, [one, two, ClockOwner::Disk(disks[0])]);
+    });
+}
+
+/// All clocks are right, and the oscillators are a little off.
+#[test]
+fn the_drift_of_the_raw_clocks_costs_no_moment_of_an_archive() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let (archive, rate) =
+            (Archive::begin(cluster).await, [100, -100][world.seed() as usize % 2]);
+        [cluster.nodes(), cluster.disks()].concat().iter().for_each(|it| it.slew_clocks(rate));
+        world.sleep(200 * SECOND).await;
+        run(cluster, 1, &increment(1)).await;
+        cluster.nodes().iter().for_each(Process::kill);
+        world.sleep(SECOND).await;
+        let goal = Goal::At(cluster.disk(1).runtime().wall_clock().into());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        run(cluster, 1, &increment(1)).await;
+        archive.catch_up().await;
+        assert_eq!(answer_at(&world, &archive, goal, SUM).await, [1]);
+    });
+}
+
+#[test]
+fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_while_clocks_are_slewed() {
+    simulate(0..8, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let (archive, mut times) = (Archive::begin(cluster).await, Vec::new());
+        let (rate, is_one_host) =
+            ([83_333, -83_333][world.seed() as usize % 2], world.seed() % 4 < 2);
+        let (all, disks) = ([cluster.nodes(), cluster.disks()].concat(), vote_disks(cluster));
+        let host = [cluster.node(1), cluster.disk(disks[0].0)];
+        if is_one_host { &host[..] } else { &all }.iter().for_each(|it| it.slew_clocks(rate));
+        for turn in 0..30 {
+            run(cluster, 1 + turn % 2, &increment(1)).await;
+            world.sleep(50 * MILLISECOND).await;
+            times.push(Time::from(cluster.disk(disks[1].0).runtime().wall_clock()));
+            world.sleep(50 * MILLISECOND).await;
+        }
+        all.iter().for_each(|it| it.slew_clocks(0));
+        world.sleep(2 * SECOND).await;
+        archive.catch_up().await;
+        for index in [3, 14, 25] {
+            let goal = Goal::At(times[index]);
+            match Route::plan(&*archive.files, None, goal).await {
+                Ok(_) => {
+                    assert_eq!(answer_at(&world, &archive, goal, SUM).await, [index as i64 + 1])
+                }
+                Err(refusal) => assert!(!is_one_host, "most clocks were right: {refusal}"),
+            }
+        }
+        assert_eq!(answer_at(&world, &archive, Goal::Latest, SUM).await, [30]);
+    });
 }
 
 #[test]
 fn a_clock_that_is_a_day_ahead_dates_no_rows_but_its_own() {
-    simulate(0..2, async |world: World| {
-        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
+    simulate_at_both_levels(0..2, async |world: World, level| {
+        let cluster = &start_at(&world, level, 2, |it| it.routing.forwarding = false).await;
         let stamp = format!("{} RETURNING {CLOCK}", increment(1));
         cluster.node(2).jump_wall_clock(86_400);
         query(cluster, 2, &stamp).await;
@@ -223,10 +457,9 @@ fn identifiers_rise_above_those_that_a_promotion_has_left_out() {
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
         crate::standbys::demand_equality(first, second).await;
         let lost = query(first, 1, "SELECT txid_current()").await;
-        for node in second.nodes() {
-            node.jump_wall_clock(-3600);
-            node.restart();
-        }
+        // The other clocks must be right.
+        jump_hosts(second, 1, -3600);
+        second.nodes().iter().for_each(|node| drop(node.restart()));
         sites.promote(&*sites.pair().standby).await;
         world.within(PATIENCE, second.whole()).await;
         assert!(
@@ -238,8 +471,9 @@ fn identifiers_rise_above_those_that_a_promotion_has_left_out() {
 
 #[test]
 fn of_two_clocks_a_backup_goes_by_the_one_that_its_archive_goes_by() {
-    simulate(0..4, async |world: World| {
-        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+    simulate_at_both_levels(0..4, async |world: World, level| {
+        let cluster =
+            &start_at(&world, level, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
         let archive = Archive::begin(cluster).await;
         cluster
             .node(1 + world.seed() as u16 % 2)
@@ -255,9 +489,7 @@ fn a_slow_link_hides_no_lead_of_the_primarys_clocks() {
     simulate(0..2, async |world: World| {
         let Sites { first, second, .. } = &Sites::start(&world).await;
         let relay = world.process("relay");
-        for node in first.nodes() {
-            node.jump_wall_clock(1);
-        }
+        jump_all_clocks(first, 1);
         let pair = crate::standbys::pair_of(&relay.boot(), first, second);
         relay.runtime().spawn(async move {
             let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
@@ -281,7 +513,7 @@ fn a_standby_follows_over_a_round_trip_of_seconds_and_claims_only_what_it_has() 
         let Sites { first, second, .. } = &Sites::start(&world).await;
         let (relay, delay) =
             (world.process("relay"), SECOND / 2 * (2 + world.seed() as u32 / 2 % 2));
-        first.nodes().iter().for_each(|node| node.jump_wall_clock(1));
+        jump_all_clocks(first, 1);
         for node in [first, second][world.seed() as usize % 2].nodes() {
             let delay = delay..delay + MILLISECOND;
             let quality = conclave_simulator::LinkQuality { delay, loss: 0.0 };
@@ -335,8 +567,8 @@ impl Peer for Far {
 
 #[test]
 fn a_backup_without_an_archive_is_dated_by_the_right_one_of_two_clocks() {
-    simulate(0..1, async |world: World| {
-        let cluster = &start(&world, 2, |_| {}).await;
+    simulate_at_both_levels(0..1, async |world: World, level| {
+        let cluster = &start_at(&world, level, 2, |_| {}).await;
         cluster.node(2).jump_wall_clock(-3600);
         let began = world.runtime().wall_clock();
         let taken =
@@ -347,8 +579,8 @@ fn a_backup_without_an_archive_is_dated_by_the_right_one_of_two_clocks() {
 
 #[test]
 fn a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
-    simulate(0..1, async |world: World| {
-        let cluster = &start(&world, 3, |it| it.routing.forwarding = false).await;
+    simulate_at_both_levels(0..1, async |world: World, level| {
+        let cluster = &start_at(&world, level, 3, |it| it.routing.forwarding = false).await;
         let stamp = format!("{} RETURNING {CLOCK}", increment(1));
         cluster.node(2).jump_wall_clock(1);
         query(cluster, 2, &stamp).await;
@@ -359,8 +591,8 @@ fn a_right_clock_is_shown_beside_one_that_is_a_little_fast() {
 
 #[test]
 fn a_request_that_waits_for_the_time_is_answered_when_its_instance_is_evicted() {
-    simulate(0..8, async |world: World| {
-        let cluster = &start(&world, 3, |_| {}).await;
+    simulate_at_both_levels(0..8, async |world: World, level| {
+        let cluster = &start_at(&world, level, 3, |_| {}).await;
         let mut client = crate::drains::connect(cluster, 3).await.unwrap();
         cluster.node(3).suspend();
         let wake = async {
@@ -374,8 +606,8 @@ fn a_request_that_waits_for_the_time_is_answered_when_its_instance_is_evicted() 
 
 #[test]
 fn a_wrong_clock_stays_overruled_while_the_right_one_restarts() {
-    simulate(0..2, async |world: World| {
-        let cluster = &start(&world, 2, |it| it.routing.forwarding = false).await;
+    simulate_at_both_levels(0..2, async |world: World, level| {
+        let cluster = &start_at(&world, level, 2, |it| it.routing.forwarding = false).await;
         let stamp = format!("{} RETURNING {CLOCK}", increment(1));
         cluster.node(2).jump_wall_clock(-3600);
         let mut times = query(cluster, 2, &stamp).await;
@@ -392,9 +624,9 @@ fn a_wrong_clock_stays_overruled_while_the_right_one_restarts() {
 
 #[test]
 fn a_wrong_clock_stays_overruled_while_its_instance_is_alone() {
-    simulate(0..6, async |world: World| {
+    simulate_at_both_levels(0..6, async |world: World, level| {
         let count = 2 + world.seed() as u16 % 2;
-        let cluster = &start(&world, count, |it| it.routing.forwarding = false).await;
+        let cluster = &start_at(&world, level, count, |it| it.routing.forwarding = false).await;
         let (stamp, step) = (format!("{} RETURNING {CLOCK}", increment(1)), [-3600, 3600, -1]);
         let archive = Archive::begin(cluster).await;
         cluster.node(1).jump_wall_clock(step[world.seed() as usize / 2 % 3]);

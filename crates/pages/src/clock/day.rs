@@ -1,25 +1,25 @@
-//! The time of day by which a member goes: that of most members' clocks, which need not be its own.
+//! The time of day by which a member goes: that of most vote disks' clocks, which need not be its own.
 //!
-//! The change stream's timekeeper compares the clocks, and says where the monotonic clock's zero lies in that time. So a
-//! step of this machine's time of day changes nothing by itself. But a suspend looks just the same, and after one the
-//! monotonic clock is behind. Whoever needs the time therefore waits for the next comparison.
+//! The change stream's timekeeper compares the clocks, and says where the raw clock's zero lies in that time. So a
+//! step or a slew of this machine's time of day changes nothing by itself. But a suspend looks just like a step, and after one the
+//! raw clock is behind. After a step, whoever needs the time therefore waits for the next comparison.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use conclave_runtime::{Runtime, Watched};
 
-use super::{micros_of, origin_of_day, time_of_day, uptime};
+use super::{micros_of, origin_of_day, slewed_uptime, time_of_day, uptime};
 
 /// Fewer microseconds are the error of reading two clocks.
 const STEP_MIN: u64 = 1000;
 
-/// An *origin* is the time of day, in microseconds, at which the monotonic clock showed zero.
+/// An *origin* is the time of day, in microseconds, at which the raw clock showed zero.
 #[repr(align(64))] // Seldom written, unlike the rest of the clock.
 pub struct Day {
     /// Zero while this member goes by its machine's clock, whatever that does.
     agreed_origin: AtomicU64,
-    /// The machine's at the last comparison. Zero if nobody compares.
+    /// The machine's at the last comparison, but of the monotonic clock, so that no slew changes it. Zero if nobody compares.
     compared_origin: AtomicU64,
     comparisons: Watched<Comparisons>,
     runtime: Runtime,
@@ -59,7 +59,17 @@ impl Day {
 
     /// That of this machine's clock.
     pub fn own_origin(&self) -> u64 {
-        origin_of_day(&self.runtime)
+        origin_of_day(&self.runtime, uptime)
+    }
+
+    /// The origin that the last comparison found.
+    pub fn agreed_origin(&self) -> Option<u64> {
+        Some(self.agreed_origin.load(Ordering::SeqCst)).filter(|&it| it != 0)
+    }
+
+    /// The microseconds that have passed since any origin.
+    pub fn uptime(&self) -> u64 {
+        uptime(&self.runtime)
     }
 
     /// Whether the machine's two clocks have moved against each other since the last comparison.
@@ -68,8 +78,8 @@ impl Day {
         let (runtime, compared) = (&self.runtime, self.compared_origin.load(Ordering::SeqCst));
         let differs = |origin: u64| origin.abs_diff(compared) >= STEP_MIN;
         compared != 0
-            && differs(time_of_day(runtime).saturating_sub(uptime(runtime)))
-            && differs(self.own_origin())
+            && differs(time_of_day(runtime).saturating_sub(slewed_uptime(runtime)))
+            && differs(origin_of_day(runtime, slewed_uptime))
     }
 
     /// Asks for a comparison that begins after the call. The future ends with that, and need not be awaited.
@@ -100,9 +110,9 @@ impl Day {
     /// Goes by the origin that `comparison` finds, or else by the machine's clock. It is given the origin of that.
     pub async fn follow<F: Future<Output = Option<u64>>>(&self, comparison: impl FnOnce(u64) -> F) {
         self.comparisons.update(|it| it.begun += 1);
-        let own = self.own_origin();
+        let (compared, own) = (origin_of_day(&self.runtime, slewed_uptime), self.own_origin());
         self.agreed_origin.store(comparison(own).await.unwrap_or(0), Ordering::SeqCst);
-        self.compared_origin.store(own.max(1), Ordering::SeqCst);
+        self.compared_origin.store(compared.max(1), Ordering::SeqCst);
         self.comparisons.update(|it| it.ended = it.begun);
     }
 }

@@ -7,12 +7,12 @@
 //! member's locks before adopting a generation without it, and by then it is fenced: nothing that it does in that
 //! generation becomes durable. So generation and timestamp together order conflicts through any failure.
 //!
-//! A reading also has the *steady time*. It begins as the time of day, runs with the machine's monotonic clock, and leaps
+//! A reading also has the *steady time*. It begins as the control node's time of day, runs with the machine's raw clock, and leaps
 //! to any later one that it hears of. So while nobody dies, the later of two conflicting commits never has the earlier
-//! time, and members that exchange readings agree to within a message's journey, however wrong their machines' clocks
-//! are. It only orders. The time of day differs from it by a lead, which the change stream measures.
+//! time, and members that exchange readings agree to within a message's journey, whatever sets or slews their machines'
+//! clocks. It only orders. The time of day differs from it by a lead, which the change stream measures.
 //!
-//! SQL is shown the [time of day](Day) of most members. That is measured with an error, and must not run back under a lock. So a reading also has the latest *stamp*
+//! SQL is shown the cluster's [time of day](Day). That is measured with an error, and must not run back under a lock. So a reading also has the latest *stamp*
 //! that any member has shown. A member whose clock is behind goes on from there at half speed, until that has caught up.
 //!
 //! The change stream needs a little more. A record is in its log before any page that it had latched can leave,
@@ -24,8 +24,8 @@ mod reading;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use conclave_runtime::Runtime;
-use conclave_types::{Epoch, Level};
+use conclave_runtime::{Bug, Runtime};
+use conclave_types::Epoch;
 
 pub use self::day::Day;
 pub use self::reading::Reading;
@@ -33,20 +33,22 @@ pub use self::reading::Reading;
 /// A stamp that is more microseconds ahead is ignored, or one wrong clock would put its date into every member's rows.
 const STAMP_LEAD_MAX: u64 = 1_000_000;
 
+/// In microseconds. It is far less than a commit takes, and five a second undo the drift of a usual oscillator.
+const STEERING_MAX: i64 = 25;
+
 /// Compare timestamps alone only if no member has left between them.
 #[repr(align(64))] // Often written, so it gets a cache line of its own.
 pub struct Clock {
     generation: AtomicU64,
     timestamp: AtomicU64,
     unix_micros: AtomicU64,
-    /// The steady time at which the monotonic clock showed zero.
+    /// The steady time at which the raw clock showed zero.
     origin: AtomicU64,
     stamp: AtomicU64,
     /// What a clock at half speed would have shown then, to have reached every stamp in time.
     stamp_origin: AtomicU64,
-    ignores_time_of_day: AtomicBool,
-    /// Below level 5 nothing takes a lead off. So the time stands still until the time of day has caught up.
-    waits_for_time_of_day: AtomicBool,
+    /// Whether a tick of the change stream has reached this member.
+    orders_stream: AtomicBool,
     day: Day,
     runtime: Runtime,
 }
@@ -62,19 +64,18 @@ pub struct Position {
 }
 
 impl Clock {
-    pub(crate) fn new(runtime: &Runtime, level: Level) -> Self {
-        let (generation, timestamp, unix_micros, ignores_time_of_day) = Default::default();
-        let (origin, runtime) = (origin_of_day(runtime).into(), runtime.clone());
-        let waits_for_time_of_day = (level < Level::V0_5).into();
+    /// Only the control node begins with its time of day. A newcomer's would make all others leap, each at another instant.
+    pub(crate) fn new(runtime: &Runtime, is_control_node: bool) -> Self {
+        let (generation, timestamp, unix_micros, orders_stream) = Default::default();
+        let runtime = runtime.clone();
         Self {
             generation,
             timestamp,
             unix_micros,
-            origin,
+            origin: if is_control_node { origin_of_day(&runtime, uptime) } else { 0 }.into(),
             stamp: AtomicU64::default(),
             stamp_origin: AtomicU64::default(),
-            ignores_time_of_day,
-            waits_for_time_of_day,
+            orders_stream,
             day: Day::new(&runtime),
             runtime,
         }
@@ -111,52 +112,33 @@ impl Clock {
 
     /// The steady time. It is no earlier than any that it has given or heard of.
     pub fn steady_time(&self) -> u64 {
-        if !self.ignores_time_of_day.load(Ordering::Relaxed) {
-            self.leap_to(time_of_day(&self.runtime));
-        }
-        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
-            return self.unix_micros();
-        }
         let now = self.origin.load(Ordering::SeqCst) + uptime(&self.runtime);
         self.unix_micros.fetch_max(now, Ordering::SeqCst).max(now)
     }
 
-    /// The same, but later than all those, and than `floor`.
-    pub fn unique_time(&self, floor: u64) -> u64 {
-        self.leap_to(floor);
-        self.steady_time();
-        self.unix_micros.fetch_add(1, Ordering::SeqCst) + 1
-    }
-
     /// By how many microseconds the steady time is ahead of the time of day.
     pub fn lead(&self) -> i64 {
-        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
-            return self.unix_micros().wrapping_sub(time_of_day(&self.runtime)).cast_signed();
-        }
         self.origin.load(Ordering::SeqCst).wrapping_sub(self.day.origin()).cast_signed()
     }
 
-    /// From level 5 on. Until this is called, the steady time also leaps forward with the machine's time of day.
-    pub fn ignore_time_of_day(&self) {
-        if self.waits_for_time_of_day.swap(false, Ordering::SeqCst) {
-            let origin = self.unix_micros().saturating_sub(uptime(&self.runtime));
-            raise(&self.origin, origin.max(origin_of_day(&self.runtime)));
-        }
-        self.steady_time();
-        self.ignores_time_of_day.store(true, Ordering::Relaxed);
+    /// For each tick of the change stream. It takes a little off the lead, since what drift had added to that would
+    /// look like a step of the clocks after the next cold start.
+    pub fn steer(&self) {
+        self.orders_stream.store(true, Ordering::Relaxed);
+        let step = self.lead().clamp(-STEERING_MAX, STEERING_MAX);
+        let steered = |origin: u64| origin.checked_sub_signed(step);
+        _ = self.origin.fetch_update(Ordering::SeqCst, Ordering::SeqCst, steered);
     }
 
     /// Whether a suspend may have stopped the steady time, while the change stream goes by it. See [`Day::compare`].
     #[inline]
     pub fn may_be_behind(&self) -> bool {
-        self.ignores_time_of_day.load(Ordering::Relaxed) && self.day.is_in_doubt()
+        self.orders_stream.load(Ordering::Relaxed) && self.day.is_in_doubt()
     }
 
     fn leap_to(&self, time: u64) {
         if self.unix_micros() < time {
-            if !self.waits_for_time_of_day.load(Ordering::SeqCst) {
-                raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
-            }
+            raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
             raise(&self.unix_micros, time);
         }
     }
@@ -169,14 +151,6 @@ impl Clock {
     pub fn reading(&self) -> Reading {
         let (unix_micros, stamp) = (self.unix_micros(), self.stamp.load(Ordering::SeqCst));
         Reading { generation: self.generation(), timestamp: self.now(), unix_micros, stamp }
-    }
-
-    /// For the messages that all members exchange when one joins. No tick has brought its steady time into step yet.
-    pub(crate) fn reading_for_newcomers(&self) -> Reading {
-        if self.waits_for_time_of_day.load(Ordering::SeqCst) {
-            return self.reading();
-        }
-        self.fresh_reading()
     }
 
     /// The time of day for SQL. It is no earlier than the stamps that this member has heard of.
@@ -198,12 +172,10 @@ impl Clock {
         }
     }
 
-    /// The same, as a stamp. Below level 5 no reading can have one.
-    pub fn stamp(&self, level: Level) -> SystemTime {
+    /// The same, as a stamp.
+    pub fn stamp(&self) -> SystemTime {
         let time = self.shown_time();
-        if level >= Level::V0_5 {
-            self.note_stamp(micros_of(time));
-        }
+        self.note_stamp(micros_of(time));
         time
     }
 
@@ -212,7 +184,7 @@ impl Clock {
         raise(&self.stamp, stamp);
     }
 
-    /// The same, with the steady time of this instant.
+    /// A reading with the steady time of this instant.
     pub fn fresh_reading(&self) -> Reading {
         let unix_micros = self.steady_time();
         Reading { unix_micros, ..self.reading() }
@@ -238,13 +210,22 @@ fn micros_of(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
+/// Microseconds on the raw clock.
 fn uptime(runtime: &Runtime) -> u64 {
+    match runtime.planted(Bug("SteadyTimeIsSlewed")) {
+        true => slewed_uptime(runtime),
+        false => runtime.raw_now().as_nanos() / 1000,
+    }
+}
+
+/// Microseconds on the monotonic clock, which NTP slews just as it does the time of day.
+fn slewed_uptime(runtime: &Runtime) -> u64 {
     runtime.now().as_nanos() / 1000
 }
 
-/// The time of day at which the monotonic clock showed zero. A pause between the two readings only lowers it.
-fn origin_of_day(runtime: &Runtime) -> u64 {
-    (0..3).map(|_| time_of_day(runtime).saturating_sub(uptime(runtime))).fold(0, u64::max)
+/// The time of day at which `clock` showed zero. A pause between the two readings only lowers it.
+fn origin_of_day(runtime: &Runtime, clock: fn(&Runtime) -> u64) -> u64 {
+    (0..3).map(|_| time_of_day(runtime).saturating_sub(clock(runtime))).fold(0, u64::max)
 }
 
 fn raise(number: &AtomicU64, least: u64) {

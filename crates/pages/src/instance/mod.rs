@@ -89,7 +89,7 @@ impl Instance {
         let cache = BufferCache::new(&context, frames, &redo, apply);
         let post = Arc::new(Post {
             mesh: context.membership.mesh().clone(),
-            clock: Clock::new(&context.runtime, context.membership.view().level),
+            clock: Clock::new(&context.runtime, context.membership.view().control == context.me),
         });
         let standby = Standby::new(&context, &cache, &redo, &post, apply);
         let locks = Locks::start(&context, &cache, &redo, &post, standby.clone());

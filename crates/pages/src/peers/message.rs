@@ -213,7 +213,8 @@ impl Post {
 
     fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
         let clock = match message {
-            Message::ToRecovery(_) => self.clock.reading_for_newcomers(),
+            // All members exchange these when one joins, whose steady time no tick has yet brought into step.
+            Message::ToRecovery(_) => self.clock.fresh_reading(),
             _ => self.clock.reading(),
         };
         Envelope { generation, clock, message }

@@ -125,7 +125,7 @@ async fn write_root(
     transaction.commit().await
 }
 
-pub(crate) async fn read_root_row(database: &Database, key: &[u8]) -> Result<Option<Vec<u8>>> {
+pub(super) async fn read_root_row(database: &Database, key: &[u8]) -> Result<Option<Vec<u8>>> {
     let mut transaction = database.begin_for_system();
     transaction.expect_writes();
     loop {

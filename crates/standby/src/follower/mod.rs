@@ -24,7 +24,7 @@ use tokio::sync::RwLock;
 
 use self::bookmark::BOOKMARK_KEY;
 pub use self::bookmark::Bookmark;
-pub(crate) use self::bookmark::read_root_row;
+use self::bookmark::read_root_row;
 use self::inbox::{Inbox, Place};
 use self::through::Periods;
 use crate::digest::Watches;

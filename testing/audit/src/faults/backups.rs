@@ -235,7 +235,7 @@ pub fn archive_through_wrong_clocks(stage: &mut Stage) {
         std::thread::sleep(std::time::Duration::from_secs(2));
         sleep_up_to(1000);
     };
-    let all = cluster.instances();
+    let all = [cluster.instances(), cluster.disks()].concat();
     set(&all, 0);
     let archiver = Running::start(cluster.command([OsStr::new("archive"), path.as_os_str()]));
     catch_up(stage);

@@ -4,6 +4,7 @@ use conclave_instance::standby::finalize_after_standbys;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_types::codec;
 
 use super::changes::compare;
 use super::follower;
@@ -12,6 +13,7 @@ use crate::drains::increment;
 use crate::run::{PATIENCE, SECOND};
 use crate::standbys::{demand_equality, switch_over};
 use crate::switchovers::{Sites, query};
+use crate::wrong_clocks::jump_all_clocks;
 
 const IDENTIFIER: &str = "SELECT txid_current()";
 
@@ -50,7 +52,7 @@ async fn a_client_outlives_its_history(world: World) {
     in_a_lost_history(cluster, async {
         run(cluster, 1, &increment(1)).await;
         compare(cluster, &mut client).await;
-        cluster.node(1).jump_wall_clock([0, -3600][world.seed() as usize / 2 % 2]);
+        jump_all_clocks(cluster, [0, -3600][world.seed() as usize / 2 % 2]);
     })
     .await;
     for row in 2..9 {
@@ -155,7 +157,7 @@ fn a_new_stream_that_is_ahead_of_the_clock_begins_elsewhere_in_each_history() {
             first
         };
         let first = begin().await;
-        cluster.node(1).jump_wall_clock(-3600);
+        jump_all_clocks(cluster, -3600);
         let (lost, next) = (in_a_lost_history(cluster, begin()).await, begin().await);
         assert!(first + (1 << 40) < lost.min(next) && lost != next, "{first:X} {lost:X} {next:X}");
     });
@@ -207,16 +209,13 @@ fn identifiers_rise_after_the_disks_were_put_back() {
 fn identifiers_rise_above_those_of_a_copy_whose_clocks_were_decades_ahead() {
     simulate(0..2, async |world: World| {
         let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
-        let decade = || second.nodes().iter().for_each(|it| it.jump_wall_clock(315_000_000));
-        decade();
+        jump_all_clocks(second, 315_000_000);
         switch_over(first, second).await;
+        let given = query(second, 1, IDENTIFIER).await;
         demand_equality(second, first).await;
-        decade();
-        cold_start(second, || ()).await;
-        let lost = query(second, 1, IDENTIFIER).await;
         sites.promote(&*sites.pair().primary).await;
         world.within(PATIENCE, first.whole()).await;
-        assert!(lost < query(first, 1, IDENTIFIER).await, "the identifier has fallen");
+        assert!(given < query(first, 1, IDENTIFIER).await, "the identifier has fallen");
     });
 }
 
@@ -249,12 +248,34 @@ fn an_archive_builds_on_no_backup_of_a_lost_history() {
 fn switchovers_do_not_put_identifiers_ahead_of_the_clock() {
     simulate(0..2, async |world: World| {
         let Sites { first, second, .. } = &Sites::start(&world).await;
-        let mut given = query(first, 1, IDENTIFIER).await;
+        let (began, mut given) = (world.elapsed(), query(first, 1, IDENTIFIER).await);
         for (old, new) in [(first, second), (second, first)] {
             switch_over(old, new).await;
             given.extend(query(new, 1, IDENTIFIER).await);
         }
-        assert!(given.is_sorted_by(|a, b| a < b && b - a < 1 << 30), "{given:?}");
+        let by_clock = (world.elapsed() - began).as_secs_f64() * f64::from(1 << 30);
+        assert!(given.is_sorted_by(|a, b| a < b), "{given:?}");
+        assert!(given[2] - given[0] <= by_clock as i64, "{given:?}");
+    });
+}
+
+/// Each row is as that release stored it, after a clock had been far ahead.
+#[test]
+fn identifiers_rise_above_those_of_earlier_releases() {
+    simulate(0..2, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let last = 3_u64 << 61;
+        let (key, row) = match world.seed() % 2 {
+            0 => ([13, 0, b't'], codec::encode(&(1_u8, last >> 8, 7_u64, 1_u64))),
+            _ => ([13, 0, b'n'], codec::encode(&(1_u8, 7_u64, 1_u64 << 60, last + 1))),
+        };
+        let store = async move |stack: conclave_instance::Stack| {
+            let mut transaction = stack.database.begin();
+            transaction.put(conclave_transaction::TreeId::ROOT, &key, &row).unwrap();
+            transaction.commit().await.map(drop)
+        };
+        crate::files::inside(cluster.stack(1).unwrap(), store).await.unwrap().unwrap();
+        assert!(query(cluster, 1, IDENTIFIER).await[0] > last as i64);
     });
 }
 

@@ -17,6 +17,7 @@ use crate::archive_rules::{Reader, run, start};
 use crate::drains::{Clients, ask, code, connect, increment};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 use crate::standbys::{create, switch_over};
+use crate::wrong_clocks::jump_all_clocks;
 
 #[test]
 fn unrelated_commits_of_one_tick_come_in_the_order_of_their_times() {
@@ -204,6 +205,36 @@ fn unrelated_commits_keep_their_order_whatever_the_clocks_say() {
     });
 }
 
+/// Instance 1 is always slewed. So are its host's disk, or all the disks, or instance 2 the other way.
+async fn commit_while_clocks_are_slewed(world: World) {
+    let (cluster, mut follower) = start_apart(&world, 200 * MILLISECOND).await;
+    let rate = [83_333, -83_333, 10_000, 3000][world.seed() as usize % 4];
+    cluster.node(1).slew_clocks(rate);
+    match world.seed() / 4 % 3 {
+        0 => cluster.disk(1).slew_clocks(rate),
+        1 => cluster.disks().iter().for_each(|disk| disk.slew_clocks(rate)),
+        _ => cluster.node(2).slew_clocks(-rate),
+    }
+    let mut series = Series::default();
+    series.extend(&cluster, &[1, 2, 3], SECOND).await;
+    // A newcomer's clock is by now well off, and still slewed.
+    cluster.node(1).restart();
+    let rejoin = async {
+        world.sleep(SECOND / 2).await;
+        world.within(PATIENCE, cluster.whole()).await;
+    };
+    tokio::join!(biased; series.extend(&cluster, &[2, 3], SECOND), rejoin);
+    series.extend(&cluster, &[1, 2, 3], SECOND / 2).await;
+    assert_eq!(tags(&cluster, &mut follower).await, series.tags, "the feed has swapped commits");
+}
+
+#[test]
+fn unrelated_commits_keep_their_order_while_clocks_are_slewed() {
+    simulate(0..12, commit_while_clocks_are_slewed);
+    let bug = Bug("SteadyTimeIsSlewed");
+    catch_bug_by(bug, &["has swapped commits"], 0..2, commit_while_clocks_are_slewed);
+}
+
 /// No tick comes in time to bring the steady times into step.
 async fn commit_just_after(world: World, event: impl AsyncFnOnce(&SimulatedCluster, u16)) {
     let (cluster, mut follower) = start_apart(&world, 60 * SECOND).await;
@@ -255,11 +286,9 @@ async fn all_stop_and_their_clocks_go_back(world: World) {
             ids.push(ask(&mut connection, "SELECT txid_current()").await.results[0][0][0]);
             world.sleep(world.random_duration(Duration::ZERO..SECOND)).await;
         }
-        for node in cluster.nodes() {
-            node.cut_power();
-            node.jump_wall_clock(step);
-            node.revive();
-        }
+        cluster.nodes().iter().for_each(|node| node.cut_power());
+        jump_all_clocks(&cluster, step);
+        cluster.nodes().iter().for_each(|node| node.revive());
         world.sleep(3 * SECOND).await;
         world.within(PATIENCE, cluster.whole()).await;
     }
@@ -294,13 +323,13 @@ fn identifiers_of_transactions_rise_whatever_the_clocks_say() {
             ids.push(reply.results[0][0][0]);
         };
         let hasty = 1 + world.seed() as u16 % 3;
-        cluster.node(hasty).jump_wall_clock(3600);
+        jump_all_clocks(&cluster, 3600);
         for instance in [1, 2, 3, 1, hasty] {
             draw(instance).await;
         }
         cluster.node(hasty).cut_power();
         cluster.node(hasty).revive();
-        cluster.node(hasty).jump_wall_clock(-3600);
+        jump_all_clocks(&cluster, -3600);
         world.sleep(3 * SECOND).await;
         world.within(PATIENCE, cluster.whole()).await;
         for instance in [hasty, 3, 2, 1] {
@@ -328,7 +357,7 @@ async fn switch_back_and_forth(
     let layout = Layout { instances: 2, disks: 3, ..Layout::default() };
     let second = &SimulatedCluster::second(world, layout, settings.clone());
     create(first, second, settings).await;
-    second.nodes().iter().for_each(|node| node.jump_wall_clock(-second_is_behind_by));
+    jump_all_clocks(second, -second_is_behind_by);
     let mut positions = Vec::new();
     for (old, new) in [(first, second), (second, first), (first, second)] {
         let mut follower = follower(old);

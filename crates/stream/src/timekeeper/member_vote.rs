@@ -1,27 +1,22 @@
-//! Having every member go by one time of day, from level 5 on (invariant 9).
+//! Choosing the time of day at level 5, where no disk tells its time. This goes when that level is no longer served.
 //!
-//! Each member compares all clocks now and then, and at once when its own has stepped or the members have changed. If
+//! Each member compares all members' clocks. If
 //! most agree, it goes by the middle one. Otherwise it goes by one that has run on as most did when they last agreed.
 //! If there is none, nothing tells which is right, and each keeps to its own.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::View;
 use conclave_mesh::Channel;
 use conclave_pages::{Day, Pages, Reading};
 use conclave_runtime::{Instant, Watched};
-use conclave_types::{Level, Member, codec};
+use conclave_types::{Member, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::{PATIENCE, micros};
 use crate::dating::SKEW_MAX;
 use crate::service::Call;
-
-const PERIOD: Duration = Duration::from_secs(2);
-
-/// Work may be waiting, so a silent member is left out after this long.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 /// For so long a member keeps to a time whose clocks have left, as they do in a restart.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -29,7 +24,7 @@ const MEMORY: Duration = Duration::from_secs(60);
 /// A member keeps to its own clock if that is off by fewer microseconds.
 const ERROR_MIN: u64 = 2000;
 
-pub(crate) struct Timekeeper {
+pub(crate) struct MemberVote {
     pages: Pages,
     last: Watched<Option<Choice>>,
     /// When some clock last bore its choice out.
@@ -60,61 +55,13 @@ struct Standing {
     is_proven: bool,
 }
 
-/// Goes with the task that compares, however that ends.
-struct Running(Arc<Timekeeper>);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.0.day().expect_no_more_comparisons();
-    }
-}
-
-fn micros(duration: Duration) -> u64 {
-    duration.as_micros() as u64
-}
-
-impl Timekeeper {
-    pub fn start(pages: &Pages) -> Arc<Self> {
-        let keeper = Arc::new(Self {
-            pages: pages.clone(),
-            last: Watched::default(),
-            proven_at: Watched::default(),
-        });
-        if pages.membership().view().level >= Level::V0_5 {
-            keeper.day().expect_comparisons();
-        }
-        let running = Running(keeper.clone());
-        pages.runtime().spawn(async move {
-            running.0.run().await;
-            drop(running);
-        });
-        keeper
+impl MemberVote {
+    pub fn new(pages: &Pages) -> Self {
+        Self { pages: pages.clone(), last: Watched::default(), proven_at: Watched::default() }
     }
 
     fn day(&self) -> &Day {
         self.pages.clock().day()
-    }
-
-    fn uptime(&self) -> u64 {
-        self.pages.runtime().now().as_nanos() / 1000
-    }
-
-    async fn run(&self) -> Option<()> {
-        let (membership, day) = (self.pages.membership(), self.day());
-        let mut view = membership.view();
-        while view.level < Level::V0_5 {
-            view = membership.view_after(view.epoch).await.ok()?;
-        }
-        loop {
-            let view = membership.view();
-            day.follow(|own| self.compare(&view, own)).await;
-            tokio::select! {
-                biased;
-                () = day.comparison_is_wanted() => {}
-                Ok(_) = membership.view_after(view.epoch) => {}
-                () = self.pages.runtime().sleep(PERIOD) => {}
-            }
-        }
     }
 
     fn standing(&self, own: u64) -> Standing {
@@ -130,10 +77,10 @@ impl Timekeeper {
             drop(self.day().compare());
         }
         let (own, reading) = (self.day().own_origin(), self.pages.clock().fresh_reading());
-        Account { reading, now: own + self.uptime(), standing: self.standing(own) }
+        Account { reading, now: own + self.day().uptime(), standing: self.standing(own) }
     }
 
-    async fn compare(&self, view: &View, own: u64) -> Option<u64> {
+    pub async fn compare(&self, view: &View, own: u64) -> Option<u64> {
         let (last, me) = (self.last.get(), self.pages.membership().me());
         let call = codec::encode(&Call::TellTime { has_stepped: self.day().is_in_doubt() });
         let others = view.members.iter().filter(|&&member| member != me);
@@ -162,9 +109,9 @@ impl Timekeeper {
         (view.members.len() > 1 || choice.origin != own).then_some(choice.origin)
     }
 
-    /// The origin of that member's clock, as this one's monotonic clock has it. After a suspend, this also brings the steady time into step.
+    /// The origin of that member's clock, as this one's raw clock has it. After a suspend, this also brings the steady time into step.
     async fn ask(&self, member: Member, call: &[u8], own: u64) -> Option<(u64, Standing)> {
-        let (pages, asked) = (&self.pages, self.uptime());
+        let (pages, asked) = (&self.pages, self.day().uptime());
         let calling = pages.membership().mesh().call(member, Channel::Stream, call);
         let reply = pages.runtime().timeout(PATIENCE, calling).await.ok()?.ok()?;
         let Account { reading, now, standing } =
@@ -173,7 +120,7 @@ impl Timekeeper {
             pages.clock().observe(reading);
         }
         // It was read at some instant of the round trip, and only what that rules out is changed.
-        let [least, most] = [self.uptime(), asked].map(|it| now.saturating_sub(it));
+        let [least, most] = [self.day().uptime(), asked].map(|it| now.saturating_sub(it));
         let last = self.last.get().map(|it| it.origin).filter(|it| (least..=most).contains(it));
         Some((last.unwrap_or(own.clamp(least, most)), standing))
     }
@@ -195,15 +142,6 @@ fn choose(clocks: &mut [(u64, Standing)], members: usize, own: u64) -> Option<Ch
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// It is told just the same if the other's clock is the right one.
-    #[test]
-    #[should_panic(expected = "it goes by the wrong clock")]
-    fn known_issue_a_right_clock_that_joins_one_a_little_off_is_gone_by() {
-        let [settled, new] = [0, u64::MAX].map(|error| Standing { error, is_proven: false });
-        let choice = choose(&mut [(1_800_000, settled), (1_000_000, new)], 2, 1_000_000);
-        assert_eq!(choice.unwrap().origin, 1_000_000, "it goes by the wrong clock");
-    }
 
     #[test]
     fn fuzz_accounts() {

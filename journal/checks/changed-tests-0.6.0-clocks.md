@@ -1,0 +1,17 @@
+# Tests of clocks that changed for 0.6.0
+
+No second reader has checked these yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| All that step most or all clocks, in `wrong_clocks.rs`, `feed/order.rs`, `feed/histories.rs` and the audit's `archive_through_wrong_clocks` | They step the disks' clocks too. | The vote disks now decide the time, so a step of the instances alone would test nothing. Eleven tests of `wrong_clocks.rs` also still run at level 5, where the instances decide. |
+| `Faults::strike` | In three runs of ten, clocks are slewed as well. | It only adds a fault. |
+| `Archive::catch_up` | It begins its count of three steps anew when a further period arrives. | It took three volumes for three ticks, and so stopped the archiver within a backlog of periods. No assertion changed. |
+| `known_issue_a_right_clock_that_joins_one_a_little_off_is_gone_by` | Replaced by the case `SlightlyAhead` of `the_time_is_right_and_rises_under_a_lock_with_any_one_wrong_clock`. | The same 0.8 s, on the whole stack. |
+| `identifiers_rise_above_those_that_a_promotion_has_left_out` | One host of the standby is an hour behind, and not every instance. | **Weaker,** with the amended promise: most clocks must be right. |
+| `identifiers_rise_above_those_of_a_copy_whose_clocks_were_decades_ahead` | The identifier reaches the standby before the promotion. | **Weaker,** likewise. |
+| `Archive::verify` | The identifier is drawn before the archive's end, and its row is compared like any other. | **Weaker** in the first, likewise: the restore's clocks begin anew. |
+| `switchovers_do_not_put_identifiers_ahead_of_the_clock` | The bound is what the clock has added meanwhile, and not 2³⁰. | Identifiers now follow the clock, and that is what a restore must exceed. |
+| Six unit tests of bands and ages, two of them known issues | Deleted with that code. | `identifiers_rise_above_those_of_earlier_releases` covers the upgrade. |
+| `the_clock_gives_each_thread_a_later_time_than_any_has_had_or_heard_of` | It checks only that the steady time never runs back. | Unique times served only identifiers below level 5. |
+| `below_level_5_a_clock_that_was_ahead_is_forgotten_once_the_others_have_reached_it` | Deleted. | That level is no longer served. |
