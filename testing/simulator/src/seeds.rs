@@ -138,7 +138,8 @@ where
             panic!("{bug:?} survived {count} seeds without any of {symptoms:?}")
         };
         // The failure is the bug's only if the same seed passes without it.
-        drop(run(seed, &test, true));
+        let without_it = find_failures(&[seed], 1, |_| drop(run(seed, &test, true)));
+        assert!(without_it.is_empty(), "it also fails without {bug:?}: {without_it:?}");
         println!("{bug:?} was caught by seed {seed}: {message}");
         if symptoms.iter().any(|symptom| message.contains(symptom)) {
             return message;
