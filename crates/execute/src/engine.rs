@@ -87,6 +87,8 @@ pub struct HoldSettings {
     pub lent_hold_limit: Duration,
     /// The same with the time for which the role is excused, because it cannot draw that out.
     pub excused_hold_limit: Duration,
+    /// How long a draft holds back the feed at its first try.
+    pub feed_hold_limit: Duration,
 }
 
 impl Default for Settings {
@@ -114,6 +116,7 @@ impl Default for Settings {
                 holder_silence_limit: Duration::from_secs(120),
                 lent_hold_limit: Duration::from_secs(2),
                 excused_hold_limit: Duration::from_secs(30),
+                feed_hold_limit: Duration::from_secs(60),
             },
             deadlock_timeout: Duration::from_millis(800),
             remote_idle_limit: Duration::from_secs(600),

@@ -13,6 +13,7 @@ use conclave_value::{Lsn, Result, SqlError, Value};
 use crate::Engine;
 use crate::admission::DEBEZIUM;
 use crate::executor::Executor;
+use crate::large::feed_order::outwait_feed_holds;
 use crate::work::Work;
 
 /// An engine's part.
@@ -95,7 +96,21 @@ pub(crate) async fn call(
                 true => engine.slots()?.earliest_unread_lsn(),
                 false => engine.slots()?.current_lsn(),
             };
-            Ok(executor.work.sight(position.await?.value()))
+            // A draft that holds the feed moves up what has been committed, and may take a position below the answer.
+            // Drafts do not wait, or they might wait for themselves.
+            let waits = !executor.work.is_draft();
+            let settled = async {
+                if waits {
+                    outwait_feed_holds(engine).await?;
+                }
+                let position = position.await?;
+                if waits {
+                    outwait_feed_holds(engine).await?;
+                }
+                Flow::Ok(position)
+            };
+            let position = executor.await_workers(Box::pin(settled)).await??;
+            Ok(executor.work.sight(position.value()))
         }
         _ => change_slot_once(executor, function, arguments).await,
     }

@@ -3,23 +3,30 @@
 //! A subscriber compares the positions of several slots, so it will not do that each passes over what its snapshot
 //! shows. The stream is read from before the snapshot until it has all commits that the snapshot can show. If one of
 //! those follows one that it does not show, another snapshot is tried.
+//!
+//! A snapshot in a draft's gap is no position: it lacks the draft, and may show what follows that. So a slot waits for those.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, read_version};
+use conclave_plan::catalog::{Catalog, Edit, Object, read_version, write_change};
 use conclave_plan::replication::{Decision, NewSlot, Relation};
 use conclave_plan::stop::{Flow, RetryCause, Stop, error, not_serving};
 use conclave_runtime::Bug;
 use conclave_stream::{Break, Kind, Link, Order, Reach, Start, Time};
-use conclave_transaction::ExportedSnapshot;
+use conclave_transaction::{ExportedSnapshot, Transaction};
 use conclave_value::{Lsn, Result};
 
+use crate::order::{HoldChanges, place_of};
 use crate::slot::{Progress, Relations, Slot};
 use crate::source::{Boundary, Source};
 use crate::tenure::Tenure;
 use crate::{Feed, RETRY_PAUSE, lost};
 
 const ATTEMPTS_MAX: usize = 32;
+/// For how long a slot waits for an instant without a gap. Then it ends the gaps.
+const GAP_PATIENCE: Duration = Duration::from_secs(30);
+const GAP_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) async fn create<'a>(
     feed: &Feed,
@@ -74,9 +81,21 @@ async fn prepare(
         return Err(refusal.with_hint("Upgrade every instance first."));
     }
     feed.runtime().probe("feed: a slot is half made");
-    for _ in 0..ATTEMPTS_MAX {
+    let (began, mut attempts) = (feed.runtime().now(), 0);
+    while attempts < ATTEMPTS_MAX {
+        let waited = feed.runtime().now() - began;
         match find_start(tenure).await {
+            Err(Stop::Retry(RetryCause::TableLock)) if waited < GAP_PATIENCE => {
+                feed.runtime().probe("feed: a new slot waited for a gap");
+                feed.runtime().sleep((waited / 4).clamp(RETRY_PAUSE / 5, GAP_PAUSE_MAX)).await;
+            }
+            Err(Stop::Retry(RetryCause::TableLock)) => {
+                attempts += 1;
+                feed.runtime().probe("feed: a new slot ended the gaps");
+                feed.transact(|it| Box::pin(end_feed_holds(it))).await?;
+            }
             Err(stop) if stop.is_conflict() => {
+                attempts += 1;
                 feed.runtime().probe("feed: a slot needed another snapshot");
                 feed.runtime().sleep(RETRY_PAUSE).await;
             }
@@ -99,14 +118,23 @@ async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relati
     let snapshot = tenure.feed.database.export_snapshot().await?;
     let relations = relations_in(&tenure.feed, &snapshot).await?;
     let (end, mut start) = (tip(tenure, Reach::Positioned).await?, None);
+    let cut = snapshot.stored_cut();
     while source.boundary.link.number < end.link.number {
         let contents = source.next().await?.ok_or_else(|| lost(&tenure.name, Break::Forked))?;
-        let commits = source.commits(&contents)?;
-        for (positions, commit) in commits.iter().filter(|(positions, _)| !positions.is_empty()) {
-            if !snapshot.includes(commit.member, commit.header.position) {
-                start.get_or_insert((source.boundary, positions.start));
-            } else if start.is_some() {
+        let (commits, mut has_draft) = (source.commits(&contents)?, false);
+        for (positions, commit) in &commits {
+            if positions.is_empty() && HoldChanges::of(&source, commit)?.taken.is_empty() {
+                continue;
+            } else if cut.includes(commit.member, commit.header.position) {
+                has_draft |= place_of(commit).is_some();
+                if start.is_some() {
+                    return Err(Stop::Retry(RetryCause::Conflict));
+                }
+            } else if start.is_none() && has_draft {
+                // A reader that begins with this segment may take that draft for one which has had its positions.
                 return Err(Stop::Retry(RetryCause::Conflict));
+            } else {
+                start.get_or_insert((source.boundary, positions.start));
             }
         }
         source.pass(&contents, &commits);
@@ -122,9 +150,26 @@ async fn relations_in(feed: &Feed, snapshot: &ExportedSnapshot) -> Flow<Relation
         return Err(Stop::Retry(RetryCause::Conflict));
     }
     transaction.use_snapshot().await?;
-    let version = read_version(&mut transaction).await?;
-    let catalog = Catalog::default().catch_up(&mut transaction, version).await?;
+    let catalog = read_catalog(&mut transaction).await?;
+    if catalog.feed_holds().next().is_some() && !feed.runtime().planted(Bug("SlotBeginsInAGap")) {
+        return Err(Stop::Retry(RetryCause::TableLock));
+    }
     let tables = catalog.tables().filter_map(|table| table.relation());
     let all = tables.chain([Relation::roster(&catalog)]);
     Ok(Arc::new(all.map(|it| (it.oid, it.into())).collect()))
+}
+
+async fn read_catalog(transaction: &mut Transaction) -> Flow<Catalog> {
+    let version = read_version(transaction).await?;
+    Catalog::default().catch_up(transaction, version).await
+}
+
+/// The drafts that lose their holds have to catch up, or to run again.
+async fn end_feed_holds(transaction: &mut Transaction) -> Flow<()> {
+    transaction.expect_writes();
+    let mut catalog = read_catalog(transaction).await?;
+    for hold in Vec::from_iter(catalog.feed_holds()) {
+        catalog = write_change(transaction, &catalog, Edit::Remove(Object::Hold(hold))).await?;
+    }
+    Ok(())
 }

@@ -27,6 +27,8 @@ pub(crate) struct Decoder {
     runtime: Runtime,
     options: FeedOptions,
     pub relations: Relations,
+    /// The relations are those after a draft that has yet to come in the stream, and to fill its new trees.
+    pub is_ahead_of_stream: bool,
     selection: Selection,
     /// The relations have changed since the selection, and what the tables want, were worked out.
     is_selection_stale: bool,
@@ -99,6 +101,7 @@ impl Decoder {
             runtime,
             options,
             relations: relations.clone(),
+            is_ahead_of_stream: false,
             selection,
             is_selection_stale: true,
             tables,
@@ -161,7 +164,9 @@ impl Decoder {
     ) -> Result<()> {
         self.select();
         if positions.is_empty() {
-            self.require_unpublished(source, commit)?;
+            if !self.is_ahead_of_stream {
+                self.require_unpublished(source, commit)?;
+            }
             if positions.start >= self.options.from {
                 self.require_publications(source, commit, positions.start)?;
             }
@@ -326,7 +331,7 @@ impl Decoder {
                 let is_sent = Action::ALL.iter().any(|&it| self.wants(new.oid, it));
                 self.selection.missing_for(new.oid).filter(|_| !is_sent)
             }
-            Record::Relation(_) | Record::Unpublished(_) => None,
+            Record::Relation(_) | Record::Unpublished(_) | Record::Place(_) => None,
         };
         if let (Some(name), false) = (missing, self.transaction.is_repeated) {
             return Err(did_not_exist(name, self.transaction.position));
@@ -366,7 +371,7 @@ impl Decoder {
             }
             Record::Relation(relation) => self.redefine(&relation),
             Record::Unpublished(table) => self.remove(table),
-            Record::Unlogged(_) => {}
+            Record::Unlogged(_) | Record::Place(_) => {}
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::decode::Decoder;
+use crate::order::Sequencer;
 use crate::selection::{Selection, require_known_names};
 use crate::slot::{Progress, Relations, Slot};
 use crate::source::{Boundary, Source};
 use crate::tenure::Tenure;
 use crate::{Feed, lost};
 
-const POLL_PAUSE: Duration = Duration::from_millis(25);
+pub(crate) const POLL_PAUSE: Duration = Duration::from_millis(25);
 const CHUNKS_AHEAD: usize = 4;
 /// How often a slot is stored if its client has confirmed more,
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -65,6 +67,13 @@ fn require_within(position: Lsn, end: u64) -> Result<()> {
     match position.0 <= end + OVERSHOOT_MAX {
         true => Ok(()),
         false => Err(foreign(position, format_args!("beyond the end of the feed, {}", Lsn(end)))),
+    }
+}
+
+pub(crate) fn require_outside_leap(claimed: Lsn, leap: Range<Lsn>) -> Result<()> {
+    match (leap.start.0 + OVERSHOOT_MAX + 1..leap.end.0 - OVERSHOOT_MAX).contains(&claimed.0) {
+        true => Err(foreign(claimed, "a position that this feed has never given")),
+        false => Ok(()),
     }
 }
 
@@ -189,28 +198,15 @@ impl Sender {
         let (runtime, mut source) =
             (self.tenure.feed.runtime(), Source::new(&self.tenure, progress.boundary));
         decoder.flush().await?;
+        let mut sequencer = Sequencer::new(&source, decoder, progress.restart, self.claimed);
         loop {
             let contents = source.next().await?;
             if let Some(contents) = &contents {
-                let leap = source.leap_before(contents);
-                if (leap.start.0 + OVERSHOOT_MAX + 1..leap.end.0 - OVERSHOOT_MAX)
-                    .contains(&self.claimed.0)
-                {
-                    return Err(foreign(self.claimed, "a position that this feed has never given"));
-                }
-                let decoding = async {
-                    let commits = source.commits(contents)?;
-                    for commit in
-                        commits.iter().filter(|(positions, _)| positions.start >= progress.restart)
-                    {
-                        decoder.take_commit(&source, commit).await?;
-                    }
-                    source.pass(contents, &commits);
-                    Result::<()>::Ok(())
-                };
-                runtime.aside(decoding).await?;
+                runtime.aside(sequencer.take(&mut source, contents)).await?;
             }
-            if source.boundary.position >= progress.restart {
+            let (can_be_resumed, decoder) =
+                (sequencer.can_be_resumed(&source), &mut sequencer.decoder);
+            if can_be_resumed && source.boundary.position >= progress.restart {
                 self.note(Checkpoint {
                     boundary: source.boundary,
                     closed: source.closed,

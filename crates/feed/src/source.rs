@@ -22,7 +22,7 @@ pub(crate) struct Boundary {
 }
 
 pub(crate) struct Source<'t> {
-    tenure: &'t Tenure,
+    pub tenure: &'t Tenure,
     /// Before the segment that is being read.
     pub boundary: Boundary,
     /// No commit after the boundary has this time, or an earlier one.
@@ -32,9 +32,21 @@ pub(crate) struct Source<'t> {
 }
 
 /// A segment's commits, unpacked.
+#[derive(Clone)]
 pub(crate) struct Contents {
     segment: Segment,
-    body: Vec<u8>,
+    body: Bytes,
+}
+
+impl Contents {
+    pub fn number(&self) -> u64 {
+        self.segment.link().number
+    }
+
+    /// How many positions this history has left out before it.
+    pub fn leap(&self) -> u64 {
+        self.segment.leap()
+    }
 }
 
 /// A commit, with the positions that it takes.
@@ -43,6 +55,11 @@ pub(crate) type Placed<'a> = (Range<Lsn>, Commit<'a>);
 impl<'t> Source<'t> {
     pub fn new(tenure: &'t Tenure, boundary: Boundary) -> Self {
         Self { tenure, boundary, closed: Time(0), delivered: Bytes::new(), place: None }
+    }
+
+    /// Another that reads on from the same place.
+    pub fn fork(&self) -> Self {
+        Self { delivered: self.delivered.clone(), ..*self }
     }
 
     /// Adds to an error where it was met.
@@ -98,12 +115,12 @@ impl<'t> Source<'t> {
         }
         let contents = Segment::take(&mut self.delivered).and_then(|segment| {
             segment.link_after(self.boundary.link)?;
-            Ok(Contents { body: segment.unpack()?, segment })
+            Ok(Contents { body: segment.unpack()?.into(), segment })
         });
         contents.map(Some).map_err(|flaw| self.damaged(flaw))
     }
 
-    /// The commits of that segment in the order of the feed.
+    /// The commits of that segment in the order of the feed, but for large work.
     ///
     /// A commit may be logged just after an unrelated one from beyond a snapshot's cut. Sorting them makes nearly
     /// every snapshot a position (see [`Commit::header`]).
@@ -123,7 +140,7 @@ impl<'t> Source<'t> {
     }
 
     /// The positions that this history has left out there.
-    pub fn leap_before(&self, contents: &Contents) -> Range<Lsn> {
+    fn leap_before(&self, contents: &Contents) -> Range<Lsn> {
         self.boundary.position..Lsn(self.boundary.position.0 + contents.segment.leap())
     }
 

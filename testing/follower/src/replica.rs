@@ -111,6 +111,11 @@ impl Replica {
         );
     }
 
+    /// A hash of each transaction that it has applied, by its end.
+    pub fn applied(&self) -> &BTreeMap<u64, u64> {
+        &self.applied
+    }
+
     pub fn reconnect(&mut self) {
         self.open.clear();
         self.tables.values_mut().for_each(|table| table.columns = None);

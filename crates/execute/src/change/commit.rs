@@ -11,8 +11,10 @@ use conclave_plan::catalog::{
     Absence, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Object, ObjectKey, Role,
     read_hold, write_change,
 };
+use conclave_plan::replication::{Record, SerialPlace};
 use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
+use conclave_types::codec;
 
 use super::Changer;
 use crate::activity::Stage;
@@ -35,6 +37,8 @@ pub struct Settled {
     excludes: Exclusion,
     /// The altered names that it has not barred, and that nobody may miss.
     unbarred: Vec<Absence>,
+    /// The feed must be told of its place.
+    holds_feed: bool,
 }
 
 impl Changer<'_, '_> {
@@ -64,19 +68,25 @@ impl Changer<'_, '_> {
         let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
         let mut unbarred = self.unbarred(&base, &names, &read);
         let is_unmissed = self.is_unmissed(&base, &unbarred).await?;
-        if !is_unmissed || !held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
+        let holds_feed =
+            !read.is_empty() && self.executor.work.must_hold_feed(self.executor.engine);
+        let suits_feed = !holds_feed || self.has_held_feed_since(&base).await?;
+        if !is_unmissed
+            || !suits_feed
+            || !held.iter().all(|&it| self.suffices(base.hold_on(it), &read))
+        {
             unbarred.clear();
         }
         held.extend(
             names.iter().filter(|it| !unbarred.contains(it)).copied().map(HoldTarget::Name),
         );
-        if held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
+        if suits_feed && held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {
                 self.executor.work.draft().newcomers.escalate(&names);
             }
-            let outcome = self.catch_up_and_hold(&held, &read).await;
+            let outcome = self.catch_up_and_hold(&held, &read, holds_feed).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
                 self.executor.holding().release_late_holds();
@@ -91,7 +101,13 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred })
+        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred, holds_feed })
+    }
+
+    async fn has_held_feed_since(&mut self, base: &Catalog) -> Flow<bool> {
+        let latest = self.executor.engine.current_catalog().await?;
+        let order = &mut self.executor.work.draft().feed_order;
+        Ok(order.check_hold(&latest).is_some() && order.hold_in(base).is_some())
     }
 
     /// Those of the names that it had not barred at its snapshot.
@@ -137,9 +153,16 @@ impl Changer<'_, '_> {
         hold.is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
     }
 
-    async fn catch_up_and_hold(&mut self, held: &[HoldTarget], read: &[TreeId]) -> Flow<()> {
+    async fn catch_up_and_hold(
+        &mut self,
+        held: &[HoldTarget],
+        read: &[TreeId],
+        holds_feed: bool,
+    ) -> Flow<()> {
         let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
+            // Its place will be later, so the feed need not wait for the rounds.
+            self.executor.work.draft().feed_order.release();
             let (mut shortest, mut in_vain) = (Duration::MAX, 0);
             let (mut previous, mut growing) = (Duration::MAX, 0);
             for round in 1..=ROUNDS_MAX {
@@ -158,12 +181,16 @@ impl Changer<'_, '_> {
                     break;
                 }
             }
+            if holds_feed {
+                self.executor.holding().hold_feed().await?;
+            }
             let mut obstacle = self.executor.holding().try_hold(held, exclusion(read)).await?;
             if obstacle.is_none() {
                 self.catch_up().await?;
                 obstacle = self.bar_on(read).await?;
             }
             let Some(obstacle) = obstacle else { return Ok(()) };
+            self.executor.work.draft().feed_order.release();
             self.executor.holding().release_late_holds();
             self.executor.holding().release_guarded_tables_midway().await?;
             match self.executor.holding().wait_out(obstacle).await {
@@ -243,6 +270,7 @@ impl Settled {
             }
         };
         drop(transaction);
+        executor.work.draft().feed_order.release();
         executor.holding().release_late_holds();
         executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(RetryCause::Conflict)))
     }
@@ -293,6 +321,19 @@ impl Settled {
             remarks(&catalog, &executor.holding().uninformed_in(&catalog, &absences), &absences)
         {
             catalog = write_change(transaction, &catalog, remark).await?.into();
+        }
+        let feed_hold = executor.work.draft().feed_order.check_hold(&catalog);
+        match feed_hold {
+            _ if !self.holds_feed => {}
+            None => return Ok(false),
+            Some(hold) => {
+                catalog = write_change(transaction, &catalog, Edit::Remove(Object::Hold(hold)))
+                    .await?
+                    .into();
+                let cut = executor.work.transaction.stored_cut().expect("a draft reads a snapshot");
+                let place = Record::Place(SerialPlace { token: hold.holder.token, cut });
+                transaction.log_change(|log| codec::encode_into(&place, log))?;
+            }
         }
         transaction.adopt(&executor.work.transaction).await?;
         catalog = catalog.after_oids_of(executor.catalog()).into();

@@ -17,6 +17,7 @@ use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serializable};
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
+use super::feed_order::FeedOrder;
 use super::newcomers::Newcomers;
 use crate::Engine;
 use crate::executor::{Authority, Executor};
@@ -51,6 +52,7 @@ pub struct Draft {
     /// It has read tables that it does not write.
     pub(crate) reads_others: bool,
     pub newcomers: Newcomers,
+    pub(crate) feed_order: FeedOrder,
     /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
     pub oid_floor: Oid,
     /// How often they have not.
@@ -324,6 +326,7 @@ impl Work {
         }
         self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
         self.draft = Some(Box::default());
+        self.note_published_writes();
         if self.has_only_newcomers(engine) {
             self.draft().newcomers.expect();
         }
@@ -370,6 +373,7 @@ impl Work {
         let (is_stale, reads_others) =
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
         engine.runtime().probe("sql: a draft was begun again");
+        self.note_published_writes();
         let base = self.draft().base.clone();
         let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
         if holds > self.draft().attempts.most_holds {
@@ -393,11 +397,13 @@ impl Work {
         let Draft { attempts, holds_first, reads_others, oid_floor, oid_defeats, .. } =
             *self.draft();
         let newcomers = std::mem::take(&mut self.draft().newcomers);
+        let feed_order = std::mem::take(&mut self.draft().feed_order);
         *self.draft() = Draft {
             attempts,
             holds_first,
             reads_others,
             newcomers,
+            feed_order,
             oid_floor,
             oid_defeats,
             ..Draft::default()

@@ -103,6 +103,10 @@ impl Newcomers {
         self.is_expected = true;
     }
 
+    pub(crate) fn is_announced(&self) -> bool {
+        self.announcement.is_some()
+    }
+
     pub(crate) fn is_announced_as(&self, holder: Holder) -> bool {
         self.announcement.as_ref().is_some_and(|own| own.holder == holder)
     }

@@ -576,6 +576,6 @@ impl Holding<'_, '_> {
     }
 }
 
-pub(super) fn poll_pause(waited: Duration) -> Duration {
+pub(crate) fn poll_pause(waited: Duration) -> Duration {
     (waited / 8).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX)
 }

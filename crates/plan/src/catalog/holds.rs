@@ -37,6 +37,8 @@ pub enum HoldTarget {
     Backup,
     /// A table that others hold too, with the holder's token.
     Shared(TreeId, u64),
+    /// From level 6 on, with the holder's token: the feed sends nothing more until this ends. It keeps no transaction out.
+    Feed(u64),
 }
 
 /// Each includes those before it.
@@ -116,6 +118,10 @@ impl Catalog {
 
     pub fn holds(&self) -> impl Iterator<Item = &Hold> {
         self.without_topic().holds.values()
+    }
+
+    pub fn feed_holds(&self) -> impl Iterator<Item = Hold> {
+        self.holds().copied().filter(|hold| matches!(hold.target, HoldTarget::Feed(_)))
     }
 
     pub fn announcement_of(&self, holder: Holder) -> Option<&Arc<Announcement>> {

@@ -43,7 +43,10 @@ pub use retention::{Retention, age_of_value};
 pub(crate) use rights::schemas_of;
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
-pub use store::{VERSION_KEY, decode_version, object_key, read_hold, read_version, write_change};
+pub use store::{
+    VERSION_KEY, decode_version, feed_hold_with_key, object_key, read_hold, read_version,
+    write_change,
+};
 pub use table::*;
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;

@@ -45,6 +45,14 @@ pub fn object_key(key: &ObjectKey) -> Vec<u8> {
     stored
 }
 
+/// The token of the hold on the feed that has this key in the root tree, if it is the key of one.
+pub fn feed_hold_with_key(key: &[u8]) -> Option<u64> {
+    match codec::decode(key.strip_prefix(&[TRANSIENT_PREFIX])?) {
+        Ok(ObjectKey::Hold(super::HoldTarget::Feed(token))) => Some(token),
+        _ => None,
+    }
+}
+
 fn change_key(version: u64) -> Vec<u8> {
     [&[CHANGE_PREFIX][..], &version.to_be_bytes()].concat()
 }
@@ -432,6 +440,7 @@ mod tests {
             (HoldTarget::Table(TreeId::ROOT), &[0, 3, 0][..]),
             (HoldTarget::Name(Absence(7)), &[1, 7]),
             (HoldTarget::Backup, &[2]),
+            (HoldTarget::Feed(9), &[4, 9]),
         ];
         for (target, bytes) in targets {
             let hold = Object::Hold(Hold { target, holder, excludes: Exclusion::Readers });

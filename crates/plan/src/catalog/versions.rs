@@ -127,7 +127,7 @@ impl Contents {
                 ObjectKey::Hold(target) => match *target {
                     HoldTarget::Table(tree) | HoldTarget::Shared(tree, _) => _ = held.insert(tree),
                     HoldTarget::Name(_) => has_newcomers |= new.is_some(),
-                    HoldTarget::Backup => {}
+                    HoldTarget::Backup | HoldTarget::Feed(_) => {}
                 },
                 ObjectKey::Announcement(_) => {
                     has_newcomers |= new.is_some() && !self.objects.contains_key(&key)

@@ -8,7 +8,7 @@ use conclave_value::{Context, Lsn, Result, SqlError};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
-pub use self::record::{Action, Attribute, Record, Relation};
+pub use self::record::{Action, Attribute, Record, Relation, SerialPlace};
 use crate::stop::{error, unsupported};
 
 /// The only output plugin.
@@ -26,7 +26,7 @@ pub fn require_plugin(name: &str) -> Result<()> {
 pub trait Slots: Send + Sync {
     fn list(&self) -> BoxFuture<'_, Result<Vec<SlotReport>>>;
 
-    /// It is past all commits that were acknowledged before the call.
+    /// It is past all commits that were acknowledged before the call, if no draft holds the feed at that time.
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
 
     /// The start of the earliest slot that has exported its snapshot and has never been read, or else the current position.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use conclave_transaction::TreeId;
+use conclave_transaction::{StoredCut, TreeId};
 use conclave_types::codec;
 use conclave_value::{Context, DeclaredType, Value, row};
 use serde::{Deserialize, Serialize};
@@ -47,9 +47,27 @@ pub enum Record<'a> {
     /// Rows of this table, which is in no publication, have changed at this place. It is logged only
     /// where the commit's trees would not show that.
     Unlogged(Oid),
+    /// From level 6 on: the first record of a draft that has held the feed.
+    Place(SerialPlace),
+}
+
+/// Where a draft comes in the serial order: after the commits that a cut includes, and before all others.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct SerialPlace {
+    /// That of its hold on the feed.
+    pub token: u64,
+    pub cut: StoredCut,
 }
 
 impl Record<'_> {
+    /// What [`Self::Place`] begins with. The feed looks for one in every commit, and must not decode other records for that.
+    const PLACE_TAG: u8 = 5;
+
+    /// The place with which a change log begins, if it does.
+    pub fn place_in(log: &[u8]) -> Option<SerialPlace> {
+        Some(codec::decode_prefix(log.strip_prefix(&[Self::PLACE_TAG])?).ok()?.0)
+    }
+
     /// [`Self::Unlogged`] for any table. It is a truncation of nothing, which earlier releases pass over.
     pub const UNPUBLISHED_CHANGE: Self =
         Self::Truncate { tables: Vec::new(), cascades: false, restarts_identity: false };
@@ -186,6 +204,14 @@ mod tests {
         ];
         assert_eq!(codec::encode(&records), LOG);
         assert_eq!(codec::decode(LOG), Ok(records));
+    }
+
+    #[test]
+    fn golden_bytes_of_a_place() {
+        let stored = [5, 9, 7, 1, 1, 2, 2, 1, 2, 3, 4];
+        let place = Record::place_in(&stored).unwrap();
+        assert_eq!((place.token, place.cut.era()), (9, 7));
+        assert_eq!(codec::encode(&Record::Place(place)), stored);
     }
 
     #[test]

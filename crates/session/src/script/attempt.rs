@@ -216,7 +216,8 @@ fn only_roll_back(steps: &[Step]) -> bool {
 async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
     executor.holding().keep_other_drafts_out().await?;
     executor.holding().bar_readers_again().await?;
-    executor.holding().prepare_for_newcomers().await
+    executor.holding().prepare_for_newcomers().await?;
+    executor.holding().hold_feed_for_run().await
 }
 
 /// Must follow the last of the new steps. If it is a draft, they `began` then.

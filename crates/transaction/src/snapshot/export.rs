@@ -9,9 +9,10 @@ use std::sync::{Arc, Weak};
 use conclave_cluster::View;
 use conclave_pages::Position;
 use conclave_types::{Epoch, Incarnation, Member, NodeId};
+use serde::{Deserialize, Serialize};
 
 use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
-use crate::{Database, Error, Result};
+use crate::{Database, Error, Result, Transaction};
 
 /// Names one borrowing.
 pub(super) type Loan = (Member, u64);
@@ -62,6 +63,40 @@ impl Cut {
     }
 }
 
+/// Which commits a snapshot shows, in a form that can be stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredCut {
+    era: u64,
+    members: Vec<Member>,
+    latest_lives: BTreeMap<NodeId, Incarnation>,
+}
+
+impl StoredCut {
+    fn of(Snapshot { view, cut, .. }: &Snapshot) -> Self {
+        Self { era: cut.0, members: view.members.clone(), latest_lives: view.latest_lives.clone() }
+    }
+
+    /// Of two cuts that were taken while one member lived, the later has no lower one.
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    /// Whether its snapshot shows the commit that has this position in the log of `member`.
+    pub fn includes(&self, member: Member, position: Position) -> bool {
+        match self.members.contains(&member) {
+            true => era_of(position) < self.era,
+            false => self.latest_lives.get(&member.node) >= Some(&member.incarnation),
+        }
+    }
+}
+
+impl Transaction {
+    /// That of the snapshot on which it reads.
+    pub fn stored_cut(&self) -> Option<StoredCut> {
+        self.attempt.snapshot.as_deref().map(StoredCut::of)
+    }
+}
+
 impl ExportedSnapshot {
     /// For [`crate::Transaction::import_snapshot`].
     pub fn name(&self) -> String {
@@ -69,10 +104,8 @@ impl ExportedSnapshot {
         format!("{:08X}-{:08X}-{number:X}", opener.node.0, opener.incarnation.0)
     }
 
-    /// Whether it shows the commit that has this position in the log of `member`.
-    pub fn includes(&self, member: Member, position: Position) -> bool {
-        let Snapshot { view, cut, .. } = &*self.0;
-        view.has_evicted(member) || (view.contains(member) && era_of(position) < cut.0)
+    pub fn stored_cut(&self) -> StoredCut {
+        StoredCut::of(&self.0)
     }
 }
 

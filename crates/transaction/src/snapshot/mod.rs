@@ -50,7 +50,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
 use self::export::Loan;
-pub use self::export::{Cut, ExportedSnapshot, era_of};
+pub use self::export::{Cut, ExportedSnapshot, StoredCut, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
 use self::inquest::{Inquests, Verdicts};

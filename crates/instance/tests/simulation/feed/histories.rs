@@ -17,7 +17,7 @@ use crate::wrong_clocks::jump_all_clocks;
 
 const IDENTIFIER: &str = "SELECT txid_current()";
 
-async fn cold_start<T>(cluster: &SimulatedCluster, meanwhile: impl FnOnce() -> T) -> T {
+pub async fn cold_start<T>(cluster: &SimulatedCluster, meanwhile: impl FnOnce() -> T) -> T {
     let processes = [cluster.nodes(), cluster.disks()].concat();
     processes.iter().for_each(|it| it.cut_power());
     let result = meanwhile();
@@ -28,7 +28,7 @@ async fn cold_start<T>(cluster: &SimulatedCluster, meanwhile: impl FnOnce() -> T
 }
 
 /// Afterwards all disks are put back. They were copied while they ran, or else while they were stopped.
-async fn in_a_lost_history<T>(cluster: &SimulatedCluster, work: impl Future<Output = T>) -> T {
+pub async fn in_a_lost_history<T>(cluster: &SimulatedCluster, work: impl Future<Output = T>) -> T {
     let copy = || [1, 2, 3, 4].map(|disk| (cluster.drive(disk), cluster.drive(disk).snapshot()));
     let world = &cluster.world;
     let past =

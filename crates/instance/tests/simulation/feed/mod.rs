@@ -2,6 +2,7 @@
 
 mod changes;
 mod histories;
+mod large_work;
 mod order;
 mod paths;
 mod slots;
@@ -20,8 +21,7 @@ use crate::faults::Faults;
 use crate::run::{PATIENCE, Run, SECOND, Trouble, scenario_of, scenario_with};
 use crate::shape::Shape;
 
-/// Its slot and its publication are called `f`.
-fn follower_as(cluster: &SimulatedCluster, user: &str) -> Follower {
+fn dialer_as(cluster: &SimulatedCluster, user: &str) -> Dialer {
     let hosts = cluster.deployment.config.instances.iter().map(|it| it.sql.to_string()).collect();
     let target = Target {
         hosts,
@@ -30,7 +30,17 @@ fn follower_as(cluster: &SimulatedCluster, user: &str) -> Follower {
         database: "conclave".into(),
         authority: None,
     };
-    Follower::new(&cluster.world.runtime(), Dialer::new(target).unwrap().into(), "f")
+    Dialer::new(target).unwrap()
+}
+
+/// Its slot and its publication are called `f`.
+fn follower_as(cluster: &SimulatedCluster, user: &str) -> Follower {
+    Follower::new(&cluster.world.runtime(), dialer_as(cluster, user).into(), "f")
+}
+
+fn follower_named(cluster: &SimulatedCluster, name: &'static str) -> Follower {
+    let dialer = dialer_as(cluster, &cluster.deployment.config.user);
+    Follower::new(&cluster.world.runtime(), dialer.into(), name)
 }
 
 pub fn follower(cluster: &SimulatedCluster) -> Follower {
