@@ -90,12 +90,13 @@ simulate: compiler
 		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture
 
 # `make test` always draws the same cases. This draws others, for the property tests and the
-# comparisons with PostgreSQL, in about a minute for each. `make sweep DRAWS=17` repeats one.
+# comparisons with PostgreSQL, in a few minutes for each. `make sweep DRAWS=17` repeats one.
 DRAWS ?= $(shell shuf -i 2-1000000000 -n 20)
 sweep: compiler test-tools
 	for draw in $(DRAWS); do echo "draw $$draw"; export PROPTEST_RNG_SEED=$$draw CONCLAVE_SEED=$$draw; \
 	cargo test --quiet --workspace --locked --lib --test parsing --test properties && \
-	cargo test --quiet --workspace --locked --test compatibility -- expressions:: queries:: || exit 1; done
+	cargo test --quiet --workspace --locked --test compatibility -- expressions:: queries:: && \
+	CONCLAVE_ROUNDS=3 cargo test --quiet --workspace --locked --test compatibility -- serial::racing || exit 1; done
 
 # Every decoder, as docs/security.md lists them. `make test` gives each a few thousand inputs.
 INPUTS ?= 10000000

@@ -20,6 +20,7 @@ mod random;
 mod reports;
 mod routines;
 mod security;
+mod serial;
 mod strangers;
 mod written;
 

@@ -15,6 +15,11 @@ impl Random {
         Self(setting("CONCLAVE_SEED"))
     }
 
+    /// Another, which draws other choices.
+    pub fn fork(&mut self) -> Self {
+        Self(self.below(u32::MAX as usize) as u64)
+    }
+
     pub fn below(&mut self, bound: usize) -> usize {
         self.0 =
             self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
