@@ -2,11 +2,10 @@
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
 
 use conclave_testbed::{PATIENCE, Testbed};
 
-use super::record::{Exchange, Outcome, Transaction};
+use super::record::{Exchange, Moment, Outcome, Transaction};
 use super::workload::{Step, Workload, mark, section};
 use crate::peer::{Peer, variable};
 use crate::random::Random;
@@ -112,18 +111,18 @@ impl<'a> Client<'a> {
             steps.push(mark(self.number, number, steps.iter().any(Step::is_prepared)));
             (number, Exchange::of(steps))
         }));
-        let (peer, began) = (self.peer(), Instant::now());
+        let (peer, began) = (self.peer(), Moment::now());
         peer.send(&Vec::from_iter(marked.iter().flat_map(|it| it.1.request())));
         let answered = Vec::from_iter(marked.iter().map(|(number, exchange)| {
             let exchanges = vec![exchange.answered(&peer.exchange(&[]))];
-            Transaction { mark: Some(*number), exchanges, began, ended: Instant::now() }
+            Transaction { mark: Some(*number), exchanges, began, ended: Moment::now() }
         }));
         self.peer.take_if(|_| answered.iter().any(|it| it.outcome() == Outcome::Unknown));
         self.record.extend(answered);
     }
 
     fn begin(&mut self, mark: Option<usize>) {
-        let now = Instant::now();
+        let now = Moment::now();
         self.record.push(Transaction { mark, exchanges: Vec::new(), began: now, ended: now });
     }
 
@@ -133,7 +132,7 @@ impl<'a> Client<'a> {
         let exchange = exchange.answered(&self.peer().exchange(&[exchange.request()]));
         let transaction = self.record.last_mut().expect("it has begun one");
         transaction.exchanges.push(exchange);
-        transaction.ended = Instant::now();
+        transaction.ended = Moment::now();
         transaction.outcome()
     }
 

@@ -33,7 +33,7 @@ pub fn judge(record: &[Transaction], marks: &[usize], postgres: &mut Peer) -> Re
     Ok(())
 }
 
-/// The committed transactions. Their order must agree with the time of day, and with what their clients were told.
+/// The committed transactions. Their order must agree with when they ran, and with what their clients were told.
 fn history_of<'r>(
     record: &'r [Transaction],
     marks: &[usize],

@@ -11,7 +11,7 @@ mod judge;
 mod record;
 mod workload;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
 
 use conclave_instance::config::Tuning;
 use conclave_runtime::Bug;
@@ -87,15 +87,13 @@ fn race(cluster: &Testbed, workload: &Workload, random: &mut Random) -> (Vec<Tra
         (0..CLIENTS).map(|number| Client::new(cluster, workload, &marks, number, random.fork())),
     );
     let victim = cluster.instances()[random.below(cluster.instances().len())];
-    let marks_before_kill = random.below(CLIENTS * COMMITS_OF_A_CLIENT);
+    let commits_before_kill = random.below(COMMITS_OF_A_CLIENT * 2 / 3);
     std::thread::scope(|scope| {
-        let threads = clients.iter_mut().map(|it| scope.spawn(|| it.work(COMMITS_OF_A_CLIENT)));
-        let threads = Vec::from_iter(threads);
-        while marks.load(Relaxed) < marks_before_kill && !threads.iter().all(|it| it.is_finished())
-        {
-            std::thread::sleep(std::time::Duration::from_millis(1));
-        }
+        let (killer, others) = clients.split_first_mut().expect("there are clients");
+        others.iter_mut().for_each(|it| _ = scope.spawn(|| it.work(COMMITS_OF_A_CLIENT)));
+        killer.work(commits_before_kill);
         cluster.restart(victim);
+        killer.work(COMMITS_OF_A_CLIENT);
     });
     let last = clients[0].audit();
     (clients.into_iter().flat_map(|it| it.record).collect(), last)

@@ -1,7 +1,7 @@
 //! What a client has sent, and what has come back.
 
 use std::fmt;
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::workload::Step;
 use crate::peer::{Transcript, query, sync};
@@ -10,6 +10,17 @@ use crate::peer::{Transcript, query, sync};
 const REFUSALS: [&str; 3] = ["22", "23", "P0"];
 /// The errors that only say that the transaction has had no effect.
 const SETBACKS: [&str; 5] = ["40001", "40P01", "55P03", "57P01", "57P03"];
+
+/// Orders what the clients' threads do.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub struct Moment(u64);
+
+impl Moment {
+    pub fn now() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Ordering::SeqCst))
+    }
+}
 
 /// How an exchange has ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,8 +86,8 @@ pub struct Transaction {
     /// The number that it leaves in the feed if it commits. A report has none.
     pub mark: Option<usize>,
     pub exchanges: Vec<Exchange>,
-    pub began: Instant,
-    pub ended: Instant,
+    pub began: Moment,
+    pub ended: Moment,
 }
 
 impl Transaction {

@@ -227,7 +227,7 @@ fn large_work_that_is_out_of_its_order_is_caught() {
 /// One member moves to the cut long before another, whose commits within the cut then fall into later ticks.
 async fn cuts_straddle_ticks(world: World) {
     let (cluster, mut follower) = start(&world, |it| {
-        (it.routing.forwarding, it.stream.tick_period) = (false, 5 * MILLISECOND);
+        (it.routing.forwarding, it.stream.tick_period) = (false, 30 * MILLISECOND);
     })
     .await;
     world.force_buggify("snapshot: a member is asked late", 0.5);
@@ -246,9 +246,9 @@ async fn cuts_straddle_ticks(world: World) {
 
 #[test]
 fn large_work_follows_a_commit_that_it_has_read_although_that_was_logged_late() {
-    simulate(0..4, cuts_straddle_ticks)
+    simulate(0..8, cuts_straddle_ticks)
         .assert_reached(&["feed: a commit within a cut had been logged late"]);
-    catch_bug_by(Bug("DraftOvertakesItsCut"), &["out of its order"], 0..4, cuts_straddle_ticks);
+    catch_bug_by(Bug("DraftOvertakesItsCut"), &["out of its order"], 0..8, cuts_straddle_ticks);
 }
 
 /// Leaves the connection in a transaction that precedes the payments of the last half second.
