@@ -280,9 +280,7 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
 
 /// Those that only an earlier release accepted, and that do not mean what they say.
 fn unsound_formulas(table: &Table) -> impl Iterator<Item = String> {
-    let parts = table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
-    let generated = table.live_columns().filter_map(|(_, it)| it.formula());
-    table.checks.iter().map(|it| &it.condition).chain(parts).chain(generated).filter_map(|it| {
+    table.formulas().filter_map(|(_, it)| {
         let error = conclave_plan::bind::trace_formula(&table.columns, it).err()?;
         Some(format!("table {} has {}, but {}", table.name, it.text, error.message))
     })

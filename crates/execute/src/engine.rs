@@ -277,6 +277,11 @@ impl Engine {
         self.serving(crate::check::check(self)).await
     }
 
+    /// The stored definitions whose meaning is not that of the same text in a query.
+    pub async fn former_meanings(&self) -> Result<Vec<String>, SqlError> {
+        Ok(self.serving(self.current_catalog()).await?.former_meanings())
+    }
+
     /// Whether `tree` is a table's or an index's whose writers are not kept out. The transaction reads
     /// the schema version, like any other that writes rows.
     pub async fn admits_writer(

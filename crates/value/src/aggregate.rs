@@ -65,7 +65,7 @@ pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggr
         Kind::Pairs => &[&pair],
         Kind::Minimum | Kind::Maximum
             if name.starts_with('m')
-                && (matches!(anything, [Array(_) | Float4 | Time | Oid])
+                && (matches!(anything, [Array(_) | Float4 | Time | Oid | Xid8])
                     || given(0).labels().is_some()) =>
         {
             &[&anything]
@@ -150,7 +150,7 @@ impl Accumulator {
                 self.integer_sum += i128::from(*integer)
             }
             (Kind::Sum | Kind::Average, [Value::Numeric(more)], Value::Numeric(sum)) => {
-                *sum = sum.add(more)?
+                *sum = sum.add(more).map_err(interim_overflow)?
             }
             (Kind::Minimum, [Value::Int(integer)], Value::Int(least)) => {
                 *least = *integer.min(least)
@@ -167,7 +167,9 @@ impl Accumulator {
             (Kind::Collection | Kind::Pairs, _) => self.collect(arguments)?,
             (_, [Value::Null, ..]) => return Ok(()),
             (Kind::Count, _) => {}
-            (Kind::Spread { .. }, [value]) => self.add_with_square(value)?,
+            (Kind::Spread { .. }, [value]) => {
+                self.add_with_square(value).map_err(interim_overflow)?
+            }
             (_, [value, ..]) if self.count == 0 => self.running = value.clone(),
             (Kind::Sum | Kind::Average, [value]) => self.running = sum(&self.running, value)?,
             (kind @ (Kind::Minimum | Kind::Maximum), [value]) => {
@@ -270,8 +272,10 @@ impl Accumulator {
                 else {
                     return Err(mismatch());
                 };
-                self.running = Value::Numeric(self.exact_sum().add(&sum)?);
-                self.sum_of_squares = self.sum_of_squares.add(&squares)?;
+                self.running =
+                    Value::Numeric(self.exact_sum().add(&sum).map_err(interim_overflow)?);
+                self.sum_of_squares =
+                    self.sum_of_squares.add(&squares).map_err(interim_overflow)?;
             }
             _ => match row::decode(input)? {
                 // Sixteen bytes, which are no argument of a sum, hold one of integers that is too large.
@@ -324,7 +328,9 @@ impl Accumulator {
             }
             (Kind::Average, _) => Value::Numeric(self.exact_sum().divide(&self.count.into())?),
             (Kind::Spread { sample: true, .. }, _) if self.count == 1 => Value::Null,
-            (Kind::Spread { sample, root }, _) => Value::Numeric(self.spread(sample, root)?),
+            (Kind::Spread { sample, root }, _) => {
+                Value::Numeric(self.spread(sample, root).map_err(interim_overflow)?)
+            }
             (_, running) => running.clone(),
         })
     }
@@ -342,6 +348,17 @@ impl Accumulator {
 
     pub fn memory_size(&self) -> usize {
         size_of::<Self>() + self.running.memory_size()
+    }
+}
+
+/// PostgreSQL's sums of `numeric` have no limit before their result, so no handler may catch this error.
+#[cold]
+fn interim_overflow(error: SqlError) -> SqlError {
+    match error.state {
+        crate::SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
+            SqlError::unsupported("an aggregate whose sums are beyond the range of numeric")
+        }
+        _ => error,
     }
 }
 

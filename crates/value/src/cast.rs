@@ -5,7 +5,7 @@ use crate::types::Category;
 use crate::value::unpadded;
 use crate::{
     Array, Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value,
-    time,
+    Xid8, time,
 };
 
 /// Where a cast takes place. Each allows all that those before it do.
@@ -26,6 +26,8 @@ pub struct Cast {
     through_text: bool,
     /// An explicit cast cuts a string that is too long, where any other fails.
     truncates: bool,
+    /// See [`Self::for_comparison`].
+    is_compared: bool,
 }
 
 /// The least [`Coercion`] that converts between the two, if any does.
@@ -60,6 +62,10 @@ fn special(from: Type, to: Type) -> Option<Coercion> {
         (_, Int4 | Int8) if is_identifier(from) => Coercion::Assignment,
         (Text | Varchar | Char, Letter) | (Json, Jsonb) | (Jsonb, Json) => Coercion::Assignment,
         (Timestamp | TimestampTz | Interval, Time) => Coercion::Assignment,
+        // PostgreSQL has none of these. Columns and routines from before release 0.6 have `bigint` for `xid8`.
+        (Xid8, Int8) | (Int2 | Int4, Xid8) => Coercion::Implicit,
+        (Int8, Xid8) => Coercion::Assignment,
+        (Xid8, _) if to.category() == Category::Number => Coercion::Assignment,
         (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Coercion::Explicit,
         (Jsonb, _) if to.category() == Category::Number => Coercion::Explicit,
         _ => return None,
@@ -75,9 +81,16 @@ impl Cast {
     pub fn find(from: Type, to: impl Into<DeclaredType>, coercion: Coercion) -> Option<Self> {
         let to = to.into().without_collation();
         let direct = required(from, to.base).is_some_and(|required| required <= coercion);
-        let cast =
-            Self { from, to, through_text: !direct, truncates: coercion == Coercion::Explicit };
+        let truncates = coercion == Coercion::Explicit;
+        let cast = Self { from, to, through_text: !direct, truncates, is_compared: false };
         (direct || coercion == Coercion::Procedural).then_some(cast)
+    }
+
+    /// PostgreSQL compares dates and timestamps of different types without converting either. So a value beyond
+    /// the range of the other type is then refused, and is no error that a handler could catch.
+    pub fn for_comparison(self) -> Self {
+        let from = self.from.element().unwrap_or(self.from);
+        Self { is_compared: from.category() == Category::Moment, ..self }
     }
 
     /// If so (int4 to int8, varchar to text), leave it out: order and key encoding are the same too.
@@ -133,6 +146,13 @@ impl Cast {
             }
             _ if self.through_text => {
                 Value::from_text(self.to.base, &value.to_text(context), context)?
+            }
+            _ if self.is_compared => convert(value, self.to.base, context).map_err(|_| {
+                SqlError::unsupported("comparing a timestamp with a moment beyond its range")
+            })?,
+            Value::Labeled(id) if self.from == Type::Xid8 && !self.to.base.is_string() => {
+                let integer = checked_integer(Type::Int8, Xid8::of(&id).0.try_into().ok())?;
+                return Self { from: Type::Int8, ..*self }.apply(integer, context);
             }
             _ => convert(value, self.to.base, context)?,
         };
@@ -277,6 +297,7 @@ fn convert_rare(value: Value, to: Type, context: &Context) -> Result<Value> {
         false => Value::Null,
     };
     Ok(match (value, to) {
+        (Value::Int(integer), Type::Xid8) => Xid8::try_from(integer)?.value(),
         (Value::Int(integer), Type::Float4) => Value::Real(integer as f32),
         (Value::Float(float), Type::Float4) => Value::Real(checked_real(float as f32, float)?),
         (Value::Real(float), Type::Float8) => Value::Float(float.into()),

@@ -61,7 +61,11 @@ impl Value {
     fn conform_in_parts(&self, declared: DeclaredType) -> Result<(), SqlState> {
         let base = declared.base;
         match (self, declared.element(), base.fields(), base.labels()) {
-            (Self::Labeled(_), ..) if base.is_reference() || base == Type::Lsn => Ok(()),
+            (Self::Labeled(_), ..)
+                if base.is_reference() || matches!(base, Type::Lsn | Type::Xid8) =>
+            {
+                Ok(())
+            }
             (Self::Labeled(own), .., Some(labels)) if labels.contains(own) => Ok(()),
             (Self::Array(array), Some(element), ..) => {
                 array.items.iter().try_for_each(|item| item.conform_to(&element))

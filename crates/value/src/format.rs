@@ -48,6 +48,7 @@ impl Value {
             Type::Float4 => Self::Real(parse_real(text)?),
             Type::Time => Self::Time(time::parse_time(text)?),
             Type::Lsn => crate::Lsn::parse(text)?.value(),
+            Type::Xid8 => crate::Xid8::parse(text)?.value(),
             Type::Json | Type::Jsonb => json::parse(target, text)?,
             Type::Name => Self::text(&text[..text.floor_char_boundary(63)]),
             Type::Letter if text.is_ascii() && !text.starts_with('\\') => {
@@ -148,6 +149,7 @@ impl Value {
             Type::Time => Self::Time(time::checked_time(i64::from_be_bytes(exactly(bytes)?))?),
             Type::Oid => Self::Int(u32::from_be_bytes(exactly(bytes)?).into()),
             Type::Lsn => crate::Lsn(u64::from_be_bytes(exactly(bytes)?)).value(),
+            Type::Xid8 => crate::Xid8(u64::from_be_bytes(exactly(bytes)?)).value(),
             Type::Letter if bytes == [0] => Self::text(""),
             Type::Jsonb => {
                 let text = bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(invalid_binary)?;
@@ -178,8 +180,8 @@ impl Value {
             Self::Text(text) if text.is_empty() && base == Type::Letter => output.push(0),
             Self::Json(text) => output.extend_from_slice(text.as_bytes()),
             Self::Jsonb(text) => output.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
-            Self::Labeled(it) if base == Type::Lsn => {
-                output.extend(crate::Lsn::of(it).0.to_be_bytes())
+            Self::Labeled(it) if matches!(base, Type::Lsn | Type::Xid8) => {
+                output.extend(crate::Labeled::unsigned_of(it.number).to_be_bytes())
             }
             Self::Labeled(it) if base.is_reference() => {
                 output.extend((it.number as u32).to_be_bytes())

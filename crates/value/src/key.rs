@@ -237,6 +237,7 @@ impl Reader<'_, '_> {
             Type::Float4 => Value::Real(self.float()? as f32),
             Type::Float8 => Value::Float(self.float()?),
             Type::Time => Value::Time(crate::time::checked_time(self.integer()?).ok()?),
+            Type::Xid8 => crate::Xid8(crate::Labeled::unsigned_of(self.integer()?)).value(),
             Type::User(_) => {
                 let number = self.integer()?;
                 Value::Labeled(base.labels()?.iter().find(|it| it.number == number)?.clone())

@@ -39,6 +39,7 @@ mod time;
 mod types;
 mod user;
 mod value;
+mod xid8;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use array::Array;
@@ -61,6 +62,7 @@ pub use time::{DateOrder, Interval, IntervalStyle, TimeZone, timestamp_of};
 pub use types::{DeclaredType, Modifier, Type};
 pub use user::{Labeled, Shape, UserType};
 pub use value::{Blob, Text, Value};
+use xid8::Xid8;
 
 /// The largest text, `bytea`, JSON, array or row that a function makes, in bytes.
 pub const VALUE_SIZE_MAX: usize = 16 << 20;

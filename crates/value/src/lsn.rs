@@ -4,13 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, SqlError, Type, Value};
+use crate::{Labeled, Result, SqlError, Type, Value};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
-
-/// Flipped in a value's number, which is compared as a signed one.
-const SIGN: u64 = 1 << 63;
 
 impl Lsn {
     pub fn parse(text: &str) -> Result<Self> {
@@ -24,11 +21,11 @@ impl Lsn {
     }
 
     pub fn value(self) -> Value {
-        Value::labeled((self.0 ^ SIGN).cast_signed(), self.to_string())
+        Value::labeled(Labeled::rank_of(self.0), self.to_string())
     }
 
-    pub fn of(value: &crate::Labeled) -> Self {
-        Self(value.number.cast_unsigned() ^ SIGN)
+    pub fn of(value: &Labeled) -> Self {
+        Self(Labeled::unsigned_of(value.number))
     }
 }
 

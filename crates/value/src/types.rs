@@ -88,6 +88,8 @@ types! {
     /// A type like any other, which came later.
     Inet (869, 1041, -1, "inet", "inet"),
     Lsn (3220, 3221, 8, "pg_lsn", "pg_lsn"),
+    /// Stored and sent only from level 6 on.
+    Xid8 (5069, 271, 8, "xid8", "xid8"),
 }
 
 /// A type as it is stored and sent. The flag makes it an array.
@@ -226,6 +228,20 @@ impl Type {
         }
         !(self.element().is_some() || self.is_row() || self.is_reference() || self == Self::Json)
             && self != Self::Lsn
+    }
+
+    /// Whether it is `xid8`, or an array of that.
+    pub fn has_xid8(self) -> bool {
+        self.element().unwrap_or(self) == Self::Xid8
+    }
+
+    /// What its name meant before release 0.6.
+    pub fn with_bigint_for_xid8(self) -> Self {
+        match self {
+            Self::Xid8 => Self::Int8,
+            Self::Array(Self::Xid8) => Self::Array(&Self::Int8),
+            other => other,
+        }
     }
 
     pub const fn is_json(self) -> bool {

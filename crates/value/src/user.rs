@@ -38,6 +38,17 @@ pub struct Labeled {
     pub label: Text,
 }
 
+impl Labeled {
+    /// The number that sorts among signed ones as `unsigned` does among its own kind.
+    pub(crate) fn rank_of(unsigned: u64) -> i64 {
+        unsigned.cast_signed() ^ i64::MIN
+    }
+
+    pub(crate) fn unsigned_of(rank: i64) -> u64 {
+        (rank ^ i64::MIN).cast_unsigned()
+    }
+}
+
 static INTERNED: Mutex<BTreeMap<(u32, String), Vec<&'static UserType>>> =
     Mutex::new(BTreeMap::new());
 

@@ -24,6 +24,7 @@ const GOLDEN: &[(Type, &str, &str, &str)] = &[
     (Type::TimestampTz, "infinity", "d1c7ffffffffffffff7f", "fd7fffffffffffffff"),
     (Type::Interval, "1 year -3 days 04:05:06", "d50cc0fdc480c08b6c03", "f70165fa036c8bc080"),
     (Type::Inet, "192.168.0.1/24", "de00c0a8000000000000000000000000000018c0a80001000000000000000000000000", "8000c0a8000000000000000000000000000018c0a80001000000000000000000000000"),
+    (Type::Xid8, "7", "dbc707000000000000800137", "018000000000000007"),
     (Type::Json, "[1, 2]", "d9065b312c20325d", "5d332e22345f01"),
     (Type::Jsonb, "{\"a\": 1}", "da087b2261223a20317d", "070a630104810a0b00"),
     (Type::Array(&Type::Int4), "{1,NULL}", "dc01000201c8", "020a02fe010a"),

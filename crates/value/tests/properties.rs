@@ -64,6 +64,9 @@ fn values(base: Type) -> BoxedStrategy<Value> {
         Type::Float4 => any::<f32>().prop_map(Value::Real).boxed(),
         Type::Time => (0..=86_400_000_000i64).prop_map(Value::Time).boxed(),
         Type::Oid => any::<u32>().prop_map(|oid| Value::Int(oid.into())).boxed(),
+        Type::Xid8 => any::<u64>()
+            .prop_map(|it| Value::from_binary(Type::Xid8, &it.to_be_bytes()).unwrap())
+            .boxed(),
         Type::Char => texts().prop_map(|text| Value::Char(text.into())).boxed(),
         Type::Bytea => prop::collection::vec(select(vec![0, 1, 0xFE, 0xFF]), 0..5)
             .prop_map(|bytes| Value::Bytes(bytes.into()))

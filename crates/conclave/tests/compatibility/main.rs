@@ -101,6 +101,19 @@ impl Comparison {
     fn statement(&mut self, sql: &str) -> Transcript {
         self.exactly(sql, |peer| peer.query(sql))
     }
+
+    /// For one of the differences that docs/sql.md lists. Conclave's answer must have the line `ours`.
+    fn differs_in(&mut self, ours: &str, converse: impl Fn(&mut Peer) -> Transcript) {
+        let (answer, theirs) = (converse(&mut self.ours), converse(&mut self.theirs));
+        if !answer.has(ours) || answer.lines == theirs.lines {
+            self.differences
+                .push(format!("not {ours} here alone\n  ours:   {answer}\n  theirs: {theirs}"));
+        }
+    }
+
+    fn differs(&mut self, sql: &str, ours: &str) {
+        self.differs_in(ours, |peer| peer.query(sql));
+    }
 }
 
 impl Drop for Comparison {

@@ -385,32 +385,70 @@ fn refusals() {
     compare(include_str!("cases/refusals.sql"));
 }
 
-/// What `scripts/regress.py` still counts, and PostgreSQL's manual does promise. The value is the same.
 #[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_an_xid8_is_described_as_one() {
-    compare("SELECT '1'::xid8 AS id");
+fn results_of_routines() {
+    compare(include_str!("cases/results.sql"));
 }
 
-/// One of each kind of what `scripts/regress.py` still counts.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_some_of_postgresqls_regression_sql_differs() {
+fn stored_texts() {
+    compare(include_str!("cases/stored_texts.sql"));
+}
+
+#[test]
+fn retyped_rows() {
+    compare(include_str!("cases/retyped_rows.sql"));
+}
+
+#[test]
+fn beyond_ranges() {
+    compare(include_str!("cases/beyond_ranges.sql"));
+}
+
+#[test]
+fn transaction_ids() {
+    let mut comparison = Comparison::start();
+    let sql = "SELECT $1, ARRAY[$1], $1 > '9223372036854775807'";
+    let given = [
+        parse("", sql, &[5069]),
+        bind("", "", &[Some(&(u64::MAX - 1).to_be_bytes())], true),
+        execute("", 0),
+        sync(),
+    ];
+    comparison.exactly(sql, |peer| peer.exchange(&given));
+    compare_in(comparison, include_str!("cases/transaction_ids.sql"));
+}
+
+/// Releases before 0.6 have stored `bigint` for `xid8`.
+#[test]
+fn an_xid8_goes_with_the_bigints_of_earlier_releases() {
+    let cluster = start_cluster(false);
+    let mut peer = Peer::log_in(&cluster, 1);
+    let answer = peer.query(
+        "CREATE TABLE outbox (id bigint PRIMARY KEY DEFAULT pg_current_xact_id());
+        CREATE FUNCTION after(id bigint) RETURNS SETOF bigint LANGUAGE plpgsql AS
+            'DECLARE x xid8 := coalesce(id::xid8, 0); BEGIN x := x + 1; RETURN QUERY SELECT x; END';
+        INSERT INTO outbox DEFAULT VALUES; INSERT INTO outbox SELECT after(pg_current_xact_id());
+        SELECT string_agg((id - pg_current_xact_id())::text, ' ' ORDER BY id) FROM outbox
+            WHERE id >= pg_current_xact_id()",
+    );
+    assert!(answer.has("row '0 1'"), "{answer}");
+    let twin =
+        "CREATE OR REPLACE FUNCTION after(id xid8) RETURNS SETOF xid8 LANGUAGE sql AS 'SELECT id'";
+    assert!(peer.query(twin).is_refusal());
+}
+
+/// One of each kind of what `scripts/regress.py` still counts, as docs/sql.md describes them.
+#[test]
+fn a_view_is_shown_as_written_and_vacuum_runs_in_a_transaction() {
     let mut comparison = Comparison::start();
     comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
-    let statements = [
-        "SELECT pg_get_viewdef('v')",
-        "SELECT 1; VACUUM",
-        "SELECT '2202020-10-05'::date > localtimestamp",
-    ];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
+    comparison.differs("SELECT pg_get_viewdef('v')", "row ' TABLE t;'");
+    comparison.differs("SELECT 1; VACUUM", "done VACUUM");
 }
 
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
+fn a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
@@ -424,10 +462,9 @@ fn known_issue_a_literal_time_is_read_at_other_moments_than_in_postgresql() {
     comparison.statement(
         "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
     );
-    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
+    comparison.differs("SELECT start()", "ERROR 0A000");
+    comparison.differs("EXECUTE inlining", "row '2020-01-01 00:00:00+09'");
+    comparison.differs("ANALYZE one; EXECUTE analyzed", "row '2020-01-01 09:00:00+09'");
 }
 
 /// PostgreSQL reads it whenever it plans again, which an automatic `ANALYZE` can cause at any moment.
@@ -464,26 +501,6 @@ fn known_issue_json_agg_collects_as_many_rows_as_its_result_can_hold() {
 
 #[test]
 #[should_panic(expected = "all of them differ")]
-fn known_issue_a_string_is_fitted_to_a_domain_in_formulas_and_rows_of_views() {
-    let mut comparison = Comparison::start();
-    comparison.statement(
-        "CREATE DOMAIN pos AS numeric(6, 2) CHECK (VALUE > 0);
-        CREATE TABLE t (p pos CHECK (ARRAY[p] <@ '{1.005}'));
-        CREATE VIEW v AS SELECT ARRAY[p] FROM t",
-    );
-    assert!(comparison.differences.is_empty());
-    let statements = [
-        "INSERT INTO t VALUES (1.01)",
-        "SELECT '({-1})'::v::text",
-        "SELECT (CASE WHEN true THEN ARRAY[1.005] ELSE ARRAY[1::pos] END)::text",
-    ];
-    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
-}
-
-#[test]
-#[should_panic(expected = "all of them differ")]
 fn known_issue_a_row_variable_may_be_null_for_a_not_null_domain() {
     let mut comparison = Comparison::start();
     comparison.statement("CREATE DOMAIN nn AS int NOT NULL; CREATE TABLE t (id int, n nn)");
@@ -495,42 +512,19 @@ fn known_issue_a_row_variable_may_be_null_for_a_not_null_domain() {
     assert_ne!(count, bodies.len(), "all of them differ");
 }
 
-#[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_a_view_takes_apart_the_whole_rows_of_a_function() {
-    compare(
-        "CREATE TABLE u AS SELECT 1 AS id, 2 AS a
-CREATE VIEW v AS SELECT * FROM unnest(ARRAY(SELECT u FROM u)); TABLE v",
-    );
-}
-
-#[test]
-#[should_panic(expected = "some answers differ")]
-fn known_issue_a_formula_compares_cast_rows_by_their_fields() {
-    compare(
-        "CREATE TYPE c AS (a int, b int)
-CREATE TABLE t (r c, a int, b int, CHECK (ROW(a, b)::c IN (ROW(1, 2)::c)))
-INSERT INTO t (a) VALUES (1)",
-    );
-}
-
 /// In PostgreSQL 15 a routine's bound cursor has its variable's name for the whole transaction.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_a_routines_cursor_has_a_name_beside_the_clients() {
+fn a_routines_cursor_has_no_name_beside_the_clients() {
     let mut comparison = Comparison::start();
     let open = "DO 'DECLARE c CURSOR FOR SELECT 2; BEGIN OPEN c; END'";
-    let statements = [
-        format!("DECLARE c CURSOR FOR SELECT 1; {open}"),
-        format!("{open}; {open}"),
-        format!("{open}; FETCH c"),
-    ];
-    for sql in &statements {
-        comparison.statement(&format!("BEGIN; {sql}"));
+    for (sql, ours) in [
+        (format!("DECLARE c CURSOR FOR SELECT 1; {open}; FETCH c"), "row '1'"),
+        (format!("{open}; {open}; SELECT 3"), "row '3'"),
+        (format!("{open}; FETCH c"), "ERROR 34000"),
+    ] {
+        comparison.differs(&format!("BEGIN; {sql}"), ours);
         comparison.statement("ROLLBACK");
     }
-    let count = std::mem::take(&mut comparison.differences).len();
-    assert_ne!(count, statements.len(), "all of them differ");
 }
 
 #[test]
@@ -583,8 +577,7 @@ fn a_call_is_rejected_that_postgresql_finds_ambiguous() {
 
 /// One of each kind that `journal/checks/attack-on-migrations.md` lists.
 #[test]
-#[should_panic(expected = "all of them differ")]
-fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
+fn some_mistakes_get_another_error_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement(
         "CREATE TABLE p (id int PRIMARY KEY, n int); INSERT INTO p VALUES (1, 1);
@@ -594,36 +587,38 @@ fn known_issue_some_mistakes_get_another_error_than_in_postgresql() {
         CREATE TRIGGER keep BEFORE DELETE ON p FOR EACH ROW EXECUTE FUNCTION keep()",
     );
     assert!(comparison.differences.is_empty());
-    let statements = [
-        "DELETE FROM p USING generate_series(1, 2)",
-        "BEGIN; DECLARE k CURSOR WITH HOLD FOR TABLE c; TRUNCATE c",
-        "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
-        "BEGIN; DO $$ BEGIN
+    let mistakes = [
+        ("DELETE FROM p USING generate_series(1, 2)", "ERROR 0A000"),
+        ("BEGIN; DECLARE k CURSOR WITH HOLD FOR TABLE c; TRUNCATE c", "done TRUNCATE TABLE"),
+        (
+            "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
+            "ERROR 23503 c_p_fkey",
+        ),
+        (
+            "BEGIN; DO $$ BEGIN
             BEGIN BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN END; RAISE 'no';
             EXCEPTION WHEN OTHERS THEN END; INSERT INTO c VALUES (2); END $$",
+            "done DO",
+        ),
     ];
-    for sql in statements {
-        comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
+    for (sql, ours) in mistakes {
+        comparison.differs_in(ours, |peer| peer.exchange(&[query(sql)]));
         comparison.statement("ROLLBACK");
     }
-    let differences = std::mem::take(&mut comparison.differences);
-    assert_ne!(differences.len(), statements.len(), "all of them differ");
 }
 
 /// They get 22021 for 22P05, and 34000 for 25P02.
 #[test]
-#[should_panic(expected = "both differ")]
-fn known_issue_an_undefined_byte_and_a_portal_of_a_failed_block_get_postgresqls_codes() {
+fn an_undefined_byte_and_a_portal_of_a_failed_block_get_other_codes_than_in_postgresql() {
     let mut comparison = Comparison::start();
     comparison.statement("SET client_encoding = WIN1252");
-    comparison.exactly("byte", |peer| peer.exchange(&[message(b'Q', b"SELECT '\x81'\0")]));
+    comparison
+        .differs_in("ERROR 22021", |peer| peer.exchange(&[message(b'Q', b"SELECT '\x81'\0")]));
     comparison.statement("BEGIN");
     let open = [parse("s", "SELECT 1", &[]), bind("p", "s", &[], false), sync()];
     comparison.exactly("open", |peer| peer.exchange(&open));
     comparison.statement("SELECT 1 / 0");
-    comparison.exactly("portal", |peer| peer.exchange(&[execute("p", 0), sync()]));
-    let differences = std::mem::take(&mut comparison.differences);
-    assert_ne!(differences.len(), 2, "both differ: {differences:#?}");
+    comparison.differs_in("ERROR 34000", |peer| peer.exchange(&[execute("p", 0), sync()]));
 }
 
 /// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.

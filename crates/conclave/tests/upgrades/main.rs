@@ -2,6 +2,7 @@
 
 mod backups;
 mod disks;
+mod former_meanings;
 mod readers;
 
 use std::fs::{self, File};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::Binder;
+use conclave_plan::bind::{admit_default, require_plain_formula};
 use conclave_plan::catalog::*;
 use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::{DomainAction, TypeName, unqualified};
@@ -68,10 +68,9 @@ impl TypeDefiner<'_, '_> {
             DomainAction::SetNotNull(not_null) => domain.not_null = *not_null,
             DomainAction::SetDefault(default) => {
                 domain.default = default.as_ref().map(|it| it.text.clone());
-                let mut binder = Binder::new(self.executor.catalog(), Vec::new());
-                let bind = |text| binder.stored_expression(text, domain.over.base);
-                domain.default.as_deref().map(bind).transpose()?;
-                binder.require_lasting(context)?;
+                if let Some(text) = &domain.default {
+                    admit_default(self.executor.catalog(), text, domain.over.base, context)?;
+                }
             }
             DomainAction::AddCheck { name: Some(name), .. } if find(name).is_some() => {
                 fail!(DUPLICATE_OBJECT, "constraint \"{name}\" already exists")
@@ -87,7 +86,7 @@ impl TypeDefiner<'_, '_> {
                 let invent = || invent_name(&[unqualified(&domain.name)], "check", is_taken);
                 let (name, is_unproven) = (name.clone().unwrap_or_else(invent), *is_unproven);
                 let condition = domain.formula(&condition.text, context)?;
-                conclave_plan::bind::trace_formula(&[domain.column()], &condition)?;
+                require_plain_formula(&[domain.column()], &condition)?;
                 domain.checks.push(Check { oid: NEW_OID, name, condition, is_unproven });
                 domain.checks.sort_by(|a, b| a.name.cmp(&b.name));
             }

@@ -40,8 +40,9 @@ enum Place {
 /// The texts that name other objects, each with the type that a default is to have.
 fn texts_of(object: &Object) -> BTreeMap<Place, (String, Type)> {
     let mut texts = BTreeMap::new();
-    let mut add = |place, text: &str, base| {
-        if place == Place::Query || matches!(place, Place::Condition(_)) || text.contains('.') {
+    let mut add = |place, text: &str, base: Type| {
+        let is_row = base.element().unwrap_or(base).is_row();
+        if matches!(place, Place::Query | Place::Condition(_)) || is_row || text.contains('.') {
             texts.insert(place, (text.to_owned(), base));
         }
     };
@@ -95,6 +96,8 @@ fn meaning_of(
         (_, Place::Default(_)) => trace_default(catalog, text, *base)?,
         _ => Default::default(),
     };
+    // A default is converted to its type only as it is used.
+    trace.note_fields(*base, |_| !text.eq_ignore_ascii_case("null"));
     // Binding does not look these up. A name without a schema is one of the system's.
     for (referent, name) in conclave_syntax::references(text)? {
         if let Referent::Object(kind) = referent {
@@ -127,7 +130,7 @@ fn lost_text(before: &Catalog, after: &Catalog, object: &Object) -> Option<Place
         match old.filter(|_| old_texts.get(place) == Some(text)) {
             // The statement has written it.
             None => meaning.is_err(),
-            Some(old) => meaning_of(before, old, *place, text)
+            Some(old) => meaning_of(before, old, *place, &old_texts[place])
                 .is_ok_and(|was| !meaning.is_ok_and(|is| was.is_same(&is))),
         }
     };
@@ -142,7 +145,7 @@ fn has_lost_literal(catalog: &Catalog, object: &Object, place: Place) -> bool {
         .is_err_and(|error| error.state.as_str().starts_with(DATA_EXCEPTION))
 }
 
-/// All that has changed, and what names that, directly or through views.
+/// All that has changed, and what names that, directly or through views and routines.
 fn concerned<'c>(before: &Catalog, after: &'c Catalog) -> Vec<&'c Object> {
     let mut unvisited = Vec::from_iter(after.names_changed_since(before));
     unvisited.sort_unstable();
@@ -152,7 +155,7 @@ fn concerned<'c>(before: &Catalog, after: &'c Catalog) -> Vec<&'c Object> {
     while let Some(name) = unvisited.pop() {
         for dependent in after.dependents(name) {
             if found.insert(dependent.key(), dependent).is_none()
-                && matches!(dependent, Object::View(_))
+                && matches!(dependent, Object::View(_) | Object::Routine(_))
             {
                 unvisited.push(dependent.name());
             }

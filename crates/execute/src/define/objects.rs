@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, bind_stored_view, bind_view};
+use conclave_plan::bind::{Binder, admit_default, bind_stored_view, bind_view, require_plain_view};
 use conclave_plan::catalog::*;
 use conclave_plan::routine::Source;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
@@ -186,6 +186,7 @@ impl Definer<'_, '_> {
         }
         let (text, context) = (query.text.clone(), self.executor.work.context.clone());
         let view = View { oid, name: name.to_owned(), text, columns, uses: Vec::new(), grants };
+        require_plain_view(self.catalog(), &view)?;
         self.put_view(view, &context).await
     }
 
@@ -212,6 +213,7 @@ impl Definer<'_, '_> {
         {
             unsupported!("an aggregate and a function of one name");
         }
+        require_no_former_twin(self.catalog(), &routine)?;
         let is_same = |other: &&Arc<Routine>| other.input_types() == routine.input_types();
         if let Some(old) = self.catalog().overloads(name).iter().find(is_same) {
             if old.domains != routine.domains {
@@ -241,9 +243,8 @@ impl Definer<'_, '_> {
             routine.vintage = old.vintage;
         }
         for Parameter { default, base, .. } in &routine.parameters {
-            let mut binder = Binder::new(self.catalog(), Vec::new());
-            default.as_ref().map(|text| binder.stored_expression(text, *base)).transpose()?;
-            binder.require_lasting(&self.executor.work.context)?;
+            let context = &self.executor.work.context;
+            default.iter().try_for_each(|it| admit_default(self.catalog(), it, *base, context))?;
         }
         require_sound_signature(&routine)?;
         let routine = Arc::new(routine);
@@ -276,6 +277,21 @@ impl Definer<'_, '_> {
         view.uses = bound.map(|()| basis.names().cloned().collect())?;
         self.executor.work.put_object(Object::View(Arc::new(view))).await
     }
+}
+
+/// A routine that was declared with `xid8` before release 0.6 has `bigint` there. Its new definition
+/// would not replace it, and calls with the older columns would still run the old body.
+fn require_no_former_twin(catalog: &Catalog, routine: &Routine) -> Flow<()> {
+    let own = routine.input_types();
+    let former = Vec::from_iter(own.iter().map(|it| it.with_bigint_for_xid8()));
+    if former != own && catalog.overloads(&routine.name).iter().any(|it| it.input_types() == former)
+    {
+        let error = conclave_value::SqlError::unsupported(
+            "two routines that differ only in xid8 and bigint",
+        );
+        return Err(error.with_hint("Write bigint, or drop the other routine first.").into());
+    }
+    Ok(())
 }
 
 fn make_aggregate(

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, bind_filling, bind_formula};
+use conclave_plan::bind::{
+    Binder, bind_filling, bind_formula, require_plain_default, require_plain_formula,
+};
 use conclave_plan::catalog::*;
 use conclave_plan::plan::{Body, Expression, Plan};
 use conclave_plan::protocol::Outcome;
@@ -359,7 +361,12 @@ pub(super) fn validate_default(
     if binder.finish().1.has_subqueries {
         unsupported!("a subquery in a DEFAULT expression");
     }
-    Ok(())
+    match &column.default {
+        Some(ColumnDefault::Text(text)) => {
+            require_plain_default(catalog, text, column.declared.base)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Adds a constraint to the definition. An index that it needs has no tree yet.
@@ -443,7 +450,7 @@ pub(super) fn formula(
     };
     columns.retain(|(_, position)| read.contains(position));
     let formula = Formula { text: text.to_owned(), columns, bound };
-    conclave_plan::bind::trace_formula(&table.columns, &formula).map(|_| formula)
+    require_plain_formula(&table.columns, &formula).map(|()| formula)
 }
 
 /// That of a column which is made of this output, with the collation that it has now.

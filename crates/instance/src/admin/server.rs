@@ -230,6 +230,9 @@ impl Attachment {
             Request::Rebalancing => done(group.status().await?.rebalancing),
             Request::Scrub(order) => done(self.stack.scrubber.order(order)),
             Request::RaiseLevel { level, instances } => {
+                if self.stack.membership.view().level < level {
+                    self.require_no_former_meanings().await?;
+                }
                 let change = conclave_cluster::Change::RaiseLevel { level, instances };
                 done(self.stack.membership.propose(change).await?.level)
             }
@@ -263,6 +266,22 @@ impl Attachment {
                 done(self.file()?.write(offset, data, Priority::Background).await?)
             }
         }
+    }
+
+    /// Only its owner may give a stored definition another meaning, so the upgrade waits for that.
+    async fn require_no_former_meanings(&self) -> Result<(), Error> {
+        const NAMED_MAX: usize = 50;
+        let found = self.stack.engine.former_meanings().await;
+        let found = found.map_err(|error| Error::Failed(error.to_string()))?;
+        if found.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Failed(format!(
+            "{} stored definitions mean something else than the same text in a query. They keep that \
+            meaning. Drop each, create it anew as its line says, and finalize again:\n  {}",
+            found.len(),
+            found[..found.len().min(NAMED_MAX)].join("\n  ")
+        )))
     }
 
     /// Refuses the name of one of the database's own files.

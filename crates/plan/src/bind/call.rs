@@ -508,7 +508,7 @@ impl Binder<'_> {
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types)).collect();
         // Stored text may have been accepted with such a one.
-        if !(self.is_in_view && candidates.len() == 1) {
+        if !(self.is_lenient() && candidates.len() == 1) {
             candidates.retain(|it| it.has_one_element(types));
         }
         // Of two that take the same types, the one in the earlier schema is meant.
@@ -533,7 +533,7 @@ impl Binder<'_> {
         };
         let chosen = match choose(Candidate::declared_types) {
             // Text has been stored while a polymorphic parameter counted as a match.
-            Err(NoChoice::Ambiguous) if self.is_in_view => choose(Candidate::types),
+            Err(NoChoice::Ambiguous) if self.is_lenient() => choose(Candidate::types),
             chosen => chosen,
         };
         match chosen {

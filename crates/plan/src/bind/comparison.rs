@@ -127,7 +127,7 @@ impl Binder<'_> {
 
     fn own_shape(&self, value: &Expression) -> Shape {
         // Formulas have been stored with nulls of other types.
-        let fits_any = value.base() == Type::Unknown || self.is_in_formula;
+        let fits_any = value.base() == Type::Unknown || self.is_in_formula && self.is_lenient();
         let is_row = |it: &&Expression| kind_of(it.base()).is_row();
         match &value.operation {
             Operation::Constant(it) if it.is_null() && fits_any => Shape::Null,
@@ -154,7 +154,7 @@ impl Binder<'_> {
     }
 
     /// The type that a whole row, or an array of them, has in PostgreSQL.
-    pub(super) fn named_type(&self, value: &Expression) -> Option<Type> {
+    pub(crate) fn named_type(&self, value: &Expression) -> Option<Type> {
         let shape = (kind_of(value.base()) == Type::Record).then(|| self.own_shape(value));
         let Some(Shape::Fields(_, _, Some(origin))) = shape else { return None };
         let row = origin.own_type()?;

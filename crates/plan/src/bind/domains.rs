@@ -2,11 +2,22 @@
 //!
 //! An array's type has no domain, so that of its elements is followed through the slots.
 
-use conclave_value::{Coercion, DeclaredType, Result, Type, fuel};
+use conclave_value::{Coercion, DeclaredType, Result, SqlError, Type, fuel};
 
 use super::Binder;
-use crate::catalog::Routine;
+use super::former::Construct;
+use crate::catalog::{Object, Routine};
 use crate::plan::{Expression, Operation, Task};
+
+const ARRAY_HINT: &str = "Cast the array of the domain to an array of its base type.";
+
+/// Whether it is a null, or an array without elements, on which no domain of elements has a say.
+pub(super) fn is_empty(value: &Expression) -> bool {
+    value.as_constant().is_some_and(|it| match value.base() {
+        Type::Unknown => it.is_null() || it.as_str() == Some("{}"),
+        _ => it.is_null() || it.items().is_some_and(<[_]>::is_empty),
+    })
+}
 
 /// Whether the function's result is an array of the type that all its arguments share.
 pub(super) fn makes_an_array(name: &str) -> bool {
@@ -64,9 +75,77 @@ impl Binder<'_> {
         domain.filter(|it| it.base == element)
     }
 
-    /// That of an array's elements. A formula must go on meaning what its table's rows were admitted and indexed by.
+    /// That of an array's elements. A formula has none, unless it is to be refused for it.
     pub(super) fn domain_of_elements(&self, array: &Expression) -> Option<DeclaredType> {
-        array.base().element().filter(|_| !self.is_in_formula).and_then(|_| self.own_domain(array))
+        let is_followed = !self.is_in_formula || self.is_strict();
+        array.base().element().filter(|_| is_followed).and_then(|_| self.own_domain(array))
+    }
+
+    /// Whether the text is a client's or a routine's, or is to be stored from now on.
+    fn refuses_mixed_domains(&self) -> bool {
+        self.is_strict() || !(self.is_in_view || self.trace.is_some())
+    }
+
+    /// The first of the arrays that has their common type gives the others its domain in PostgreSQL.
+    pub(super) fn require_one_domain(
+        &self,
+        common: Type,
+        arrays: &[&Expression],
+        construct: &str,
+    ) -> Result<()> {
+        let first = arrays.iter().find(|it| it.base() == common);
+        let domain = first.and_then(|it| self.domain_of_elements(it));
+        let mut others = arrays.iter().filter(|it| it.base() != Type::Unknown && !is_empty(it));
+        if domain.is_some()
+            && self.refuses_mixed_domains()
+            && others.any(|it| self.domain_of_elements(it) != domain)
+        {
+            let what = format!("an array of a domain beside another array in {construct}");
+            return Err(SqlError::unsupported(what).with_hint(ARRAY_HINT));
+        }
+        Ok(())
+    }
+
+    /// For a new value of a view's row type, whose fields know no domain of an array's elements. `is_given` says
+    /// whether the field at a position gets a value from elsewhere.
+    pub(crate) fn refuse_arrays_of_domains(
+        &self,
+        base: Type,
+        is_given: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        let row = base.element().unwrap_or(base);
+        let fields = row.fields().unwrap_or_default().iter().enumerate();
+        let arrays = Vec::from_iter(
+            fields.filter(|(at, it)| it.1.base.element().is_some() && is_given(*at)).map(|it| it.0),
+        );
+        if arrays.is_empty() || !self.refuses_mixed_domains() {
+            return Ok(());
+        }
+        let Ok(Object::View(view)) = self.catalog.relation(row.internal_name()) else {
+            return Ok(());
+        };
+        let mut binder = Binder::new(self.catalog, Vec::new());
+        let columns = binder.view(view)?.1.columns;
+        if arrays.iter().any(|&at| binder.domains.contains_key(&columns[at].slot)) {
+            let what = format!("making a value for an array of a domain in a row of {row}");
+            return Err(SqlError::unsupported(what).with_hint(ARRAY_HINT));
+        }
+        Ok(())
+    }
+
+    /// Reads a string, or a parameter without a type, as of the domain.
+    pub(super) fn fit_string(
+        &mut self,
+        value: &mut Expression,
+        base: Type,
+        domain: DeclaredType,
+    ) -> Result<()> {
+        if !self.is_in_formula {
+            *value = self.give_domain(std::mem::take(value), base, domain)?;
+        } else if !is_empty(value) {
+            self.admit_former(Construct::StringBesideDomain)?;
+        }
+        Ok(())
     }
 
     /// Converts to the domain, or to an array of it if `base` is one.
@@ -99,10 +178,31 @@ impl Binder<'_> {
         if base != domain.base || value.declared == domain {
             return self.give_domain(value, base, domain);
         }
+        self.convert_unless_null(value, domain)
+    }
+
+    /// For a new table's column. The domain of an array's element is only inferred, so no value is taken on its word.
+    pub(super) fn checked_again(&mut self, value: Expression) -> Result<Expression> {
+        let declared = value.declared;
+        if declared.domain().is_some() {
+            self.convert_unless_null(value, declared)
+        } else {
+            Ok(value)
+        }
+    }
+
+    fn convert_unless_null(
+        &mut self,
+        value: Expression,
+        domain: DeclaredType,
+    ) -> Result<Expression> {
         let is_null = Expression::condition(Operation::IsNull, vec![self.copy(&value)?]);
-        let choices =
-            vec![is_null, Expression::null(domain), self.give_domain(value, base, domain)?];
-        Ok(Expression::new(Operation::Case, choices, domain))
+        let converted = self.convert(value, domain, Coercion::Assignment)?;
+        Ok(Expression::new(
+            Operation::Case,
+            vec![is_null, Expression::null(domain), converted],
+            domain,
+        ))
     }
 
     /// For what has been cast, which would otherwise pass for what it was.
@@ -158,8 +258,7 @@ impl Binder<'_> {
         types: &[Type],
         sharing: Sharing,
     ) -> Result<()> {
-        // A formula must go on meaning what its table's rows were admitted and indexed by.
-        if self.is_in_formula || values.iter().all(|it| it.base() != Type::Unknown) {
+        if values.iter().all(|it| it.base() != Type::Unknown) {
             return Ok(());
         }
         let Some(domain) = self.shared_domain(values.iter().map(|it| &**it), sharing) else {
@@ -167,7 +266,7 @@ impl Binder<'_> {
         };
         for (value, &base) in values.iter_mut().zip(types).filter(|it| it.0.base() == Type::Unknown)
         {
-            **value = self.give_domain(std::mem::take(*value), base, domain)?;
+            self.fit_string(value, base, domain)?;
         }
         Ok(())
     }

@@ -46,6 +46,10 @@ impl Binder<'_> {
         }
         let arguments = self.convert_all(arguments, parameters)?;
         let value = self.task(Task::Builtin(Builtin::Feed(function)), arguments, result);
+        if name == "pg_current_xact_id" {
+            let base = self.as_stored(Type::Xid8);
+            return self.widen(value, base).map(Called::Value);
+        }
         let Some(column) = column else { return Ok(Called::Value(value)) };
         let columns = vec![("slot_name".into(), Name.into()), (column.into(), Lsn.into())];
         Ok(self.unnest(ListSource::Array(value), columns))

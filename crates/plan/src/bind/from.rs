@@ -10,6 +10,7 @@ use conclave_value::{Collation, Result, Type, Value};
 
 use super::Binder;
 use super::call::Called;
+use super::former::Construct;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use super::spool::Sharing;
 use crate::catalog::{Object, Table, View, schema_name};
@@ -321,7 +322,11 @@ impl Binder<'_> {
                     column.source
                 );
             };
-            query.outputs.push(output);
+            // Its text has `bigint` for `xid8`.
+            query.outputs.push(match column.declared.base {
+                base if base.has_xid8() => self.widen(output, base)?,
+                _ => output,
+            });
         }
         let names = view.columns.iter().map(|column| column.name.clone()).collect();
         self.derived(query, names, &view.name).map(in_schema(schema_name(&view.name)))
@@ -450,7 +455,7 @@ impl Binder<'_> {
         };
         let mut declared = result.and_then(Type::fields);
         if let [(_, row)] = &mut columns[..] {
-            self.name_whole_row(row);
+            self.name_whole_row(row)?;
             declared = declared.or(row.base().fields());
             columns = super::parts::fields(row).unwrap_or(columns);
         }
@@ -482,11 +487,18 @@ impl Binder<'_> {
     }
 
     /// Gives it its table's type, so that it is taken apart. Views have been stored with it as one column.
-    fn name_whole_row(&self, row: &mut Expression) {
-        let named = self.named_type(row).filter(|_| !self.is_in_view && !self.is_for_new_view);
-        if let (Type::Record, Some(named)) = (row.base(), named) {
-            row.declared = named.into();
+    fn name_whole_row(&self, row: &mut Expression) -> Result<()> {
+        match (row.base(), self.named_type(row)) {
+            (Type::Record, Some(_)) if self.is_in_view => {
+                self.admit_former(Construct::WholeRowsInFrom)?
+            }
+            (Type::Record, Some(_)) if self.is_for_new_view => {
+                return Err(Construct::WholeRowsInFrom.refusal());
+            }
+            (Type::Record, Some(named)) => row.declared = named.into(),
+            _ => {}
         }
+        Ok(())
     }
 
     /// A relation of `pg_catalog` or `information_schema`.

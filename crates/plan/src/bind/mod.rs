@@ -7,6 +7,7 @@ mod call;
 mod comparison;
 mod domains;
 mod feed;
+mod former;
 mod from;
 mod grouping;
 mod grouping_sets;
@@ -34,6 +35,7 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fu
 #[cfg(test)]
 pub(crate) use self::call::BUILTINS;
 pub use self::call::is_built_in;
+pub use self::former::{require_plain_default, require_plain_formula, require_plain_view};
 use self::locks::Locks;
 pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
@@ -89,12 +91,12 @@ pub struct Binder<'a> {
     is_in_view: bool,
     /// That text is a check or a part of an index, without which its table cannot be loaded.
     is_in_formula: bool,
+    /// Its rows are those of the routine that it is part of.
+    is_returned: bool,
     /// Its query gives the columns of a table.
     is_for_new_table: bool,
-    /// Or of a view, which may have to be those that an earlier release gave it.
+    /// Its query gives the columns of a view.
     is_for_new_view: bool,
-    /// See [`Plan::is_typed_anew`].
-    is_typed_anew: bool,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
     stored: StoredText,
@@ -170,6 +172,7 @@ pub fn bind_filling(
     let mut binder = Binder { slot_count, uses, ..Binder::new(catalog, Vec::new()) };
     let (columns, Query { node, outputs }) =
         (Vec::from_iter(0..table.columns.len()), query.clone());
+    let outputs = outputs.into_iter().map(|it| binder.checked_again(it)).collect::<Result<_>>()?;
     let mut modify = binder.insertion(table, &columns, (node, outputs))?;
     modify.is_single = modify.source.is_single();
     let mut filling = Plan::new(Body::Modify(Box::new(modify)), None);
@@ -193,6 +196,14 @@ pub fn bind_stored_view(catalog: &Catalog, view: &View, context: &Context) -> Re
     let mut binder = Binder::new(catalog, Vec::new());
     binder.view(view)?;
     binder.require_lasting(context)
+}
+
+/// Fails unless the default of a domain or a parameter can be kept as text.
+pub fn admit_default(catalog: &Catalog, text: &str, base: Type, context: &Context) -> Result<()> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    binder.stored_expression(text, base)?;
+    binder.require_lasting(context)?;
+    require_plain_default(catalog, text, base)
 }
 
 /// Binds an expression over a frame that is just a row of these `columns`, which it may use by
@@ -254,9 +265,9 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             is_in_view: false,
             is_in_formula: false,
+            is_returned: false,
             is_for_new_table: false,
             is_for_new_view: false,
-            is_typed_anew: false,
             view_owner: None,
             stored: StoredText::default(),
             read_at: None,
@@ -288,6 +299,11 @@ impl<'a> Binder<'a> {
         Self { is_loop: matches!(statement, Statement::Query(_)), locks, ..self }.plan(statement)
     }
 
+    /// For the query of `RETURN QUERY`.
+    pub(crate) fn returned(self) -> Self {
+        Self { is_returned: true, ..self }
+    }
+
     pub(crate) fn plan_cursor(self, statement: &Statement) -> Result<Plan> {
         Self { locks: Locks::of_cursor(), ..self }.plan(statement)
     }
@@ -301,7 +317,9 @@ impl<'a> Binder<'a> {
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
-        (plan.locked, plan.is_typed_anew) = (self.locked, self.is_typed_anew);
+        plan.locked = self.locked;
+        let results = plan.fields.iter().flatten().map(|it| it.declared.base);
+        plan.is_typed_anew = results.chain(self.parameters.iter().copied()).any(Type::has_xid8);
         plan.is_local = self.read_at.is_some_and(|it| it.date_order != Default::default());
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
@@ -444,10 +462,10 @@ impl<'a> Binder<'a> {
         Ok(source)
     }
 
-    /// A client is told the types of whole rows.
+    /// A client is told the types of whole rows, and `RETURN QUERY` compares them.
     fn described(&mut self, mut fields: Vec<Field>, outputs: &[Expression]) -> Vec<Field> {
-        let is_for_client = self.variables.is_none();
-        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| is_for_client) {
+        let names_rows = self.variables.is_none() || self.is_returned;
+        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| names_rows) {
             if let Some(named) = self.named_type(output) {
                 field.declared = named.into();
             }

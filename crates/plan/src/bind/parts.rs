@@ -9,6 +9,7 @@ use conclave_value::{
 
 use super::Binder;
 use super::call::Called;
+use super::domains::is_empty;
 use super::scalar::{Bound, size_of, subquery_task, types_of};
 use crate::plan::*;
 use crate::stop::{error, fail, unsupported};
@@ -212,7 +213,7 @@ impl Binder<'_> {
             && !array.reads(|slot| slot >= self.parameters.len())
             && !array.is_volatile();
         let function = resolved.function.collated(left.collation.max(array.collation));
-        let left = self.widen(left, resolved.arguments[0])?;
+        let left = self.widen_compared(left, resolved.arguments[0])?;
         let is_membership = match resolved.function.comparison() {
             Some(Comparison::Equal) => !all,
             Some(Comparison::NotEqual) => all,
@@ -224,13 +225,14 @@ impl Binder<'_> {
             false => [left, array],
         };
         if let (true, Some(items)) = (is_membership, listed(&array)) {
-            let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));
+            let items =
+                items.into_iter().map(|item| self.widen_compared(item, resolved.arguments[1]));
             let operands = std::iter::once(Ok(left)).chain(items).collect::<Result<_>>()?;
             let is_member = Expression::condition(Operation::In, operands);
             return Ok(if all { is_member.negated() } else { is_member });
         }
         let was_unknown = array.base() == Type::Unknown;
-        let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
+        let array = self.widen_compared(array, array_type(resolved.arguments[1].into())?.base)?;
         let array = if compares && was_unknown { self.compared_with(&left, array)? } else { array };
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
@@ -383,6 +385,9 @@ impl Binder<'_> {
         if values.len() != fields.len() {
             fail!(CANNOT_COERCE, "cannot cast type record to {target}");
         }
+        self.refuse_arrays_of_domains(target, |at| {
+            !matches!(values[at].operation, Operation::Field(_)) && !is_empty(&values[at])
+        })?;
         let coercion = coercion.max(Coercion::Assignment);
         let values = values
             .into_iter()

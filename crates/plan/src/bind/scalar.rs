@@ -12,7 +12,8 @@ use conclave_value::{
 
 use super::Binder;
 use super::comparison::searches_an_array;
-use super::domains::{Sharing, makes_an_array};
+use super::domains::{Sharing, is_empty, makes_an_array};
+use super::former::Construct;
 use super::parts::{field, row};
 use crate::catalog::Domain;
 use crate::plan::{
@@ -71,7 +72,14 @@ impl Binder<'_> {
             ExprKind::Array(items) => self.array(items, None),
             ExprKind::ArrayOf(query) => self.array_of(query),
             ExprKind::Subscript(array, subscripts) => self.subscript(array, subscripts),
-            ExprKind::Field(row, name) => self.expression(row).and_then(|row| field(row, name)),
+            ExprKind::Field(row, name) => {
+                let row = self.expression(row)?;
+                if self.trace.is_some() {
+                    let base = self.named_type(&row).unwrap_or(row.base());
+                    self.trace(|trace| trace.note_fields(base, |own| own == name));
+                }
+                field(row, name)
+            }
             ExprKind::Exists(query) => self.exists(query),
             ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
             ExprKind::Row(items) => Ok(row(self.expressions(items)?, Vec::new())),
@@ -94,11 +102,18 @@ impl Binder<'_> {
     }
 
     fn cast(&mut self, expr: &Expr, inner: &Expr, target: &ast::TypeName) -> Result<Expression> {
-        let target = self.catalog.declared(target)?;
+        let written = self.catalog.declared(target)?;
+        let target = match written.domain() {
+            None => DeclaredType { base: self.as_stored(written.base), ..written },
+            Some(_) => written,
+        };
         let operand = match (&inner.kind, target.element()) {
             (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
             _ => self.expression(inner)?,
         };
+        if target != written && operand.base().element().unwrap_or(operand.base()).is_string() {
+            self.admit_former(Construct::TransactionId)?;
+        }
         let is_spelt = matches!(inner.kind, ExprKind::Array(_) | ExprKind::Literal(..));
         if operand.declared == target && !is_spelt {
             self.trace(|it| it.idle_casts.push([expr.position, inner.position]));
@@ -273,6 +288,11 @@ impl Binder<'_> {
             return Ok(None);
         }
         self.trace(|trace| trace.note_conversion(&value, target.base));
+        if is_to_row && !is_empty(&value) && self.named_type(&value) != Some(target.base) {
+            self.trace(|trace| trace.note_fields(target.base, |_| true));
+            // A row that is spelt out is judged by its fields.
+            self.refuse_arrays_of_domains(target.base, |_| value.base() != Type::Record)?;
+        }
         if target.base.is_reference() {
             return self.convert_to_reference(value, target.base, coercion);
         } else if let (Type::Array(Type::RegClass | Type::RegType), Type::Unknown) =
@@ -366,6 +386,28 @@ impl Binder<'_> {
         }
     }
 
+    /// The same for one side of a comparison.
+    pub(super) fn widen_compared(&mut self, value: Expression, target: Type) -> Result<Expression> {
+        let is_converted = value.base() != target;
+        let mut value = self.widen(value, target)?;
+        if let (true, Operation::Cast(cast)) = (is_converted, &mut value.operation) {
+            *cast = cast.for_comparison();
+        }
+        Ok(value)
+    }
+
+    fn convert_compared(
+        &mut self,
+        sides: Vec<Expression>,
+        targets: &[Type],
+    ) -> Result<Vec<Expression>> {
+        sides
+            .into_iter()
+            .zip(targets)
+            .map(|(it, &target)| self.widen_compared(it, target))
+            .collect()
+    }
+
     /// What is still of unknown type is text.
     pub(super) fn settle(&mut self, mut value: Expression) -> Result<Expression> {
         if value.base() == Type::Unknown {
@@ -388,6 +430,7 @@ impl Binder<'_> {
     ) -> Result<(Vec<Expression>, DeclaredType)> {
         let base = common_type(&types_of(&values), construct)?;
         if base.element().is_some() {
+            self.require_one_domain(base, &Vec::from_iter(&values), construct)?;
             let types = vec![base; values.len()];
             self.share_domain(&mut Vec::from_iter(&mut values), &types, Sharing::Elements)?;
         }
@@ -431,7 +474,7 @@ impl Binder<'_> {
     /// In PostgreSQL these calls also fit types that we lack. Stored text has been accepted before.
     pub(super) fn require_one_meaning(&self, name: &str, types: &[Type]) -> Result<()> {
         let noun = match (name, types) {
-            _ if self.is_in_view => return Ok(()),
+            _ if self.is_lenient() => return Ok(()),
             ("age" | "trunc", [Type::Unknown]) => "function",
             ("@>" | "<@" | "?|", [Type::Unknown, Type::Unknown]) => "operator",
             _ => return Ok(()),
@@ -455,7 +498,10 @@ impl Binder<'_> {
             )?;
         }
         resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
-        let mut arguments = self.convert_all(arguments, &resolved.arguments)?;
+        let mut arguments = match resolved.function.comparison() {
+            Some(_) => self.convert_compared(arguments, &resolved.arguments)?,
+            None => self.convert_all(arguments, &resolved.arguments)?,
+        };
         if let (true, [left, right, ..]) = (searches_an_array(&resolved), &mut arguments[..]) {
             self.require_comparable([&*left, right])?;
             [*left, *right] = self.compared([take(left), take(right)])?;
@@ -491,7 +537,7 @@ impl Binder<'_> {
         if resolved.arguments.iter().all(|it| it.element().is_some()) {
             self.share_domain(&mut sides.each_mut(), &resolved.arguments, Sharing::Elements)?;
         }
-        let sides = self.convert_all(sides.into(), &resolved.arguments)?;
+        let sides = self.convert_compared(sides.into(), &resolved.arguments)?;
         Ok(Expression::condition(Operation::Function(resolved.function), sides))
     }
 
@@ -528,12 +574,17 @@ impl Binder<'_> {
         let is_narrow = matches!(left.base(), Type::Float4 | Type::Name) && !self.is_in_formula;
         let are_integers = left.base().is_integer() && right.base().is_integer();
         let unconverted = (is_moment || is_narrow || are_integers).then(|| left.clone());
+        let own = left.base();
         let equality = self.equality(left, right)?;
+        if matches!(own, Type::Float4 | Type::Name)
+            && !is_narrow
+            && equality.operands[0].base() != own
+        {
+            self.admit_former(Construct::NarrowNullIf)?;
+        }
         let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
         let collation = Expression::collation_of(&equality.operands);
-        // Views and formulas have been stored with its domain.
-        let keeps_domain = self.is_for_new_view || self.is_in_formula;
-        let declared = if keeps_domain { value.declared } else { value.declared.without_domain() };
+        let declared = value.declared.without_domain();
         self.count_parts(size_of(&value))?;
         if size_of(&value) > COPIED_SIZE_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
@@ -557,20 +608,23 @@ impl Binder<'_> {
     /// As in PostgreSQL, items that name no column are given one type if they are several. Any other
     /// is compared as `=` would compare it, but two rows that are spelt out go by their fields even if they are cast.
     fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
-        // A formula must go on meaning what its table's rows were admitted and indexed by.
-        let seeks_row = sought.is_spelt_row() && !self.is_in_formula;
+        let seeks_row = sought.is_spelt_row();
         let (mut sought, mut fixed, mut others) =
             (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
         for expr in list {
             let (before, item) = (self.references.len(), self.expression(expr)?);
             let mut item = self.compared_with(&sought, item)?;
             if let (Type::Unknown, Some(domain)) = (item.base(), self.domain_of_elements(&sought)) {
-                item = self.give_domain(item, sought.base(), domain)?;
+                self.fit_string(&mut item, sought.base(), domain)?;
             }
             sought = self.compared_with(&item, sought)?;
             let are_rows = seeks_row
                 && expr.is_spelt_row()
                 && [&sought, &item].iter().all(|it| matches!(it.operation, Operation::Row(_)));
+            if are_rows && self.is_in_formula {
+                self.admit_former(Construct::CastRowsInList)?;
+            }
+            let are_rows = are_rows && !self.is_in_formula;
             let own = self.scopes.last().map(|scope| &scope.names);
             let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
             if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
@@ -602,7 +656,7 @@ impl Binder<'_> {
                 is_plain && matches!(it.operation, Operation::In) && it.operands[0].base() == base
             };
             if let Some(list) = tests.last_mut().filter(fits) {
-                list.operands.push(self.widen(item, base)?);
+                list.operands.push(self.widen_compared(item, base)?);
                 continue;
             }
             let test = self.copy(&sought).and_then(|sought| self.equality(sought, item))?;
@@ -799,8 +853,8 @@ impl Binder<'_> {
             if resolved.function.comparison().is_some() {
                 [operand, *output] = self.compared([operand, take(output)])?;
             }
-            operands.push(self.widen(operand, resolved.arguments[0])?);
-            *output = self.widen(take(output), resolved.arguments[1])?;
+            operands.push(self.widen_compared(operand, resolved.arguments[0])?);
+            *output = self.widen_compared(take(output), resolved.arguments[1])?;
         }
         // "Unequal to all" is "not equal to any", which a hash table answers.
         if all && tests[0].comparison() == Some(Comparison::NotEqual) {

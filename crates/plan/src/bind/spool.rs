@@ -221,6 +221,7 @@ impl Binder<'_> {
                     value.declared
                 );
             }
+            self.require_one_domain(seed.base(), &[seed, &value], "UNION")?;
             let value = self.widen(value, seed.base())?;
             if !all {
                 self.require_comparable([seed, &value])?;

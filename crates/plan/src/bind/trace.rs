@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use conclave_syntax::ast::FromItem;
 use conclave_syntax::{ast, quote_identifier as quote};
-use conclave_value::{DeclaredType, Modifier, Result, Type, Value};
+use conclave_value::{DeclaredType, Modifier, Result, Text, Type, Value};
 
 use super::Binder;
 use super::operands::{Operand, Operands};
@@ -26,15 +26,27 @@ pub struct Trace {
     pub inexact_calls: Vec<String>,
     /// The positions of each cast to the type that its operand has anyway, and of that operand.
     pub idle_casts: Vec<[u32; 2]>,
+    /// Whether a former meaning is an error (see `former`).
+    pub(super) is_strict: bool,
+    pub(super) has_former_xid8: bool,
+    pub(super) has_json: bool,
     /// Present only if they are asked for.
     operands: Option<Operands>,
 }
 
-/// Both lists are in the order in which they were bound.
+/// The lists are in the order in which they were bound.
 #[derive(Default)]
 pub struct Meaning {
     pub uses: Vec<Use>,
     pub items: Vec<Item>,
+    /// Those that it selects from a value of a row type, or converts a value to.
+    pub fields: Vec<RowField>,
+}
+
+pub struct RowField {
+    row: Oid,
+    name: Text,
+    declared: DeclaredType,
 }
 
 #[derive(PartialEq)]
@@ -88,13 +100,31 @@ impl Meaning {
                 namesakes.peek().is_none() || namesakes.any(|it| it.1 == *origin) || !is_used(name)
             })
         };
+        let types =
+            BTreeMap::from_iter(other.fields.iter().map(|it| ((it.row, &it.name), it.declared)));
+        let keeps_type =
+            |it: &RowField| types.get(&(it.row, &it.name)).is_none_or(|own| *own == it.declared);
         self.uses == other.uses
+            && self.fields.iter().all(keeps_type)
             && self.items.len() == other.items.len()
             && self.items.iter().zip(&other.items).all(agree)
     }
 }
 
 impl Trace {
+    pub(super) fn strict() -> Self {
+        Self { is_strict: true, ..Self::default() }
+    }
+
+    /// Notes the fields of a row type, or of an array's, whose names are `wanted`.
+    pub fn note_fields(&mut self, base: Type, is_wanted: impl Fn(&str) -> bool) {
+        let row = base.element().unwrap_or(base);
+        for (name, declared) in row.fields().into_iter().flatten().filter(|it| is_wanted(&it.0)) {
+            let (row, name, declared) = (row.oid(), name.clone(), *declared);
+            self.meaning.fields.push(RowField { row, name, declared });
+        }
+    }
+
     pub(super) fn note_conversion(&mut self, value: &Expression, base: Type) {
         if let (Type::Unknown, Some(Modifier::Length(position)), Some(Value::Text(text))) =
             (value.base(), value.declared.modifier, value.as_constant())
@@ -138,6 +168,7 @@ impl Binder<'_> {
             .map_or(0, |it| it.pending.len());
         let mut bound = self.descend(1, bind)?;
         let Some(trace) = &mut self.trace else { return Ok(bound) };
+        trace.has_json |= bound.base().is_json();
         if let Some(operands) = &mut trace.operands {
             operands.note_bound(expr, first, &mut bound);
         } else if matches!(expr.kind, ast::ExprKind::Literal(Value::Text(_), Type::Unknown)) {
@@ -205,8 +236,12 @@ impl Binder<'_> {
         });
     }
 
-    fn traced<T>(mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<Trace> {
-        self.trace = Some(Box::default());
+    fn traced<T>(
+        mut self,
+        trace: Trace,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Trace> {
+        self.trace = Some(Box::new(trace));
         bind(&mut self)?;
         Ok(*self.trace.expect("it was given one"))
     }
@@ -223,28 +258,38 @@ fn owner_of<'s>(scopes: &'s [Scope], column: &Name) -> Option<(usize, &'s Relati
     owner.filter(|(_, relation)| !relation.alias.starts_with('\0'))
 }
 
+impl Trace {
+    pub(super) fn of_formula(self, columns: &[Column], formula: &Formula) -> Result<Self> {
+        let (catalog, expr) =
+            (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
+        Binder::of_formula(&catalog, columns, &formula.columns)
+            .traced(self, |it| it.expression(&expr))
+    }
+
+    pub(super) fn of_default(self, catalog: &Catalog, text: &str, base: Type) -> Result<Self> {
+        Binder::for_stored_text(catalog).traced(self, |it| it.default_expression(text, base))
+    }
+
+    pub(super) fn of_view_text(self, catalog: &Catalog, view: &View) -> Result<Self> {
+        Binder::for_stored_text(catalog).traced(self, |it| it.view_query(view))
+    }
+}
+
 pub fn trace_formula(columns: &[Column], formula: &Formula) -> Result<Trace> {
-    let (catalog, expr) =
-        (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
-    Binder::of_formula(&catalog, columns, &formula.columns).traced(|it| it.expression(&expr))
+    Trace::default().of_formula(columns, formula)
 }
 
 pub fn operands_of(columns: &[Column], formula: &Formula) -> Result<Vec<Operand>> {
-    let (catalog, expr) =
-        (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
-    let trace = Binder::of_formula(&catalog, columns, &formula.columns).traced(|binder| {
-        binder.trace(|trace| trace.operands = Some(Operands::default()));
-        binder.expression(&expr)
-    })?;
-    Ok(trace.operands.unwrap_or_default().all)
+    let trace = Trace { operands: Some(Operands::default()), ..Trace::default() };
+    Ok(trace.of_formula(columns, formula)?.operands.unwrap_or_default().all)
 }
 
 pub fn trace_default(catalog: &Catalog, text: &str, base: Type) -> Result<Trace> {
-    Binder::for_stored_text(catalog).traced(|binder| binder.default_expression(text, base))
+    Trace::default().of_default(catalog, text, base)
 }
 
 pub fn trace_view(catalog: &Catalog, view: &View) -> Result<Trace> {
-    Binder::for_stored_text(catalog).traced(|binder| {
+    Binder::for_stored_text(catalog).traced(Trace::default(), |binder| {
         let (_, relation) = binder.view_query(view)?;
         if !relation
             .columns
@@ -264,14 +309,14 @@ pub fn trace_query(catalog: &Catalog, text: &str) -> Result<Trace> {
     let Some(ast::Statement::Query(query)) = statements.first().map(|it| &it.tree) else {
         unsupported!("storing this statement");
     };
-    Binder::new(catalog, Vec::new()).traced(|binder| binder.query(query))
+    Binder::new(catalog, Vec::new()).traced(Trace::default(), |binder| binder.query(query))
 }
 
 /// A trigger's `WHEN`. Both `NEW` and `OLD` are a relation and a row.
 pub fn trace_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<Trace> {
     let expr = conclave_syntax::parse_expression(text)?;
     let row = Object::Table(table.clone().into()).own_type().expect("a table has a type");
-    Binder::new(catalog, Vec::new()).traced(|binder| {
+    Binder::new(catalog, Vec::new()).traced(Trace::default(), |binder| {
         let mut names = Names::default();
         for alias in ["new", "old"] {
             let slots = binder.allocate(table.width() + 1);

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeId};
 use conclave_types::{Level, codec};
+use conclave_value::Type;
 
 use super::{
     Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention,
@@ -293,6 +294,9 @@ pub async fn write_change(
     if let Edit::Put(object) = &mut edit {
         if let Object::Table(table) = object {
             catalog.settle_publishing(Arc::make_mut(table))?;
+        }
+        if object.types().into_iter().any(Type::has_xid8) {
+            super::require_finalized(transaction.level(), "storing the type xid8")?;
         }
         give_oids(catalog, object)?;
         object.store_vintage();

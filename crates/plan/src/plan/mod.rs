@@ -88,7 +88,7 @@ pub struct Plan {
     pub locked: Vec<Arc<Table>>,
     /// Another instance would read its literals otherwise.
     pub(crate) is_local: bool,
-    /// Release 0.5 may give its results or parameters other types.
+    /// A parameter or a result is an `xid8`, which release 0.5 takes for a `bigint`.
     pub(crate) is_typed_anew: bool,
     pub slot_count: usize,
     pub uses: Uses,

@@ -7,6 +7,7 @@ use conclave_syntax::ast::{ExprKind, Statement, Variable, VariableType};
 use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Text, Type, Value, fuel};
 
 use super::control::Enclosure;
+use super::result::have_types;
 use super::variables::{Kind, Record, Scalar};
 use super::{
     Body, Dynamic, DynamicMode, Findings, Instruction, Program, Source, Target, Targets, Variables,
@@ -115,6 +116,8 @@ pub(super) fn compile(
 #[derive(Clone, Copy)]
 pub(crate) enum Reader {
     Statement,
+    /// The routine's caller.
+    Caller,
     Loop,
     Cursor,
 }
@@ -307,7 +310,10 @@ impl Compiler<'_> {
             (Some(value), _) => Ok(value?.declared),
             (None, Some(table)) => {
                 let row = self.catalog.relation(&self.catalog.resolve(table))?.own_type();
-                Ok(bind::field(Expression::null(row.unwrap_or(Type::Void)), name)?.kept_type())
+                let row = row.unwrap_or(Type::Void);
+                let is_meant = |at: usize| row.fields().is_some_and(|it| it[at].0 == **name);
+                Binder::new(self.catalog, Vec::new()).refuse_arrays_of_domains(row, is_meant)?;
+                Ok(bind::field(Expression::null(row), name)?.kept_type())
             }
             (None, None) => fail!(SYNTAX_ERROR, "\"{name}\" is not a known variable"),
         }
@@ -447,7 +453,10 @@ impl Compiler<'_> {
             unsupported!("transaction control in a routine");
         }
         self.require_room()?;
-        let binder = || Binder::in_routine(self.catalog, &self.variables);
+        let binder = || match (reader, Binder::in_routine(self.catalog, &self.variables)) {
+            (Reader::Caller, binder) if !self.routine.is_sql => binder.returned(),
+            (_, binder) => binder,
+        };
         let mut plan = match reader {
             Reader::Cursor => binder().plan_loop(statement, true)?,
             Reader::Loop => match binder().plan_loop(statement, false)? {
@@ -456,7 +465,7 @@ impl Compiler<'_> {
                 }
                 plan => plan,
             },
-            Reader::Statement => match binder().plan(statement)? {
+            Reader::Statement | Reader::Caller => match binder().plan(statement)? {
                 plan if self.routine.may_pause() && Self::needs_locks_of_cursor(&plan) => {
                     binder().plan_cursor(statement)?
                 }
@@ -537,16 +546,6 @@ impl Compiler<'_> {
             Some(fields) => fill_result(self.catalog, self.routine, row, fields),
             None => Err(wrong_structure()),
         }
-    }
-
-    /// Whether `RETURN` would have to narrow a field of this row to make it a `result`.
-    pub(crate) fn is_too_wide(&self, row: &ast::Expr, result: Type) -> bool {
-        let Some(own) = result.fields() else { return false };
-        let row = Binder::in_routine(self.catalog, &self.variables).value(row, None);
-        let Ok(Expression { operation: Operation::Row(_), operands, .. }) = row else {
-            return false;
-        };
-        operands.iter().zip(own).any(|(value, field)| narrows(value.base(), field.1.base))
     }
 
     fn sql_body(&mut self, statements: &[Statement]) {
@@ -710,25 +709,17 @@ pub fn fill_result(
     row: &[Scalar],
     fields: &[Field],
 ) -> Result<Targets> {
-    let own = spread(row).filter(|own| !is_whole(own, fields));
-    let types: Vec<_> = match own {
-        Some(own) => own.iter().map(|it| it.1.base).collect(),
-        None => row.iter().map(|it| it.declared.base).collect(),
+    let own = spread(row).filter(|own| !(routine.is_sql && is_whole(own, fields)));
+    let wanted = match own {
+        Some(own) => own.iter().map(|it| it.1).collect(),
+        None => routine.result_declarations(),
     };
-    let is_narrowed = fields.iter().zip(&types).any(|(it, &to)| narrows(it.declared.base, to));
-    match own {
-        _ if types.len() != fields.len() || (is_narrowed && !routine.is_sql) => {
-            Err(wrong_structure())
-        }
-        Some(_) => fill(catalog, row, fields),
-        None => fill_each(catalog, row, fields),
+    let given = Vec::from_iter(fields.iter().map(|it| it.declared));
+    // SQL converts a result as an assignment would, and PL/pgSQL not at all.
+    if given.len() != wanted.len() || !(routine.is_sql || have_types(&given, &wanted)) {
+        return Err(wrong_structure());
     }
-}
-
-/// Whether a conversion may round a number or cut a time, which PL/pgSQL does to no column of a result.
-fn narrows(from: Type, to: Type) -> bool {
-    let is_implicit = |from, to| Cast::find(from, to, Coercion::Implicit).is_some();
-    is_implicit(to, from) && !is_implicit(from, to)
+    if own.is_some() { fill(catalog, row, fields) } else { fill_each(catalog, row, fields) }
 }
 
 /// Targets beyond the row's columns get nulls. A row variable takes a column for each field, even a lone row.

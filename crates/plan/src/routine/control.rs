@@ -32,7 +32,7 @@ pub(super) struct Enclosure {
     is_loop: bool,
     /// It is a loop that sets `FOUND` when it is left, by whatever way.
     sets_found: bool,
-    has_handlers: bool,
+    pub has_handlers: bool,
     /// That which the loop has opened, and must close.
     pub cursor: Option<Slot>,
     exits: Vec<usize>,
@@ -439,7 +439,7 @@ impl Compiler<'_> {
         let (is_returned, clears) = (kind == RowLoop::ReturnQuery, kind == RowLoop::For);
         let has_turned = self.variables.allocate(Type::Bool);
         let plan =
-            self.plan_for(statement, if is_returned { Reader::Statement } else { Reader::Loop });
+            self.plan_for(statement, if is_returned { Reader::Caller } else { Reader::Loop });
         let into =
             plan.as_ref().map_err(Clone::clone).and_then(|plan| into(self, plan.fields.as_deref()));
         let shape =
@@ -466,14 +466,11 @@ impl Compiler<'_> {
     fn give(&mut self, value: Option<&Expr>, is_next: bool) {
         let needs_value = self.returns_values() && is_next == self.routine.returns_set;
         match (value, self.routine.returns) {
-            (Some(value), Some(base)) if needs_value && self.is_too_wide(value, base) => {
-                self.push(Instruction::Fail(error!(
-                    DATATYPE_MISMATCH,
-                    "returned record type does not match expected record type"
-                )));
-            }
             (Some(value), Some(base)) if needs_value => {
                 let value = match !is_next && self.enclosures.iter().any(|it| it.has_handlers) {
+                    _ if let Some(error) = self.mismatch_of_row(value, base) => {
+                        self.null_or_failure(value, base, error)
+                    }
                     true => self.result_beyond_handlers(value, base),
                     false => self.value(value, base),
                 };

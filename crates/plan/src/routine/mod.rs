@@ -10,6 +10,7 @@ mod control;
 mod cursors;
 mod readings;
 mod reads;
+mod result;
 mod trigger;
 pub mod variables;
 

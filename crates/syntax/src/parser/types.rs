@@ -14,7 +14,6 @@ const PRECISION_MAX: i64 = 1000;
 /// Where one begins another, the longer comes first.
 const STANDARD_NAMES: &[(&str, Type)] = &[
     ("bigint", Type::Int8),
-    ("xid8", Type::Int8),
     ("integer", Type::Int4),
     ("int", Type::Int4),
     ("smallint", Type::Int2),

@@ -447,6 +447,7 @@ mod tests {
                 r#"null|1e1000|"a"|[]|{}|[1,{"a":[null]}]|{"a":{"0":1},"a":[2]}"#
             }
             Type::Time => "00:00|24:00",
+            Type::Xid8 => "0|18446744073709551615",
             Type::Lsn => "0/0|FFFFFFFF/FFFFFFFF",
             Type::Numeric | Type::Float4 | Type::Float8 => {
                 "0|-1|0.5|1|1e-307|1e308|-1e19|1e-2000|1e2000|NaN|Infinity|-Infinity"

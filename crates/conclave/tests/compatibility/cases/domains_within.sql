@@ -102,7 +102,7 @@ select lag(a, 1, '{1,2}') over ()::text, same(a)::text, thrice(a::int[])::text, 
 select a[1]::text from (select array[nullif(p, 0)] a from d union all select array[1.005]) q order by 1
 select (case when p = 1 then array[-1.5] else array[nullif(p, 0)] end)::text, (array[nullif(p, 0)] || '{-1.005}')::text from d
 select coalesce(array_agg(x) filter (where false), '{0}')::text from (select nullif(p, 0) x from d) q
-select count(*) from (select array[n] from d union all select array_agg(l) from (select lag(n) over () l from d) x) q
+refused: select count(*) from (select array[n] from d union all select array_agg(l) from (select lag(n) over () l from d) x) q
 create table k as select nullif(p, 0) x from d; insert into k values (-1)
 create function head(anyarray) returns anyelement language sql immutable as 'select $1[1]'; create function heads(anyarray) returns anyarray language sql immutable as 'select array[$1[2]]'
 create function large(anyelement) returns anyelement language sql immutable as 'select $1 + 1 where $1 > 5'
@@ -118,3 +118,21 @@ do $$ declare x nn := 1; begin select n into x from d where id = 2; end $$
 do $$ declare x d; begin select id, p, nullif(n, 1) into x from d; end $$
 do $$ declare x d; begin select id, p, n, p + 100 into x from d; end $$
 do $$ declare x d; begin select id, p into x from d; end $$
+-- PostgreSQL gives another array the domain of the first, and rounds and checks its elements.
+refused: select (coalesce(nullif(array[p], array[p]), array[1.005]))::text from d
+refused: select (coalesce(nullif(array[p], array[p]), array[-1]))::text from d
+refused: select (coalesce(array[-1], array[p]))::text from d
+refused: select (case when id = 1 then array[1.005] else array[p] end)::text from d
+refused: select greatest(array[p], array[1.005])::text from d
+refused: select a::text from (select array[p] a from d union all select array[1.005]) q
+refused: select a::text from (values (array[1::pos]), (array[1.005])) q (a)
+refused: with recursive r (a, n) as (select array[1::pos], 1 union all select array[1.005], 2 from r where n = 1) select a::text from r
+refused: select lag(array[p], 1, array[1.005]) over ()::text from d
+refused: create table forbidden as select (coalesce(case when p > 500 then array[p] end, array[-1.234]))[1] from d
+select coalesce(array[1.005], array[p])::text, coalesce(array[p], '{}'::numeric[])::text, coalesce(array[p], array[p])::text from d
+select coalesce(array[p]::numeric[], array[1.005])::text from d
+create view arrays as select array[p] as a, 1 as n from d
+refused: select '({-1},1)'::arrays::text
+refused: select row(array[1.005], 1)::arrays::text
+do 'declare r arrays; begin select * into r from arrays; r.n := 2; end'
+refused: do 'declare x arrays.a%type := array[1.005]; begin end'

@@ -18,11 +18,11 @@ select second(a, '1.234')::text from t
 do $$ declare c text := '22012'; begin raise using errcode = c; exception when others then assert sqlerrm = '22012', sqlerrm; end $$
 select array_to_string(array[b, b], 'long'), array[a]::numeric(9, 3)[] = '{1.234}', a = any ('{1.234}'), array(select a from t) @> '{1.234}' from t
 -- ON CONFLICT finds an index whose formula has kept an earlier meaning.
-create type couple as (a int, b int); create table u (r real, n name, c couple, a int); create unique index on u (nullif(r, 0)); create unique index on u (a) where nullif(n, '') is not null
-create unique index on u ((a + 1)) where row(a, a)::couple in (row(1, 1)::couple); insert into u values (3, 'n', null, 1)
-insert into u (r) values (3) on conflict ((nullif(r, 0))) do nothing
-insert into u (n, a) values ('m', 1) on conflict (a) where nullif(n, '') is not null do nothing
-insert into u (a) values (1) on conflict ((a + 1)) where row(a, a)::couple in (row(1, 1)::couple) do nothing
+create type couple as (a int, b int); create table u (r real, n name, c couple, a int); create unique index on u (nullif(r, 0::real)); create unique index on u (a) where nullif(n::text, '') is not null
+create unique index on u ((a + 1)) where row(a, a) in (row(1, 1)); insert into u values (3, 'n', null, 1)
+insert into u (r) values (3) on conflict ((nullif(r, 0::real))) do nothing
+insert into u (n, a) values ('m', 1) on conflict (a) where nullif(n::text, '') is not null do nothing
+insert into u (a) values (1) on conflict ((a + 1)) where row(a, a) in (row(1, 1)) do nothing
 create table dated (id int, d date, s text); create unique index on dated (id, coalesce(d, '9999-12-31')); create unique index on dated (id) where d > '2020-01-01' and s = any ('{a,b}'); insert into dated values (1, '2021-01-01', 'a')
 insert into dated values (1, '2021-01-01') on conflict (id, coalesce(d, '9999-12-31')) do nothing
 insert into dated values (1, '2021-01-02', 'b') on conflict (id) where d > '2020-01-01' and s = any ('{a,b}') do nothing

@@ -51,4 +51,4 @@ select e.a, e::text, to_json(e)::text from (select array_agg(spread) g from spre
 select x::text, n from unnest(array(select spread from spread)) with ordinality e (x, y, z, n)
 select e.* from spread, itself(spread) e
 select e.*, e is null from unnest(array(select b from spread left join spread b on false)) e
-create view unspread as select to_json(e)::text j from unnest(array(select spread from spread)) e; table unspread
+refused: create view unspread as select to_json(e)::text j from unnest(array(select spread from spread)) e; table unspread

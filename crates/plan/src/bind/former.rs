@@ -1,0 +1,184 @@
+//! The few constructs that mean something else in a stored definition than in a query.
+//!
+//! A check, an index, a generated column, a default or a view is kept as text, and rows rest on what that text meant
+//! when it was stored. So the binder always gives stored text its *former meaning*, that of the release which could
+//! first store it. In a *strict* binding each construct whose former meaning is not PostgreSQL's is an error instead.
+//! Every new definition must pass a strict binding, and every stored one before the upgrade to level 6 is finalized.
+
+use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
+
+use super::Binder;
+use super::trace::Trace;
+use crate::catalog::{Catalog, Column, ColumnDefault, Formula, Object, Table, View};
+
+/// What stored text reads otherwise than PostgreSQL does.
+#[derive(Clone, Copy)]
+pub(super) enum Construct {
+    NarrowNullIf,
+    CastRowsInList,
+    StringBesideDomain,
+    WholeRowsInFrom,
+    TransactionId,
+}
+
+impl Construct {
+    pub(super) fn refusal(self) -> SqlError {
+        let (what, hint) = match self {
+            Self::NarrowNullIf => (
+                "NULLIF of a name, or of a real and another type",
+                "Cast a name to text, and numbers to one type.",
+            ),
+            Self::CastRowsInList => {
+                ("IN between rows that are cast to a type", "Leave out the casts, or use =.")
+            }
+            Self::StringBesideDomain => (
+                "a string beside an array of a domain",
+                "Cast the string, or the domain's values, to the domain's base type.",
+            ),
+            Self::WholeRowsInFrom => (
+                "a function in FROM that gives a table's whole rows",
+                "Write each row as ROW(...)::table.",
+            ),
+            Self::TransactionId => (
+                "an xid8 that is read from a text or made into JSON",
+                "Use bigint and txid_current().",
+            ),
+        };
+        SqlError::unsupported(format_args!("{what}, in a stored definition,")).with_hint(hint)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn is_strict(&self) -> bool {
+        self.trace.as_ref().is_some_and(|it| it.is_strict)
+    }
+
+    /// Whether the text may have been accepted by an earlier release, and so must go on being accepted.
+    pub(super) fn is_lenient(&self) -> bool {
+        self.is_in_view && !self.is_strict()
+    }
+
+    /// Must precede giving the construct its former meaning.
+    pub(super) fn admit_former(&self, construct: Construct) -> Result<()> {
+        if self.is_strict() { Err(construct.refusal()) } else { Ok(()) }
+    }
+
+    /// In stored text `xid8` is `bigint`, as it was everywhere before release 0.6.
+    pub(super) fn as_stored(&mut self, base: Type) -> Type {
+        if !self.is_in_view || !base.has_xid8() {
+            return base;
+        }
+        self.trace(|it| it.has_former_xid8 = true);
+        base.with_bigint_for_xid8()
+    }
+}
+
+impl Trace {
+    /// A `bigint` does for an `xid8`, but for the notations that it is read from and its form in JSON.
+    fn require_same_xid8(self) -> Result<()> {
+        let read = |base, text| {
+            let context = Context::default();
+            Value::from_text(base, text, &context).ok().map(|it| it.to_text(&context))
+        };
+        let is_misread = self.literals.iter().any(|it| match it.base {
+            Type::Int8 => read(it.base, &it.text) != read(Type::Xid8, &it.text),
+            Type::Array(Type::Int8) => {
+                read(it.base, &it.text) != read(Type::Array(&Type::Xid8), &it.text)
+            }
+            _ => false,
+        });
+        match self.has_former_xid8 && (is_misread || self.has_json) {
+            true => Err(Construct::TransactionId.refusal()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Fails unless the check, the part of an index or the generated value means what its text does in a query.
+pub fn require_plain_formula(columns: &[Column], formula: &Formula) -> Result<()> {
+    Trace::strict().of_formula(columns, formula)?.require_same_xid8()
+}
+
+/// Fails unless the default means what its text does in a query.
+pub fn require_plain_default(catalog: &Catalog, text: &str, base: Type) -> Result<()> {
+    Trace::strict().of_default(catalog, text, base)?.require_same_xid8()
+}
+
+/// Fails unless the view means what its text does as a query. The views that it reads are not judged.
+pub fn require_plain_view(catalog: &Catalog, view: &View) -> Result<()> {
+    Trace::strict().of_view_text(catalog, view)?.require_same_xid8()
+}
+
+impl Table {
+    /// Those of its checks, indexes and generated columns, each with what it belongs to.
+    pub fn formulas(&self) -> impl Iterator<Item = (String, &Formula)> {
+        let checks = self.checks.iter().map(|it| (format!("check {}", it.name), &it.condition));
+        let parts = self.indexes.iter().flat_map(|index| {
+            let parts = index.expressions.iter().chain(&index.predicate);
+            parts.map(|it| (format!("index {}", index.name), it))
+        });
+        let generated = self.live_columns().filter_map(|(_, column)| {
+            Some((format!("generated column {}", column.name), column.formula()?))
+        });
+        checks.chain(parts).chain(generated)
+    }
+}
+
+impl Catalog {
+    /// Names each stored definition that has a former meaning, and says how to write it anew.
+    pub fn former_meanings(&self) -> Vec<String> {
+        let describe = |object: &Object, (part, verdict): (String, Result<()>)| {
+            // Any other error is one that the definition has at each use, and so hides no meaning.
+            let error = verdict.err().filter(|it| {
+                [SqlState::FEATURE_NOT_SUPPORTED, SqlState::AMBIGUOUS_FUNCTION].contains(&it.state)
+            })?;
+            let hint = error.hint.as_ref().map_or(String::new(), |it| format!(" {it}"));
+            Some(format!("{part} of {}: {}.{hint}", object.title(), error.message))
+        };
+        let of_object =
+            |it| self.verdicts(it).into_iter().filter_map(move |part| describe(it, part));
+        self.objects().flat_map(of_object).collect()
+    }
+
+    /// The outcome of the strict binding of each text that the object stores.
+    fn verdicts(&self, object: &Object) -> Vec<(String, Result<()>)> {
+        let default = |owner: &str, text: &str, base| {
+            (format!("the default{owner}"), require_plain_default(self, text, base))
+        };
+        let mut all = Vec::new();
+        match object {
+            Object::Table(table) => {
+                let judge = |(part, it)| (part, require_plain_formula(&table.columns, it));
+                all.extend(table.formulas().map(judge));
+                for (_, it) in table.live_columns() {
+                    if let Some(ColumnDefault::Text(text)) = &it.default {
+                        all.push(default(
+                            &format!(" of column {}", it.name),
+                            text,
+                            it.declared.base,
+                        ));
+                    }
+                }
+            }
+            Object::View(view) => {
+                all.push(("the query".to_owned(), require_plain_view(self, view)))
+            }
+            Object::Domain(domain) => {
+                all.extend(domain.default.iter().map(|it| default("", it, domain.over.base)));
+                for it in &domain.checks {
+                    let verdict = require_plain_formula(&[domain.column()], &it.condition);
+                    all.push((format!("check {}", it.name), verdict));
+                }
+            }
+            Object::Routine(routine) => {
+                for it in &routine.parameters {
+                    all.extend(
+                        it.default.iter().map(|text| default(" of a parameter", text, it.base)),
+                    );
+                }
+            }
+            _ => {}
+        }
+        all
+    }
+}

@@ -1,0 +1,90 @@
+//! PL/pgSQL converts no field of a row that it returns: each must have the type that the routine declares.
+
+use conclave_syntax::ast::Expr;
+use conclave_value::{DeclaredType, SqlError, Type, Value};
+
+use super::Instruction;
+use super::compile::Compiler;
+use crate::bind::Binder;
+use crate::plan::{Expression, Operation};
+use crate::stop::error;
+
+/// Whether each has its very type and domain, and its length or scale if one is wanted.
+pub(super) fn have_types(given: &[DeclaredType], wanted: &[DeclaredType]) -> bool {
+    let has_type = |(given, wanted): (&DeclaredType, &DeclaredType)| {
+        let [given, wanted] = [given, wanted].map(|it| it.without_collation());
+        // A column or a result from before release 0.6 has `bigint` for `xid8`.
+        let is_same = given.base.with_bigint_for_xid8() == wanted.base.with_bigint_for_xid8();
+        (is_same || wanted.base == Type::Record && given.base.is_row())
+            && given.domain() == wanted.domain()
+            && wanted.modifier.is_none_or(|it| given.modifier == Some(it))
+    };
+    given.len() == wanted.len() && given.iter().zip(wanted).all(has_type)
+}
+
+/// Says of each row that `value` may come to whether it has the fields of `result`, if that is known.
+fn judge(binder: &Binder, value: &Expression, result: Type, verdicts: &mut Vec<Option<bool>>) {
+    let declared = |row: Type| Vec::from_iter(row.fields().into_iter().flatten().map(|it| it.1));
+    let fits = |given: &[DeclaredType]| Some(have_types(given, &declared(result)));
+    let own = binder.named_type(value).unwrap_or(value.base());
+    let choices: Vec<_> = match &value.operation {
+        Operation::Fail(_) | Operation::Constant(Value::Null) => return,
+        _ if own == result => return verdicts.push(Some(true)),
+        _ if own != Type::Record => {
+            return verdicts.push(if own.is_row() { fits(&declared(own)) } else { Some(false) });
+        }
+        Operation::Row(_) => {
+            let field = |it: &Expression| binder.named_type(it).map_or(it.declared, Into::into);
+            return verdicts.push(fits(&Vec::from_iter(value.operands.iter().map(field))));
+        }
+        Operation::Case => value.operands.chunks(2).filter_map(<[_]>::last).collect(),
+        Operation::Coalesce | Operation::Cast(_) => value.operands.iter().collect(),
+        _ => match value.as_subquery() {
+            Some(subquery) => subquery.query.outputs.iter().collect(),
+            None => return verdicts.push(None),
+        },
+    };
+    choices.into_iter().for_each(|it| judge(binder, it, result, verdicts));
+}
+
+impl Compiler<'_> {
+    /// The error for returning `expr` as a `result`, unless that is no row or has the same fields.
+    pub(super) fn mismatch_of_row(&self, expr: &Expr, result: Type) -> Option<SqlError> {
+        result.fields()?;
+        let (mut binder, mut verdicts) =
+            (Binder::in_routine(self.catalog, &self.variables), Vec::new());
+        let value = binder.value(expr, None).ok()?;
+        judge(&binder, &value, result, &mut verdicts);
+        if verdicts.iter().all(|it| *it == Some(true)) {
+            None
+        } else if verdicts.iter().all(|it| *it == Some(false)) {
+            Some(error!(
+                DATATYPE_MISMATCH,
+                "returned record type does not match expected record type"
+            ))
+        } else {
+            let error = SqlError::unsupported(
+                "returning a row whose fields may have other types than the result's",
+            );
+            Some(error.with_hint(format!("Cast the row to {result}.")))
+        }
+    }
+
+    /// A null passes for any row. The blocks of a `RETURN` have been left by the time that it fails.
+    pub(super) fn null_or_failure(
+        &mut self,
+        expr: &Expr,
+        result: Type,
+        error: SqlError,
+    ) -> Expression {
+        let value = self.bind(|binder| binder.value(expr, None));
+        let held = self.variables.allocate(value.declared);
+        self.push(Instruction::Assign(held.slot, value));
+        if !self.routine.returns_set && self.enclosures.iter().any(|it| it.has_handlers) {
+            self.push(Instruction::Unprotect);
+        }
+        let is_null = Expression::condition(Operation::IsNull, vec![held.value()]);
+        let choices = vec![is_null, Expression::null(result), Expression::failure(error, result)];
+        Expression::new(Operation::Case, choices, result)
+    }
+}
