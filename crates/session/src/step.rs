@@ -262,6 +262,13 @@ impl Step {
         })
     }
 
+    /// Whether it binds a statement.
+    pub fn uses_catalog(&self) -> bool {
+        self.to_be_planned().is_some()
+            || matches!(self, Self::Execute(run) if run.prepared.statement.planned().is_some())
+            || matches!(self.tree(), Some(ast::Statement::Prepare { .. }))
+    }
+
     pub fn fetches_from(&self, portal: &Portal) -> bool {
         match (self, self.tree()) {
             (Self::Resume { portal: id, .. }, _) => portal.id == *id,

@@ -11,7 +11,7 @@ use conclave_plan::stop::{Abort, Decline, Detour, Flow, Stop};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
-use conclave_value::SqlError;
+use conclave_value::{SqlError, SqlState};
 
 use super::route::{is_given_up, wait_limits};
 use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
@@ -76,6 +76,7 @@ impl Script {
             match take_step(&mut self.block, step, standing, &mut executor).await {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
+                    doubt_catalog(&error, is_new && start > 0, &mut executor).await?;
                     answer_with(error, &mut executor)?;
                     self.block.fail(executor.work);
                     failed = position.checked_sub(self.first);
@@ -204,6 +205,25 @@ impl Script {
         assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
         self.phase = Phase::InDoubt;
     }
+}
+
+/// For the `error` of a step, which may go by the catalog of an earlier request if it `goes_on` from one.
+async fn doubt_catalog(error: &SqlError, goes_on: bool, executor: &mut Executor<'_>) -> Flow<()> {
+    match goes_on && is_of_unknown_name(error) {
+        true => Box::pin(executor.work.doubt_catalog(executor.engine)).await,
+        false => Ok(()),
+    }
+}
+
+fn is_of_unknown_name(error: &SqlError) -> bool {
+    [
+        SqlState::UNDEFINED_TABLE,
+        SqlState::UNDEFINED_COLUMN,
+        SqlState::UNDEFINED_FUNCTION,
+        SqlState::UNDEFINED_OBJECT,
+        SqlState::INVALID_SCHEMA_NAME,
+    ]
+    .contains(&error.state)
 }
 
 fn only_roll_back(steps: &[Step]) -> bool {

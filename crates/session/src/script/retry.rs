@@ -13,7 +13,7 @@ use conclave_execute::{Engine, routine};
 use conclave_plan::catalog::Table;
 use conclave_plan::plan::Body;
 use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop, snapshot_too_old};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_value::{SqlError, SqlState};
@@ -65,10 +65,13 @@ impl Script {
             self.phase != Phase::InDoubt,
             "invariant 7: work that may have committed is run again"
         );
-        if self.phase == Phase::Running
-            && let Some(cause) = self.cause_of_replay()
-        {
-            Box::pin(self.start_over(engine, cause)).await?;
+        if self.phase == Phase::Running {
+            // A rollback needs no replay, which could only fail.
+            if self.work.has_given_up_tables() && !self.only_rolls_back() {
+                Box::pin(self.start_over(engine, RetryCause::TableLockUndone)).await?;
+            } else if self.has_early_reads() {
+                Box::pin(self.renew_early_reads(engine)).await?;
+            }
         }
         if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
             Box::pin(self.work.transaction.follow_into_lane()).await;
@@ -97,27 +100,34 @@ impl Script {
         self.retry(engine, Stop::Retry(cause), &mut Series::default()).await
     }
 
-    /// Why the new steps cannot go on from the answered ones, if they cannot.
-    fn cause_of_replay(&self) -> Option<RetryCause> {
-        // A rollback needs no replay, which could only fail.
-        if self.work.has_given_up_tables() && !self.only_rolls_back() {
-            return Some(RetryCause::TableLockUndone);
-        }
-        self.has_early_snapshot().then_some(RetryCause::EarlySnapshot)
-    }
-
     fn only_rolls_back(&self) -> bool {
         self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback))
     }
 
-    /// Whether its first query would read a snapshot that was taken for a `Parse` or a `SAVEPOINT`.
-    fn has_early_snapshot(&self) -> bool {
-        let work = &self.work;
-        !work.attempt.has_queried
-            && work.transaction.is_on_snapshot()
-            && !work.is_draft()
-            && work.history.is_replayable
-            && self.new_steps().iter().any(Step::is_query)
+    /// Whether a `Parse`, `SAVEPOINT`, `LISTEN` or `LOCK` has read the catalog before the first query, and the new steps use it.
+    #[inline]
+    fn has_early_reads(&self) -> bool {
+        !self.work.attempt.has_queried
+            && (self.work.has_read() || self.work.transaction.is_on_snapshot())
+            && self.new_steps().iter().any(Step::uses_catalog)
+    }
+
+    /// Until its first query a transaction must see all commits. A snapshot is replaced by a replay. Any other read is
+    /// checked before the next answer, even if that is the error of a statement which could not be bound.
+    async fn renew_early_reads(&mut self, engine: &Engine) -> Flow<()> {
+        if engine.runtime().planted(Bug("FirstQueryKeepsEarlyReads")) {
+            return Ok(());
+        } else if !self.work.transaction.is_on_snapshot() {
+            self.work.transaction.rely_on_reads();
+            return Ok(());
+        }
+        let would_read_rows = !self.work.is_draft() && self.new_steps().iter().any(Step::is_query);
+        if self.work.history.is_replayable
+            && (would_read_rows || self.work.has_old_catalog(engine).await?)
+        {
+            self.start_over(engine, RetryCause::EarlySnapshot).await?;
+        }
+        Ok(())
     }
 
     /// In `READ COMMITTED`, forgets what the answered steps have read, and notes where the new ones begin.

@@ -1,10 +1,11 @@
 //! A transaction that names `REPEATABLE READ` or `SERIALIZABLE` sees nothing that is committed after its first query.
 
 use conclave_runtime::Bug;
+use conclave_session::Request;
 use conclave_simulator::{World, catch_bug, simulate};
 use futures::future::join_all;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, extended};
 use crate::{connect, pair};
 
 const TABLES: &str =
@@ -241,6 +242,101 @@ fn a_bulk_change_finds_the_rows_of_the_snapshot_whatever_becomes_of_others() {
                 b.run(other).await;
                 assert_eq!(a.query(change).await.err().as_deref(), error, "{other}; {change}");
                 a.run("ROLLBACK").await;
+            }
+        }
+    });
+}
+
+/// Another session creates each kind of object between the beginning of a transaction and its first query.
+async fn first_queries_find_new_objects(world: World, begin: &str) {
+    let (_cluster, mut a, mut b) = pair(&world).await;
+    a.run(TABLES).await;
+    b.run("CREATE TABLE wide (id int PRIMARY KEY); INSERT INTO wide VALUES (1)").await;
+    let firsts = [
+        "SET CONSTRAINTS ALL DEFERRED",
+        "LISTEN news",
+        "LOCK t IN ACCESS SHARE MODE",
+        "LOCK t",
+        "SAVEPOINT s",
+    ];
+    let objects = [
+        ("CREATE TABLE new AS SELECT 7 AS n", "SELECT n FROM new", "DROP TABLE new"),
+        ("ALTER TABLE wide ADD n int DEFAULT 7", "SELECT n FROM wide", "ALTER TABLE wide DROP n"),
+        (
+            "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 7'",
+            "SELECT f()",
+            "DROP FUNCTION f",
+        ),
+        (
+            "CREATE TABLE new AS SELECT 7 AS n",
+            "LOCK new IN ACCESS SHARE MODE; TABLE new",
+            "DROP TABLE new",
+        ),
+        ("CREATE DOMAIN d AS int", "SELECT 7::d", "DROP DOMAIN d"),
+    ];
+    for first in firsts.into_iter().filter(|it| !begin.contains("ONLY") || *it != "LOCK t") {
+        for (create, query, drop) in objects {
+            let forms = ["simple", "with its commit", "extended", "parsed first", "prepared"];
+            for form in forms.into_iter().take(if query.contains(';') { 2 } else { 5 }) {
+                a.run(begin).await;
+                a.run(first).await;
+                b.run(create).await;
+                let [parse, rest @ ..] = extended(query, &[], 0);
+                let rest = rest.into_iter().chain([Request::Sync]);
+                let outcome = match form {
+                    "simple" => a.query(query).await,
+                    "with its commit" => a.query(&format!("{query}; COMMIT")).await,
+                    "extended" => a.send([parse].into_iter().chain(rest)).await,
+                    "parsed first" => a.send([parse, Request::Sync]).await.and(a.send(rest).await),
+                    _ => a
+                        .query(&format!("PREPARE p AS {query}"))
+                        .await
+                        .and(a.query("EXECUTE p").await),
+                };
+                assert_eq!(outcome, Ok(vec!["7".to_owned()]), "{begin}; {first}; {query}; {form}");
+                a.run("ROLLBACK").await;
+                a.run("DEALLOCATE ALL; UNLISTEN *").await;
+                b.run(drop).await;
+            }
+        }
+    }
+}
+
+#[test]
+fn the_first_query_finds_what_was_created_after_earlier_statements() {
+    for begin in [BEGIN, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", "BEGIN"] {
+        let test = move |world| first_queries_find_new_objects(world, begin);
+        simulate(0..2, test);
+        catch_bug(Bug("FirstQueryKeepsEarlyReads"), 0..1, test);
+    }
+}
+
+#[test]
+fn a_table_stays_locked_through_the_first_query() {
+    with_two(async |a, b| {
+        b.run("CREATE TABLE other (n int)").await;
+        a.run(&format!("{BEGIN}; LOCK t")).await;
+        b.run("INSERT INTO other VALUES (7)").await;
+        assert_eq!(a.run("SELECT n FROM other").await, "7");
+        assert_eq!(b.refusal(&format!("SET lock_timeout = 50; {ADD}")).await, "55P03");
+        a.run(&format!("{ADD}; COMMIT")).await;
+    });
+}
+
+#[test]
+fn a_later_statement_finds_a_new_table_unless_its_level_names_one_snapshot() {
+    with_two(async |a, b| {
+        for begin in ["BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED"] {
+            for is_extended in [false, true] {
+                a.run(&format!("{begin}; {ADD}")).await;
+                b.run("CREATE TABLE new AS SELECT 7 AS n").await;
+                let requests = extended("TABLE new", &[], 0).into_iter().chain([Request::Sync]);
+                let outcome =
+                    if is_extended { a.send(requests).await } else { a.query("TABLE new").await };
+                assert_eq!(outcome, Ok(vec!["7".to_owned()]), "{begin}, {is_extended}");
+                assert_eq!(a.refusal("TABLE missing").await, "42P01");
+                a.run("ROLLBACK").await;
+                b.run("DROP TABLE new").await;
             }
         }
     });
