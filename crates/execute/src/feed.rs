@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use conclave_plan::catalog::{Catalog, Object, Rights};
 use conclave_plan::plan::Plan;
-use conclave_plan::replication::{FeedFunction, Slots, in_doubt, require_plugin};
-use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error, fail, not_serving};
+use conclave_plan::replication::{FeedFunction, Preparing, Slots, require_plugin};
+use conclave_plan::stop::{Flow, RetryCause, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
 use conclave_value::{Lsn, Result, SqlError, Value};
 
@@ -145,13 +145,13 @@ async fn change_slot_once(
     let result = match (function, arguments) {
         (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
             require_plugin(plugin)?;
-            row(executor.await_workers(slots.create(name, pid, false, false)).await??.await?.start)
+            row(decide(executor, slots.create(name, pid, false, false)).await?.start)
         }
         (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
-            row(executor.await_workers(slots.advance(name, pid, Lsn::of(target))).await??.await?)
+            row(decide(executor, slots.advance(name, pid, Lsn::of(target))).await?)
         }
         (FeedFunction::DropSlot, _) => {
-            executor.await_workers(slots.remove(name, pid)).await??.await?;
+            decide(executor, slots.remove(name, pid)).await?;
             Value::text("")
         }
         _ => fail!(INTERNAL_ERROR, "the arguments of {function:?} have other types"),
@@ -159,11 +159,14 @@ async fn change_slot_once(
     let (results, given) = executor.work.tape.feed_calls.made.entry(key).or_default();
     results.push(result.clone());
     *given += 1;
-    // If the instance has been evicted meanwhile, the statement's own end would say that nothing was changed.
-    match executor.engine.database().membership().confirm().await {
-        Ok(_) => Ok(result),
-        Err(_) => Err(Stop::Abort(Abort::Lost(in_doubt(not_serving())))),
-    }
+    Ok(result)
+}
+
+/// Carries out a change of a slot. Only its preparation can be interrupted.
+async fn decide<T>(executor: &mut Executor<'_>, change: Preparing<'_, T>) -> Flow<T> {
+    let decision = executor.await_workers(change).await??;
+    executor.work.begin_outside_effect();
+    Ok(decision.await?)
 }
 
 pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
@@ -171,12 +174,11 @@ pub(crate) async fn list_slots(executor: &mut Executor<'_>, rows: &mut Rows<'_>)
     let Some(slots) = executor.engine.feed().slots.get() else { return Ok(()) };
     executor.work.transaction.confirm_midway().await?;
     for slot in slots.list().await? {
-        let (restart, confirmed) = slot.positions.unzip();
         add!(rows,
             slot_name: slot.name, database: executor.catalog().database_name(), temporary: slot.is_temporary,
             active: slot.active_pid.is_some(), active_pid: slot.active_pid,
-            restart_lsn: restart.filter(|_| !slot.is_lost).map(Lsn::value),
-            confirmed_flush_lsn: confirmed.map(Lsn::value),
+            restart_lsn: (!slot.is_lost).then(|| slot.restart.value()),
+            confirmed_flush_lsn: slot.confirmed.value(),
             wal_status: if slot.is_lost { "lost" } else { "reserved" },
         );
     }

@@ -68,6 +68,9 @@
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
 //!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
 //!     A run that one step ends by its own doing is charged to no other.
+//!
+//!   No rollback undoes a `setval`, a signal or a change of a slot. Each first calls `Work::begin_outside_effect`,
+//!   and its request then gets 08007 in place of 57P03 or 57P01.
 //! - **16. Every change of a published table is in its transaction's change log,** in the order in which it was made, and
 //!   after the table's definition at that time (`change::publish`). Rows that `ALTER TABLE` converts are no such change.
 

@@ -144,15 +144,18 @@ impl Feed {
             return Ok(Vec::new());
         }
         let readers = self.survey(Reach::AsItIs).await?.status.readers;
-        let report = |(name, slot): (String, slot::Slot)| SlotReport {
-            is_temporary: !slot.is_lasting,
-            active_pid: self.user_of(&slot).map(|it| it.pid),
-            positions: slot.progress.map(|it| (it.restart, it.confirmed)),
-            is_lost: slot.progress.is_some()
-                && readers.get(&Kind::Slot.reader(&name)).is_none_or(|it| it.is_broken),
-            name,
+        let report = |(name, slot): (String, slot::Slot)| {
+            let progress = slot.progress?;
+            Some(SlotReport {
+                is_temporary: !slot.is_lasting,
+                active_pid: self.user_of(&slot).map(|it| it.pid),
+                restart: progress.restart,
+                confirmed: progress.confirmed,
+                is_lost: readers.get(&Kind::Slot.reader(&name)).is_none_or(|it| it.is_broken),
+                name,
+            })
         };
-        Ok(slots.into_iter().map(report).collect())
+        Ok(slots.into_iter().filter_map(report).collect())
     }
 }
 

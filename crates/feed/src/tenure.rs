@@ -60,6 +60,25 @@ impl Feed {
         }
     }
 
+    /// Repeats a change of a slot for a while, if another session is using that.
+    async fn once_free<F>(&self, change: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<Option<Slot>>>,
+    {
+        let deadline = self.runtime().now() + IN_USE_PATIENCE;
+        loop {
+            match change().await {
+                Err(error)
+                    if error.state == SqlState::OBJECT_IN_USE
+                        && self.runtime().now() < deadline =>
+                {
+                    self.runtime().sleep(RETRY_PAUSE).await
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
     /// On the control node, frees the stream of the slots that have been abandoned.
     pub(crate) async fn keep_sweeping(self) {
         let mut inherited_in = None;
@@ -162,13 +181,24 @@ impl Tenure {
         let tenure = Self::new(feed, name, pid);
         let timeline = feed.timeline();
         let new = Slot { user: Some(tenure.user), is_lasting: false, progress: None, timeline };
-        let reserving = feed.change_slot(name, None, move |feed, name, old| match old {
-            Some(old) if !feed.is_abandoned(&old) => {
-                fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")
-            }
-            _ => Ok(Some(new)),
-        });
-        reserving.await.map(|_| tenure)
+        let reserving = || {
+            feed.change_slot(name, None, move |feed, name, old| {
+                match old.filter(|it| !feed.is_abandoned(it)).map(|it| it.progress) {
+                    None => Ok(Some(new)),
+                    // It may never come to exist, so a client that tries again after a failure must not hear that it does.
+                    Some(None) => {
+                        fail!(
+                            OBJECT_IN_USE,
+                            "replication slot \"{name}\" is being created or dropped"
+                        )
+                    }
+                    Some(Some(_)) => {
+                        fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")
+                    }
+                }
+            })
+        };
+        feed.once_free(reserving).await.map(|()| tenure)
     }
 
     pub async fn take(feed: &Feed, name: &str, pid: i32) -> Result<Arc<Self>> {
@@ -179,11 +209,10 @@ impl Tenure {
         } else if name.len() > NAME_LENGTH_MAX {
             return Err(missing(name));
         }
-        let (tenure, deadline) =
-            (Self::new(feed, name, pid), feed.runtime().now() + IN_USE_PATIENCE);
+        let tenure = Self::new(feed, name, pid);
         let user = Some(tenure.user);
-        loop {
-            let taking = feed.change_slot(name, None, move |feed, name, old| {
+        let taking = || {
+            feed.change_slot(name, None, move |feed, name, old| {
                 let old = old.filter(|it| !feed.is_abandoned(it)).ok_or_else(|| missing(name))?;
                 match feed.user_of(&old) {
                     Some(User { pid, .. }) => {
@@ -191,17 +220,9 @@ impl Tenure {
                     }
                     None => Ok(Some(Slot { user, ..old })),
                 }
-            });
-            match taking.await {
-                Err(error)
-                    if error.state == SqlState::OBJECT_IN_USE
-                        && feed.runtime().now() < deadline =>
-                {
-                    feed.runtime().sleep(RETRY_PAUSE).await
-                }
-                outcome => return outcome.map(|_| tenure.into()),
-            }
-        }
+            })
+        };
+        feed.once_free(taking).await.map(|()| tenure.into())
     }
 
     /// Changes the slot's row, and returns its progress.

@@ -39,6 +39,7 @@ impl Session {
             }
             (stop, _) => stop.into_error(),
         };
+        let error = script.work.admit_outside_effect(error);
         let mut error = script.work.explained(script.work.redacted(error));
         let is_refusal = blames_a_failure(&error);
         if is_refusal

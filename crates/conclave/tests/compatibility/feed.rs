@@ -429,11 +429,8 @@ fn a_slot_is_as_its_client_was_told_after_a_drain_or_a_pause() {
         // Returns whether the slot exists, if that is known.
         let churn = |number| {
             let (name, mut peer) = (format!("s{round}_{number}"), replicate(cluster));
-            // Beside a pause, the functions have a row in docs/known-issues.md.
-            let commands = match (number % 2, round) {
-                (0, _) | (_, 3) => {
-                    [create_slot(&name, "export"), format!("DROP_REPLICATION_SLOT {name} WAIT")]
-                }
+            let commands = match number % 2 {
+                0 => [create_slot(&name, "export"), format!("DROP_REPLICATION_SLOT {name} WAIT")],
                 _ => [
                     format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')"),
                     format!("SELECT pg_drop_replication_slot('{name}')"),

@@ -1,7 +1,8 @@
 //! What one run does outside its transaction, and when that takes effect (invariant 13).
 
 use conclave_plan::protocol::ChangeStage;
-use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
+use conclave_plan::stop::{Decline, Flow, RetryCause, Stop, error};
+use conclave_value::{SqlError, SqlState};
 
 use super::order::Order;
 use super::promise::OldReads;
@@ -54,6 +55,26 @@ pub struct BeforeStep {
 }
 
 impl Work {
+    /// Must precede each effect that a rollback would not undo. From then on, [`Self::admit_outside_effect`] applies.
+    pub(crate) fn begin_outside_effect(&mut self) {
+        self.request.has_outside_effect = true;
+    }
+
+    /// Every error passes through here on its way to the client. One that says that the request was not served, and so
+    /// has had no effect, becomes 08007 once that may be untrue.
+    pub fn admit_outside_effect(&self, error: SqlError) -> SqlError {
+        let denials = [SqlState::CANNOT_CONNECT_NOW, SqlState::ADMIN_SHUTDOWN];
+        if !self.request.has_outside_effect || !denials.contains(&error.state) {
+            return error;
+        }
+        error!(
+            TRANSACTION_RESOLUTION_UNKNOWN,
+            "the transaction was rolled back, but it may have changed a replication slot, set a sequence or sent a signal"
+        )
+        .with_detail(error.to_string())
+        .with_hint("Look for that effect before you send it again.")
+    }
+
     /// For a transaction that stays open, and whose answers are about to leave.
     pub fn settle_locks(&mut self) {
         self.locks.settle(self.transaction.notes_mut());

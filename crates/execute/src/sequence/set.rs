@@ -260,6 +260,7 @@ impl Drawing<'_, '_> {
             }
             (None, None) => self.first_unused_by_session(sequence, place)?,
         };
+        self.executor.work.begin_outside_effect();
         let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
         let now = self.executor.engine.runtime().now();
         let is_set = self.executor.engine.sequences().set(&definition, place, unused, pause).await;

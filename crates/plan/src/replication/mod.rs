@@ -70,13 +70,14 @@ pub fn in_doubt(error: SqlError) -> SqlError {
         .with_hint("Look at pg_replication_slots.")
 }
 
-/// A row of `pg_replication_slots`.
+/// A row of `pg_replication_slots`. A slot has one only between the commits that make and drop it.
 pub struct SlotReport {
     pub name: String,
     pub is_temporary: bool,
     pub active_pid: Option<i32>,
-    /// From where the stream is kept for it, and how far it has been confirmed. Absent while it is made or dropped.
-    pub positions: Option<(Lsn, Lsn)>,
+    /// From where the stream is kept for it.
+    pub restart: Lsn,
+    pub confirmed: Lsn,
     pub is_lost: bool,
 }
 

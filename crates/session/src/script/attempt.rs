@@ -377,5 +377,6 @@ async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()
 
 fn answer_with(mut error: SqlError, executor: &mut Executor<'_>) -> Flow<()> {
     executor.redact(&mut error);
+    let error = executor.work.admit_outside_effect(error);
     executor.work.answers.put(&Response::Error(error))
 }

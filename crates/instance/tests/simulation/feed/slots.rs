@@ -8,6 +8,7 @@ use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug_by, simulate};
 use conclave_stream::Kind;
 use conclave_types::BLOCK_SIZE;
+use futures::future::join;
 
 use super::changes::{compare, start};
 use super::{follower, follower_as};
@@ -123,6 +124,66 @@ fn a_slot_that_is_half_made_or_half_dropped_leaves_nothing() {
         run(&cluster, victim, both).await;
     })
     .assert_reached(&[STEPS[0], STEPS[1], "feed: an abandoned slot was swept"]);
+}
+
+/// Each request is caught by a pause of its instance, which lasts until that has been evicted.
+#[test]
+fn a_request_with_an_effect_that_no_rollback_undoes_is_not_said_to_have_had_none() {
+    const CASES: [(&str, &str, &str); 8] = [
+        ("", "SELECT FROM pg_create_logical_replication_slot('s', 'pgoutput')", "08007"),
+        ("", "SELECT FROM pg_replication_slot_advance('f', 'FFFFFFFF/0')", "08007"),
+        ("", "SELECT FROM pg_drop_replication_slot('f')", "08007"),
+        ("", "SELECT setval('numbers', 77)", "08007"),
+        ("BEGIN; SAVEPOINT s", "SELECT setval('numbers', 77)", "08007"),
+        ("", "SELECT FROM pg_cancel_backend(OTHER)", "08007"),
+        ("BEGIN; SELECT setval('numbers', 77)", "SELECT 1", "57P03"),
+        ("", "SELECT FROM pg_replication_slots", "57P03"),
+    ];
+    simulate(0..CASES.len() as u64, async |world: World| {
+        let (answered, request, expected) = CASES[world.seed() as usize];
+        let (cluster, _) = start(&world, 3).await;
+        let mut other = connect(&cluster, 1).await.unwrap();
+        let pid = ask(&mut other, "CREATE SEQUENCE numbers; SELECT pg_backend_pid()::bigint").await;
+        let request = request.replace("OTHER", &pid.results.concat()[0][0].to_string());
+        let mut client = connect(&cluster, 3).await.unwrap();
+        assert_eq!(ask(&mut client, &format!("SELECT 1; {answered}")).await.error, None);
+        let pausing = async {
+            world.sleep(2 * SECOND).await;
+            cluster.node(3).pause();
+            world.sleep(15 * SECOND).await;
+            cluster.node(3).resume();
+        };
+        let request = format!("{request}; SELECT FROM pg_sleep(30)");
+        let (reply, ()) = join(ask(&mut client, &request), pausing).await;
+        assert_eq!(code(&reply), Some(expected), "{request}");
+    });
+}
+
+/// A client that has got 57P03 looks at the list, or tries again. Neither may tell it of a slot that may never exist.
+#[test]
+fn a_slot_exists_only_between_the_commits_that_make_and_drop_it() {
+    const CREATE: &str = "SELECT FROM pg_create_logical_replication_slot('s', 'pgoutput')";
+    simulate(0..2, async |world: World| {
+        let cluster = &archive_rules::start(&world, 2, |_| {}).await;
+        let create = async |instance| {
+            let reply = ask(&mut connect(cluster, instance).await.unwrap(), CREATE).await;
+            assert!(matches!(code(&reply), None | Some("42710")), "{:?}", reply.error);
+            assert_eq!(count_slots(cluster, "confirmed_flush_lsn IS NOT NULL").await, 1);
+        };
+        let churning = async {
+            for _ in 0..3 {
+                join(create(1), create(2)).await;
+                run(cluster, 2, "SELECT FROM pg_drop_replication_slot('s')").await;
+            }
+        };
+        let watching =
+            async { while count_slots(cluster, "confirmed_flush_lsn IS NULL").await == 0 {} };
+        tokio::select! {
+            biased;
+            () = watching => panic!("a slot is listed that is half made or half dropped"),
+            () = churning => {}
+        }
+    });
 }
 
 #[test]
