@@ -10,3 +10,5 @@
 Their clients have the same position, and the slot's own must be served. [The chance](../decisions/650-numbers-of-two-histories.md) is all that a design can choose.
 
 **Test.** `known_issue_a_position_of_a_history_that_has_leapt_alike_is_refused`.
+
+**Mended in 0.6.0.** That argument needs two clients of one slot. [A slot now knows what it has sent](../decisions/831-a-slot-knows-what-it-has-sent.md), and `a_position_of_a_history_that_has_leapt_alike_is_refused` replaces both tests.

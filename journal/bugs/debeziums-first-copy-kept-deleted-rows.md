@@ -24,3 +24,5 @@ This mends a copy that fails for any cause. Another client's slot can only make 
 Sending Debezium back to such a slot's start was tried on real processes, by giving the cluster an older unread slot, with 100 rows in the backlog and no failure.
 All 100 came twice. And if the publication was younger than the slot, as when Debezium creates it, it stopped with 42704 where it now follows. Another client's older unread slot can still have those two effects.
 A mend must know where a failed copy began, and nothing stores that.
+
+**Mended in 0.6.0.** [Each slot stores where a copy began](../decisions/830-no-behaviour-by-a-clients-name.md). The known issue's test is an ordinary one, beside `a_copy_that_is_begun_again_reads_on_from_its_first_attempt`. With `slot.drop.on.stop` the changes go with the slot, as on PostgreSQL.

@@ -7,11 +7,9 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
-use conclave_syntax::ast::{QueryBody, Statement};
 use conclave_value::SqlError;
 
 use crate::Engine;
-use crate::work::Work;
 
 /// Where a session is, and how it begins.
 #[derive(Clone, Debug, Default)]
@@ -20,53 +18,18 @@ pub struct Admission {
     pub is_for_maintenance: bool,
     /// Those that administrators have stored.
     pub defaults: Vec<(String, String)>,
-    pub may_read_feed: bool,
 }
-
-/// The name of the connection on which Debezium copies tables.
-pub(crate) const DEBEZIUM: &str = "Debezium General";
-const LEVEL: &str = "default_transaction_isolation";
 
 impl Admission {
     /// That of a client with these startup parameters.
-    ///
-    /// Debezium reads a chunk of a table and writes its signal in one transaction. It counts on PostgreSQL's default level
-    /// for that, and after a 40001 it skips the rest of the table.
     pub fn configuration_for(
         &self,
         user: &User,
         options: &[(String, String)],
     ) -> Result<Configuration, SqlError> {
-        let is_debezium = self.may_read_feed
-            && options.iter().any(|(name, value)| name == "application_name" && value == DEBEZIUM)
-            && self.defaults.iter().all(|(name, _)| name != LEVEL);
-        let level = is_debezium.then(|| (LEVEL.into(), "read committed".into()));
-        let defaults = Vec::from_iter(level.into_iter().chain(self.defaults.iter().cloned()));
-        let mut configuration = Configuration::at_startup(user, &defaults, options)?;
+        let mut configuration = Configuration::at_startup(user, &self.defaults, options)?;
         configuration.is_for_maintenance = self.is_for_maintenance;
-        configuration.may_only_signal = is_debezium;
         Ok(configuration)
-    }
-}
-
-impl Work {
-    /// Must precede each of the client's planned statements. Debezium's table of signals may have any name, columns and
-    /// triggers, but it always inserts one row of three values, or deletes from that table alone.
-    #[inline]
-    pub fn note_whether_signal(&mut self, statement: Option<&Statement>) {
-        if !self.attempt.configuration.may_only_signal {
-            return;
-        }
-        self.attempt.effects.is_signalling = match statement {
-            Some(Statement::Insert(it)) if it.with.is_none() && it.on_conflict.is_none() => {
-                let body = it.source.as_ref().map(|it| &it.body);
-                matches!(body, Some(QueryBody::Values(rows)) if rows.len() == 1 && rows[0].len() == 3)
-            }
-            Some(Statement::Delete(it)) => {
-                it.with.is_none() && it.using.is_empty() && it.filter.is_some()
-            }
-            _ => false,
-        };
     }
 }
 
@@ -81,8 +44,7 @@ impl Engine {
         }
         let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
         let is_for_maintenance = database != name;
-        let may_read_feed = crate::feed::may_read_feed(&catalog, role);
-        Ok(Admission { database: database.into(), is_for_maintenance, defaults, may_read_feed })
+        Ok(Admission { database: database.into(), is_for_maintenance, defaults })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

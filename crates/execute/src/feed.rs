@@ -11,7 +11,6 @@ use conclave_plan::system::{Rows, add};
 use conclave_value::{Lsn, Result, SqlError, Value};
 
 use crate::Engine;
-use crate::admission::DEBEZIUM;
 use crate::executor::Executor;
 use crate::large::feed_order::outwait_feed_holds;
 use crate::work::Work;
@@ -26,7 +25,9 @@ pub(crate) struct Feed {
 #[derive(Default)]
 pub(crate) struct Calls {
     transaction_id: Option<i64>,
-    has_asked_for_position: bool,
+    /// The first statements that have asked for the feed's position, and for the identifier.
+    position_asked_in: Option<u32>,
+    identifier_asked_in: Option<u32>,
     has_used_a_table: bool,
     /// By statement, function and arguments: the results, and how many of them this run has been given.
     made: BTreeMap<Vec<u8>, (Vec<Value>, usize)>,
@@ -68,7 +69,7 @@ impl Engine {
 }
 
 /// The administrator has no `role`.
-pub(crate) fn may_read_feed(catalog: &Catalog, role: Option<u32>) -> bool {
+fn may_read_feed(catalog: &Catalog, role: Option<u32>) -> bool {
     role.is_none_or(|oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate))
 }
 
@@ -77,9 +78,11 @@ pub(crate) async fn call(
     function: FeedFunction,
     arguments: &[Value],
 ) -> Flow<Value> {
-    let (engine, identity) = (executor.engine, executor.identity()?);
+    executor.identity()?;
+    let (engine, statement) = (executor.engine, executor.work.attempt.statement);
     match function {
         FeedFunction::TransactionId => {
+            executor.work.tape.feed_calls.identifier_asked_in.get_or_insert(statement);
             if let Some(id) = executor.work.tape.feed_calls.transaction_id {
                 return Ok(Value::Int(id));
             }
@@ -89,11 +92,9 @@ pub(crate) async fn call(
         }
         FeedFunction::CurrentLsn => {
             executor.work.transaction.confirm_midway().await?;
-            executor.work.tape.feed_calls.has_asked_for_position = true;
-            // When its first copy has failed, Debezium copies again and reads on from this answer. Its consumers would
-            // never hear of the deletion of rows that the first attempt has given them.
-            let position = match identity.startup.application() == DEBEZIUM {
-                true => engine.slots()?.earliest_unread_lsn(),
+            executor.work.tape.feed_calls.position_asked_in.get_or_insert(statement);
+            let position = match is_beginning_a_copy(executor) {
+                true => engine.slots()?.begin_copy(),
                 false => engine.slots()?.current_lsn(),
             };
             // A draft that holds the feed moves up what has been committed, and may take a position below the answer.
@@ -114,6 +115,24 @@ pub(crate) async fn call(
         }
         _ => change_slot_once(executor, function, arguments).await,
     }
+}
+
+/// Whether the position that is being asked for is the one from which the client will read its slot, after it has copied
+/// the tables. No command of PostgreSQL says that. The sign is the one that Debezium gives: a transaction that has written
+/// nothing asks for the position, for its identifier and for the position again, in a statement each. Its role must have
+/// been set up for such a client too, with the right to the feed and with `READ COMMITTED`.
+fn is_beginning_a_copy(executor: &Executor<'_>) -> bool {
+    let (work, rights) = (&*executor.work, executor.rights());
+    let calls = &work.tape.feed_calls;
+    let has_asked_in_turn = (calls.position_asked_in.zip(calls.identifier_asked_in))
+        .is_some_and(|(position, id)| position < id && id < work.attempt.statement);
+    has_asked_in_turn
+        && work.request.is_interactive
+        && !work.answers.is_replaying()
+        && !work.transaction.has_writes()
+        && work.attempt.configuration.may_read_committed()
+        && !matches!(rights, Rights::None)
+        && may_read_feed(&executor.engine.latest_catalog(), rights.role().map(|it| it.oid))
 }
 
 async fn change_slot_once(
@@ -194,7 +213,7 @@ impl Work {
         let is_first =
             !uses.tables.is_empty() && !std::mem::replace(&mut calls.has_used_a_table, true);
         let is_copy = is_first
-            && calls.has_asked_for_position
+            && calls.position_asked_in.is_some()
             && calls.transaction_id.is_some()
             && matches!(&uses.tables[..], [table] if table.is_published())
             && uses.scans

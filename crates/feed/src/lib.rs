@@ -12,6 +12,7 @@
 //! | `decode`, `pgoutput` | from change logs to messages |
 //! | `selection` | which publications a client's names mean at each position |
 //! | `send` | reading a slot, and moving it on |
+//! | `starts` | the positions from which a slot's client may start |
 //! | `positions`, `identifiers` | numbers that must go on rising in another history, or after all members have died |
 //!
 //! # Invariants
@@ -31,6 +32,8 @@
 //! 8. **A transaction's identifier is above all that its history has given,** whatever the clocks say.
 //!    With right clocks it is also above those that a restore or a promotion has left out. (`identifiers`)
 //! 9. **One commit makes or drops a slot, and the client is told the outcome of that,** whatever befalls the other steps. (`create`, `tenure`)
+//! 10. **A client starts only from a position that this history can have given it.** (`starts`, `send`)
+//! 11. **A copy that is begun again reads on from where its first attempt began.** (`starts`)
 
 #![recursion_limit = "256"] // A transaction's future nests those of all the layers below.
 
@@ -44,6 +47,7 @@ mod selection;
 mod send;
 mod slot;
 mod source;
+mod starts;
 mod tenure;
 
 use std::collections::BTreeMap;
@@ -173,18 +177,8 @@ impl Slots for Feed {
         Box::pin(async { Ok(Lsn(self.survey(Reach::Acknowledged).await?.offset)) })
     }
 
-    fn earliest_unread_lsn(&self) -> BoxFuture<'_, Result<Lsn>> {
-        Box::pin(async {
-            let (slots, survey) =
-                (self.all_slots().await?, self.survey(Reach::Acknowledged).await?);
-            let is_unread = |name: &str| {
-                let reader = survey.status.readers.get(&Kind::Slot.reader(name));
-                reader.is_some_and(|it| !it.has_base && !it.is_broken)
-            };
-            let unread = slots.iter().filter(|(name, slot)| slot.is_lasting && is_unread(name));
-            let starts = unread.filter_map(|(_, slot)| Some(slot.progress?.confirmed));
-            Ok(starts.fold(Lsn(survey.offset), Lsn::min))
-        })
+    fn begin_copy(&self) -> BoxFuture<'_, Result<Lsn>> {
+        Box::pin(self.place_copy())
     }
 
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>> {

@@ -23,6 +23,7 @@ use conclave_value::{Lsn, Result};
 use crate::decode::Decoder;
 use crate::send::{POLL_PAUSE, require_outside_leap};
 use crate::source::{Contents, Placed, Source};
+use crate::starts::Ceiling;
 use crate::tenure::Tenure;
 
 /// The place of a draft, if this is the commit of one that has held the feed.
@@ -85,6 +86,8 @@ pub(crate) struct Sequencer<'t> {
     restart: Lsn,
     /// The client says that it has all before this.
     claimed: Lsn,
+    /// Absent if no client is sent anything.
+    ceiling: Option<Ceiling>,
     /// That of the next commit.
     position: Lsn,
     /// Those whose gaps have begun, and that have yet to be sent.
@@ -100,12 +103,19 @@ pub(crate) struct Sequencer<'t> {
 }
 
 impl<'t> Sequencer<'t> {
-    pub fn new(source: &Source<'t>, decoder: Decoder, restart: Lsn, claimed: Lsn) -> Self {
+    pub fn new(
+        source: &Source<'t>,
+        decoder: Decoder,
+        restart: Lsn,
+        claimed: Lsn,
+        ceiling: Option<Ceiling>,
+    ) -> Self {
         Self {
             tenure: source.tenure,
             decoder,
             restart,
             claimed,
+            ceiling,
             position: source.boundary.position,
             unsent: Vec::new(),
             sent_early: BTreeSet::new(),
@@ -147,6 +157,14 @@ impl<'t> Sequencer<'t> {
         Ok(())
     }
 
+    /// Must precede whatever tells the client of this position.
+    pub async fn cover(&mut self, position: Lsn) -> Result<()> {
+        match &mut self.ceiling {
+            Some(ceiling) => ceiling.cover(self.tenure, position).await,
+            None => Ok(()),
+        }
+    }
+
     fn leap(&mut self, contents: &Contents) -> Result<()> {
         if contents.leap() > 0 && contents.number() > self.leapt_through {
             let leap = self.position..Lsn(self.position.0 + contents.leap());
@@ -160,6 +178,7 @@ impl<'t> Sequencer<'t> {
         let start = self.position;
         self.position.0 += placed.0.end.0 - placed.0.start.0;
         placed.0 = start..self.position;
+        self.cover(self.position).await?;
         match start >= self.restart {
             true => self.decoder.take_commit(source, placed).await,
             false => Ok(()),
@@ -169,6 +188,7 @@ impl<'t> Sequencer<'t> {
     /// A cold start within the gap leaps here, since a lost history of these disks may have ended the gap otherwise.
     async fn find_end_of_gap(&mut self, here: Here<'_>, token: u64) -> Result<()> {
         let feed = &self.tenure.feed;
+        self.cover(self.position).await?;
         self.decoder.reach(self.position);
         self.decoder.flush().await?;
         let (mut ahead, mut contents) = (here.source.fork(), here.contents.clone());

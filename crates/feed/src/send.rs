@@ -20,6 +20,7 @@ use crate::order::Sequencer;
 use crate::selection::{Selection, require_known_names};
 use crate::slot::{Progress, Relations, Slot};
 use crate::source::{Boundary, Source};
+use crate::starts::Ceiling;
 use crate::tenure::Tenure;
 use crate::{Feed, lost};
 
@@ -31,7 +32,7 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(5);
 const CHECKPOINTS_MAX: usize = 1024;
 /// Some clients add the length of the last message to its position. That is less than any transaction takes.
-const OVERSHOOT_MAX: u64 = 32;
+pub(crate) const OVERSHOOT_MAX: u64 = 32;
 
 /// A place from which the slot could be read again.
 #[derive(Clone)]
@@ -45,6 +46,8 @@ struct Sender {
     tenure: Arc<Tenure>,
     /// The client says that it has all before this.
     claimed: Lsn,
+    /// Absent if the slot is only advanced, so that no client is sent anything.
+    ceiling: Option<Ceiling>,
     confirmed: Watched<Lsn>,
     /// Those that have been passed, from the last that is confirmed on.
     checkpoints: Mutex<VecDeque<Checkpoint>>,
@@ -102,7 +105,16 @@ pub(crate) async fn start(
         _ => options.from = options.from.max(progress.confirmed),
     }
     require_within(options.from, survey.offset)?;
+    let starts = feed.starts_of(name).await?;
+    if options.from.0 > progress.confirmed.0 + OVERSHOOT_MAX && !starts.may_have_given(options.from)
+    {
+        let why = format_args!("a position that replication slot \"{name}\" has never sent");
+        return Err(foreign(options.from, why).with_detail(
+            "To pass over changes on purpose, call pg_replication_slot_advance first.",
+        ));
+    }
     let claimed = target.unwrap_or(options.from);
+    let ceiling = target.is_none().then(|| Ceiling::new(starts, Lsn(survey.offset)));
     let stored =
         Stored { progress, relations: feed.relations_of(name).await?, since: runtime.now() };
     require_known_names(&options, &stored.relations)?;
@@ -112,6 +124,7 @@ pub(crate) async fn start(
     let sender = Arc::new(Sender {
         tenure,
         claimed,
+        ceiling,
         confirmed: confirmed.clone(),
         checkpoints: Mutex::default(),
     });
@@ -198,12 +211,14 @@ impl Sender {
         let (runtime, mut source) =
             (self.tenure.feed.runtime(), Source::new(&self.tenure, progress.boundary));
         decoder.flush().await?;
-        let mut sequencer = Sequencer::new(&source, decoder, progress.restart, self.claimed);
+        let mut sequencer =
+            Sequencer::new(&source, decoder, progress.restart, self.claimed, self.ceiling);
         loop {
             let contents = source.next().await?;
             if let Some(contents) = &contents {
                 runtime.aside(sequencer.take(&mut source, contents)).await?;
             }
+            sequencer.cover(source.boundary.position).await?;
             let (can_be_resumed, decoder) =
                 (sequencer.can_be_resumed(&source), &mut sequencer.decoder);
             if can_be_resumed && source.boundary.position >= progress.restart {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `12`, its name | the format, one byte, and a [`Slot`] |
 //! | `13`, its name | the format, and its [`Relations`] |
+//! | `13`, `0`, `s`, its name | the format, and its [`Starts`], from level 6 on |
 //! | `13`, `0`, `p` | the format, and the mark of the feed's positions |
 //! | `13`, `0`, `t` | the format, and the ceiling of transactions' identifiers below level 5 |
 //! | `13`, `0`, `n` | the format, and their counter |
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::Feed;
 use crate::positions::Mark;
 use crate::source::Boundary;
+use crate::starts::Starts;
 
 const FORMAT: u8 = 1;
 const SLOT_PREFIX: u8 = 12;
@@ -67,6 +69,14 @@ pub(crate) struct Progress {
 
 fn key(prefix: u8, name: &str) -> Vec<u8> {
     [&[prefix], name.as_bytes()].concat()
+}
+
+pub(crate) fn slot_key(name: &str) -> Vec<u8> {
+    key(SLOT_PREFIX, name)
+}
+
+pub(crate) fn starts_key(name: &str) -> Vec<u8> {
+    [&[RELATIONS_PREFIX, 0, b's'], name.as_bytes()].concat()
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -163,6 +173,10 @@ impl Feed {
                 }
                 if new != old {
                     write(transaction, &own, new.as_ref().map(encode)).await?;
+                }
+                let [had, has] = [old, new].map(|it| Some(it?.progress?.confirmed));
+                if had.is_some() != has.is_some() {
+                    Starts::reset(transaction, &name, has).await?;
                 }
                 if (old.is_some() && new.is_none()) || relations.is_some() {
                     write(transaction, &theirs, new.and(relations)).await?;

@@ -24,7 +24,7 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(2);
 pub(crate) struct Tenure {
     pub feed: Feed,
     pub name: String,
-    user: User,
+    pub user: User,
 }
 
 fn missing(name: &str) -> SqlError {

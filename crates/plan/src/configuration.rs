@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
 use crate::protocol::{Severity, User};
+use crate::replication::refuse_client_that_needs_read_committed;
 use crate::stop::{error, fail, unsupported};
 
 /// Of parameters with a dot in their names, which are the application's own.
@@ -183,8 +184,6 @@ pub struct Configuration {
     pub default_isolation: Isolation,
     /// An administrator has made `READ COMMITTED` the default, so a transaction that asks for it gets it.
     may_read_committed: bool,
-    /// It has that only as Debezium, and so only in a transaction that writes nothing but signals.
-    pub may_only_signal: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -275,6 +274,11 @@ impl Configuration {
 
     pub fn gives_read_committed(&self, asked_for: Isolation) -> bool {
         self.may_read_committed && !asked_for.or_serializable().has_one_snapshot()
+    }
+
+    /// Whether an administrator has stored `READ COMMITTED` as the session's default.
+    pub fn may_read_committed(&self) -> bool {
+        self.may_read_committed
     }
 
     pub fn spelling(name: &str) -> &str {
@@ -518,8 +522,6 @@ impl Configuration {
             idle_timeout: _,
             keepalive: _,
             blocking_limits: _,
-            // It never changes.
-            may_only_signal: _,
             channels,
         } = self;
         (
@@ -583,6 +585,10 @@ impl Configuration {
             Kind::Overruled(_) => return Err(invalid()),
             Kind::Free if name.starts_with("plpgsql.") && !value.is_empty() => {
                 unsupported!("the parameter {name}")
+            }
+            Kind::Free if name == "application_name" && !self.may_read_committed => {
+                refuse_client_that_needs_read_committed(value, user)?;
+                value.to_owned()
             }
             Kind::Free => value.to_owned(),
             Kind::Flag => {

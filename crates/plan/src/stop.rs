@@ -57,8 +57,6 @@ listed! {
         YieldedLocks,
         /// A statement has done what its lowered form does not allow for.
         NotLowered,
-        /// The transaction had `READ COMMITTED` only to write signals, and has written something else.
-        ExceedsSignals,
         /// The attempt has missed a name that a bulk transaction is about to create, and has told that transaction.
         MissedName,
         /// A table lock that kept a report waiting has ended without a commit, so the report's snapshot is still good.

@@ -493,7 +493,6 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
     executor.begin_statement()?;
     executor.heed_revocations().await?;
     executor.work.note_statement_for_promise();
-    executor.work.note_whether_signal(run.prepared.statement.planned());
     let (engine, interrupts) = (executor.engine, executor.interrupts());
     let Work { context, attempt: Attempt { catalog, .. }, .. } = &*executor.work;
     run.bind(Surroundings { engine, catalog, context, interrupts })?;

@@ -16,6 +16,7 @@ use crate::start_cluster;
 
 const DEBEZIUM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/debezium/*");
 const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/drivers/Feed.java");
+const READ_COMMITTED: &str = "SET default_transaction_isolation = 'read committed'";
 /// With the columns of their keys.
 const TABLES: [(&str, &str); 3] =
     [("accounts", "id"), ("transfers", "bank reference"), ("entries", "account number")];
@@ -219,6 +220,35 @@ fn pg_recvlogical_ends_with_the_ledger() {
     assert!(client(2, "--drop-slot").status().unwrap().success());
 }
 
+/// Debezium on this instance, with a role of its own as the manual has it. That may read the tables that there are now.
+fn debezium(cluster: &Testbed, instance: u16) -> Command {
+    if ask(cluster, "SELECT count(*) FROM pg_roles WHERE rolname = 'reader'") == "0" {
+        ask(
+            cluster,
+            &format!(
+                "CREATE USER reader REPLICATION PASSWORD 'secret'; ALTER ROLE reader {READ_COMMITTED};
+                GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader"
+            ),
+        );
+    }
+    let mut java = cluster.client("java", instance);
+    java.envs([("PGUSER", "reader"), ("PGPASSWORD", "secret")]).args(["-cp", DEBEZIUM, DRIVER]);
+    java.arg(cluster.scratch_path("offsets"));
+    java
+}
+
+#[test]
+fn debezium_is_told_that_its_role_needs_read_committed() {
+    let cluster = &start_cluster(false);
+    let mut java = debezium(cluster, 1);
+    ask(cluster, "ALTER ROLE reader RESET default_transaction_isolation");
+    // By default it tries again for ever, and so begins to work once the role has been given the level.
+    let output = java.args(["errors.max.retries", "0"]).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    let hint = format!("ALTER ROLE reader {READ_COMMITTED}");
+    assert!(!output.status.success() && complaint.contains(&hint), "{complaint}");
+}
+
 /// Debezium may repeat events, so its consumers keep the last of each key.
 #[test]
 fn debezium_ends_with_the_ledger() {
@@ -240,13 +270,11 @@ fn debezium_ends_with_the_ledger() {
         }
         count == 0
     };
+    // As the administrator, it makes its own publication.
+    ask(cluster, &format!("ALTER ROLE CURRENT_USER {READ_COMMITTED}"));
     let start = |instance| {
-        Running::start(
-            cluster
-                .client("java", instance)
-                .args(["-cp", DEBEZIUM, DRIVER])
-                .arg(cluster.scratch_path("offsets")),
-        )
+        let mut java = cluster.client("java", instance);
+        Running::start(java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets")))
     };
     let mut running = start(1);
     assert!(read_until(&mut running, r#""op":"r""#, 1));
@@ -292,14 +320,12 @@ fn debeziums_incremental_snapshot_has_every_row_of_a_busy_table() {
     ask(
         cluster,
         "CREATE TABLE signals (id text PRIMARY KEY, type text, data text);
-        CREATE PUBLICATION dbz_publication FOR TABLE accounts, signals;
-        CREATE USER reader REPLICATION PASSWORD 'secret';
-        GRANT SELECT ON accounts TO reader; GRANT ALL ON signals TO reader",
+        CREATE PUBLICATION dbz_publication FOR TABLE accounts, signals",
     );
     ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
-    let mut java = cluster.client("java", 1);
-    java.envs([("PGUSER", "reader"), ("PGPASSWORD", "secret")]).args(["-cp", DEBEZIUM, DRIVER]);
-    java.arg(cluster.scratch_path("offsets")).args(["snapshot.mode", "no_data"]);
+    let mut java = debezium(cluster, 1);
+    ask(cluster, "GRANT ALL ON signals TO reader");
+    java.args(["snapshot.mode", "no_data"]);
     java.args(["signal.data.collection", "public.signals"]);
     java.args(["notification.enabled.channels", "sink", "notification.sink.topic.name", "notes"]);
     let mut running = Running::start(&mut java);
@@ -333,8 +359,7 @@ fn debezium_copies_busy_tables_for_a_slot_that_exists() {
         CREATE PUBLICATION dbz_publication FOR TABLE a, b",
     );
     ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
-    let mut java = cluster.client("java", 1);
-    java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
+    let mut java = debezium(cluster, 1);
     let mut running = Running::start(java.args(["errors.max.retries", "0"]));
     let copying = std::thread::spawn(move || {
         running
@@ -372,8 +397,7 @@ fn debezium_hears_of_rows_that_were_deleted_between_two_attempts_at_its_first_co
 
 /// A hundred rows of `a` are deleted while Debezium copies that, and then there is an upload to this `table`.
 fn deletes_heard_after_an_upload(cluster: &Testbed, table: &str) -> usize {
-    let mut java = cluster.client("java", 1);
-    java.args(["-cp", DEBEZIUM, DRIVER]).arg(cluster.scratch_path("offsets"));
+    let mut java = debezium(cluster, 1);
     let mut running = Running::start(java.args(["retriable.restart.connector.wait.ms", "100"]));
     let mut lines = running.1.by_ref().lines().map(Result::unwrap);
     assert!(lines.any(|it| it.contains(r#""id":200,"#)));
@@ -387,8 +411,7 @@ fn deletes_heard_after_an_upload(cluster: &Testbed, table: &str) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "its consumers keep deleted rows")]
-fn known_issue_debezium_hears_of_deletes_after_a_failed_copy_for_a_slot_that_was_made_for_it() {
+fn debezium_hears_of_deletes_after_a_failed_copy_for_a_slot_that_was_made_for_it() {
     let cluster = &start_cluster(false);
     ask(
         cluster,
@@ -398,26 +421,6 @@ fn known_issue_debezium_hears_of_deletes_after_a_failed_copy_for_a_slot_that_was
     );
     ask(cluster, "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')");
     assert_eq!(deletes_heard_after_an_upload(cluster, "a"), 100, "its consumers keep deleted rows");
-}
-
-#[test]
-fn only_debezium_is_sent_back_and_only_to_a_slot_that_awaits_its_first_copy() {
-    let cluster = &start_cluster(false);
-    ask(cluster, "CREATE TABLE t (id text); CREATE PUBLICATION p FOR TABLE t");
-    let is_sent_back = |application| {
-        ask(cluster, "INSERT INTO t VALUES (9)");
-        let (now, mut psql) =
-            (ask(cluster, "SELECT pg_current_wal_lsn()"), cluster.client("psql", 1));
-        psql.env("PGAPPNAME", application);
-        run(psql, &format!("SELECT pg_current_wal_lsn() < '{now}'")) == "t"
-    };
-    ask(cluster, "SELECT pg_create_logical_replication_slot('by_sql', 'pgoutput')");
-    assert!(!replicate(cluster).query(&create_slot("bare", "nothing")).is_error());
-    assert!(!is_sent_back("Debezium General"));
-    assert!(!replicate(cluster).query(&create_slot("s", "export")).is_error());
-    assert!(is_sent_back("Debezium General") && !is_sent_back("psql"));
-    let _reader = start_reading(cluster, "s", "p");
-    cluster.await_until("it has been read", || (!is_sent_back("Debezium General")).then_some(()));
 }
 
 /// A subscriber whose drop of a slot has failed goes on with that slot.

@@ -188,7 +188,6 @@ impl<'a> Executor<'a> {
     #[inline(never)]
     fn note_writing(&mut self, table: &Table) {
         self.locking().note_table_lock(table, LockMode::RowExclusive);
-        self.work.attempt.effects.has_other_writes |= !self.work.attempt.effects.is_signalling;
         if !self.work.attempt.written.contains(&table.storage_id()) {
             self.work.attempt.written.push(table.storage_id());
         }

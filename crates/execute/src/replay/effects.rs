@@ -17,9 +17,6 @@ use crate::work::Work;
 
 #[derive(Default)]
 pub struct Effects {
-    /// The latest statement may be one of Debezium's signals, and whether any other has written.
-    pub(crate) is_signalling: bool,
-    pub(crate) has_other_writes: bool,
     pub(crate) order: Order,
     /// Present if its snapshot is older than its statements may see.
     pub(crate) old_reads: Option<OldReads>,

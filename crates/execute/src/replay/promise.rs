@@ -49,10 +49,7 @@ impl Work {
             } else {
                 Promise::Serial
             }
-        } else if attempt.began_read_only
-            || (configuration.gives_read_committed(attempt.isolation)
-                && !self.strategy.exceeds_signals())
-        {
+        } else if attempt.began_read_only || configuration.gives_read_committed(attempt.isolation) {
             Promise::Fresh
         } else {
             Promise::SerialAndFresh
@@ -73,14 +70,6 @@ impl Work {
     pub async fn keep_promise(&mut self, engine: &Engine, stays: bool) -> Flow<()> {
         if self.promise() == Promise::Snapshot {
             return self.keep_to_first_query(engine, stays).await;
-        }
-        if self.attempt.configuration.may_only_signal
-            && !self.strategy.exceeds_signals()
-            && self.is_read_committed()
-            && (self.attempt.effects.has_other_writes || self.attempt.catalog.is_private)
-        {
-            // The next attempt forgets no reads, and must give the same answers.
-            return Err(Stop::Retry(RetryCause::ExceedsSignals));
         }
         // It has been read-only only within a savepoint.
         self.transaction.forget_anchor();

@@ -12,7 +12,6 @@ pub struct Strategy {
     prefers_loads: bool,
     is_interpreted: bool,
     weighs_changes: bool,
-    exceeds_signals: bool,
     space: Space,
     forgoes_log_of_deletes: bool,
 }
@@ -65,12 +64,6 @@ impl Strategy {
     #[inline]
     pub(crate) fn weighs_changes(&self) -> bool {
         self.weighs_changes
-    }
-
-    /// The transaction had `READ COMMITTED` only to write signals, and has written something else.
-    #[inline]
-    pub(crate) fn exceeds_signals(&self) -> bool {
-        self.exceeds_signals
     }
 
     pub(crate) fn space(&self) -> Space {
@@ -230,10 +223,6 @@ pub fn next(cause: RetryCause, strategy: Strategy, facts: &Facts) -> Choice {
             by_own_doing(strategy.reading(Reads::Snapshot), facts)
         }
         NotLowered => by_own_doing(Strategy { is_interpreted: true, ..strategy }, facts),
-        ExceedsSignals => {
-            let facts = Facts { can_repeat_statements: false, ..*facts };
-            by_own_doing(Strategy { exceeds_signals: true, ..strategy }, &facts)
-        }
         // A reader goes back to the anchor. A writer cannot, but its scans may turn out not to show the change.
         ChangedSinceFirstQuery if facts.is_replayable && !strategy.weighs_changes => {
             let weighs_changes = facts.expects_writes;

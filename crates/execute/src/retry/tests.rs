@@ -56,7 +56,6 @@ fn describe(choice: Result<Next, GiveUp>) -> String {
         (strategy.prefers_loads(), "loads"),
         (strategy.is_interpreted(), "interpreted"),
         (strategy.weighs_changes(), "weighs"),
-        (strategy.exceeds_signals(), "serializable"),
         (strategy.forgoes_log_of_deletes(), "unlogged"),
         (forgives_other_steps, "forgives"),
     ];
@@ -102,7 +101,6 @@ const TABLE: &[(RetryCause, &str, &str)] = &[
     (YieldedLocks, "writes on-hub", "Counted forgives"),
     (MissedName, "", "Counted forgives"),
     (NotLowered, "on-hub", "Counted interpreted forgives"),
-    (ExceedsSignals, "writes read-committed", "Counted serializable forgives"),
     (ChangedSinceFirstQuery, "anchor", "Counted Snapshot forgives"),
     (ChangedSinceFirstQuery, "anchor writes", "Counted Snapshot interpreted weighs forgives"),
     (ChangedSinceFirstQuery, "anchor unreplayable too-old", "gives up: SnapshotTooOld"),

@@ -4,11 +4,13 @@ mod record;
 
 use conclave_runtime::Watched;
 use conclave_transaction::ExportedSnapshot;
+use conclave_value::keywords::quote_identifier;
 use conclave_value::{Context, Lsn, Result, SqlError};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
 pub use self::record::{Action, Attribute, Record, Relation, SerialPlace};
+use crate::protocol::User;
 use crate::stop::{error, unsupported};
 
 /// The only output plugin.
@@ -21,6 +23,23 @@ pub fn require_plugin(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// For a session that takes the name `application`, and has not been given `READ COMMITTED`. This refusal is the only
+/// thing that depends on a client's name.
+///
+/// Debezium's incremental snapshot reads a chunk and writes a signal in one transaction, and counts on PostgreSQL's
+/// default level. After any error there it skips the rest of the table and reports success, so no later error would be heard.
+pub fn refuse_client_that_needs_read_committed(application: &str, user: &User) -> Result<()> {
+    if application != "Debezium General" {
+        return Ok(());
+    }
+    let role = quote_identifier(&user.name);
+    Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "Debezium needs a role that has READ COMMITTED")
+        .with_detail("At any other level its incremental snapshots skip rows of busy tables.")
+        .with_hint(format!(
+            "Give it a role of its own, and run ALTER ROLE {role} SET default_transaction_isolation = 'read committed'."
+        )))
+}
+
 /// The replication slots of the cluster. The caller checks rights, and gives the `pid` of its session.
 /// Each future may be dropped at any point. Those that change a slot only prepare that, and give a [`Decision`].
 pub trait Slots: Send + Sync {
@@ -29,8 +48,9 @@ pub trait Slots: Send + Sync {
     /// It is past all commits that were acknowledged before the call, if no draft holds the feed at that time.
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
 
-    /// The start of the earliest slot that has exported its snapshot and has never been read, or else the current position.
-    fn earliest_unread_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
+    /// The position from which a client that now copies the tables must read on: where its first attempt began. It is stored,
+    /// since a later attempt's position would pass over the deletion of rows that an earlier one has shown.
+    fn begin_copy(&self) -> BoxFuture<'_, Result<Lsn>>;
 
     /// It is like no other, and above all that were given before the call.
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>>;

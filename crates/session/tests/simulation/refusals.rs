@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_session::{Session, User};
 use conclave_simulator::simulate;
 
 use crate::{connect, pair};
@@ -131,12 +132,8 @@ const SIGNALS: &str =
     "CREATE TABLE signals (id varchar(42) PRIMARY KEY, type varchar(32), data varchar(2048))";
 
 /// As Debezium's incremental snapshot does. It skips the rest of its table after an error.
-fn read_a_chunk_and_then_signal(
-    grant: &'static str,
-    application: &'static str,
-    error: Option<&'static str>,
-) {
-    simulate(0..1, move |world| async move {
+fn read_a_chunk_and_then_signal(grant: &str, application: &str, error: Option<&str>) {
+    simulate(0..1, async |world| {
         let (cluster, _, mut other) = pair(&world).await;
         other.run(&format!("{TABLE}; {SIGNALS}; {grant}")).await;
         let mut reader = crate::read_committed::log_in_as(&cluster, 1, application).await;
@@ -153,16 +150,14 @@ fn a_reader_with_read_committed_may_signal_after_its_chunk_has_changed() {
 }
 
 #[test]
-fn only_debezium_may_signal_after_its_chunk_has_changed() {
-    read_a_chunk_and_then_signal("", "Debezium General", None);
+fn a_serializable_reader_may_not_signal_after_its_chunk_has_changed() {
     read_a_chunk_and_then_signal("", "payments", Some("40001"));
-    let stored = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'";
-    read_a_chunk_and_then_signal(stored, "Debezium General", Some("40001"));
 }
 
 #[test]
 fn debezium_may_signal_to_a_table_of_any_shape() {
     for shape in [
+        "",
         "ALTER TABLE signals ADD created timestamptz DEFAULT now()",
         "CREATE TYPE kind AS ENUM ('close'); DROP TABLE signals;
             CREATE TABLE signals (id text PRIMARY KEY, type kind, data text)",
@@ -172,48 +167,39 @@ fn debezium_may_signal_to_a_table_of_any_shape() {
             CREATE CONSTRAINT TRIGGER late AFTER INSERT ON signals INITIALLY DEFERRED
                 FOR EACH ROW EXECUTE FUNCTION note()",
     ] {
-        read_a_chunk_and_then_signal(shape, "Debezium General", None);
+        let setup = format!("{}; {shape}", crate::read_committed::GRANT);
+        read_a_chunk_and_then_signal(&setup, "Debezium General", None);
     }
 }
 
 #[test]
-fn debeziums_name_lets_no_other_write_rest_on_a_row_that_has_changed() {
+fn debeziums_name_gets_no_weaker_level_but_a_refusal() {
     simulate(0..1, async |world| {
-        let (cluster, _, mut other) = pair(&world).await;
-        other.run(&format!("{TABLE}; {SIGNALS}; CREATE TABLE beats (n int)")).await;
-        let mut client = crate::read_committed::log_in_as(&cluster, 1, "Debezium General").await;
-        let signal = "INSERT INTO signals VALUES ('1', 'close', NULL)";
-        let spend = "UPDATE t SET n = 5 WHERE id = 1";
-        for (before, after) in [
-            ("", spend),
-            (signal, spend),
-            ("SAVEPOINT s", "INSERT INTO beats VALUES (1)"),
-            ("INSERT INTO beats VALUES (1)", signal),
-            ("", "CREATE TABLE copy AS SELECT 1"),
-            ("", "TRUNCATE beats"),
-        ] {
-            for is_changed in [true, false] {
-                client.run(&format!("BEGIN; {before}")).await;
-                client.run("SELECT n FROM t WHERE id = 1").await;
-                other
-                    .run(&format!("UPDATE t SET n = n + {} WHERE id = 1", u8::from(is_changed)))
-                    .await;
-                let outcome = client.query(&format!("SELECT 1; {after}; COMMIT")).await;
-                assert_eq!(outcome.err(), is_changed.then(|| "40001".into()), "{before}; {after}");
-                client.run("ROLLBACK; DELETE FROM signals").await;
+        let (cluster, mut client, mut other) = pair(&world).await;
+        let user = User { name: "conclave".into(), is_administrator: true };
+        let serializable =
+            "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'";
+        for stored in [TABLE, serializable] {
+            other.run(stored).await;
+            let engine = cluster.next_life(1).await.layers;
+            let admission = engine.admit("conclave", None).await.unwrap();
+            for (name, value) in [
+                ("application_name", "Debezium General"),
+                ("options", r"-c application_name=Debezium\ General"),
+            ] {
+                let login =
+                    Session::admitted(user.clone(), &admission, &[(name.into(), value.into())]);
+                let hint = login.err().expect("it is admitted").hint.clone().unwrap();
+                assert!(hint.contains("ALTER ROLE conclave SET default_transaction_isolation"));
             }
         }
-    });
-}
-
-/// Its copy needs that: the query of a chunk must not fail for the one before it.
-#[test]
-#[should_panic(expected = "half of a transfer")]
-fn known_issue_a_connection_with_debeziums_name_reads_one_instant() {
-    simulate(0..1, async |world| {
-        let (cluster, _, mut other) = pair(&world).await;
-        other.run(TABLE).await;
-        let mut client = crate::read_committed::log_in_as(&cluster, 1, "Debezium General").await;
+        // A pooler sets the name only after its login.
+        for later in [
+            "SET application_name = 'Debezium General'",
+            "SELECT set_config('application_name', 'Debezium General', false)",
+        ] {
+            assert_eq!(client.refusal(later).await, "55000");
+        }
         client.run("BEGIN; SELECT n FROM t WHERE id = 1").await;
         other.run("UPDATE t SET n = n + id - 2 WHERE id IN (1, 3)").await;
         let second = client.query("SELECT n FROM t WHERE id = 3").await;

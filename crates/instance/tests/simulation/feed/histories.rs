@@ -91,45 +91,101 @@ fn a_position_from_before_the_disks_were_put_back_is_refused() {
     );
 }
 
-/// One history of disks that were put back, which has paid this `amount` and then some more. All draw the same leap, as two
-/// do by coincidence. Returns where its client stood after that payment, and whether one who has `kept` a position may start.
-fn history_that_pays(amount: i64, kept: Option<u64>) -> (u64, bool) {
-    let outcome = parking_lot::Mutex::new((0, false));
-    simulate(0..1, async |world: World| {
-        let (cluster, mut client) = super::changes::start(&world, 1).await;
-        client.confirms = false;
-        cold_start(&cluster, || ()).await;
-        run(&cluster, 1, &format!("UPDATE counts SET n = {amount} WHERE id = 1")).await;
-        compare(&cluster, &mut client).await;
-        let own = client.replica.as_ref().unwrap().position;
+fn start_from(slot: &str, position: u64) -> String {
+    let position = format!("{:X}/{:X}", position >> 32, position as u32);
+    format!(
+        "START_REPLICATION SLOT {slot} LOGICAL {position} (proto_version '1', publication_names 'f')"
+    )
+}
+
+/// Whether the feed is served. Otherwise the position is refused.
+pub async fn may_start(cluster: &SimulatedCluster, slot: &str, position: u64) -> bool {
+    let (mut connection, sql) =
+        (follower(cluster).connect(1).await.unwrap(), start_from(slot, position));
+    let asking = conclave_follower::query(&mut connection, &sql);
+    let answer = cluster.world.runtime().timeout(10 * SECOND, asking).await;
+    assert!(!matches!(&answer, Ok(Err(it)) if !it.is("22023")), "{answer:?}");
+    answer.is_err()
+}
+
+pub async fn present_position(cluster: &SimulatedCluster) -> u64 {
+    query(cluster, 1, "SELECT (pg_current_wal_lsn() - '0/0')::bigint").await[0] as u64
+}
+
+/// A history that was given up may have leapt to the very place where this one is, and have paid otherwise. Its client then
+/// has a position in this one's backlog. The slot's own client may have the same, but only once it has been sent that.
+async fn a_position_lies_in_the_backlog_by_coincidence(world: World) {
+    let (cluster, mut client) = super::changes::start(&world, 1).await;
+    client.confirms = false;
+    for has_leapt in [false, true, true] {
+        if has_leapt {
+            cold_start(&cluster, || ()).await;
+        }
+        run(&cluster, 1, &increment(1)).await;
+        let position = present_position(&cluster).await;
         run(&cluster, 1, &increment(2)).await;
-        let (from, mut connection) = (kept.unwrap_or(own), client.connect(1).await.unwrap());
-        let start = format!(
-            "START_REPLICATION SLOT f LOGICAL {:X}/{:X} (proto_version '1', publication_names 'f')",
-            from >> 32,
-            from as u32
-        );
-        let asking = conclave_follower::query(&mut connection, &start);
-        let answer = world.runtime().timeout(10 * SECOND, asking).await;
-        assert!(!matches!(&answer, Ok(Err(it)) if !it.is("22023")), "{answer:?}");
-        *outcome.lock() = (own, answer.is_err());
+        for _ in 0..2 {
+            let passes = may_start(&cluster, "f", position).await;
+            assert!(!passes, "it passes over a payment that it never got");
+        }
+        compare(&cluster, &mut client).await;
+        assert!(may_start(&cluster, "f", position).await, "the slot's own client is refused");
+    }
+}
+
+#[test]
+fn a_position_of_a_history_that_has_leapt_alike_is_refused() {
+    simulate(0..2, a_position_lies_in_the_backlog_by_coincidence);
+    catch_bug_by(
+        Bug("SlotForgetsWhatItHasSent"),
+        &["passes over a payment"],
+        0..1,
+        a_position_lies_in_the_backlog_by_coincidence,
+    );
+}
+
+#[test]
+fn a_client_may_start_where_its_slot_was_made_or_advanced_to() {
+    simulate(0..1, async |world: World| {
+        let (cluster, _) = super::changes::start(&world, 1).await;
+        let create =
+            "SELECT (lsn - '0/0')::bigint FROM pg_create_logical_replication_slot('s', 'pgoutput')";
+        let start = query(&cluster, 1, create).await[0] as u64;
+        run(&cluster, 1, &increment(1)).await;
+        assert!(may_start(&cluster, "s", start).await);
+        let present = present_position(&cluster).await;
+        run(&cluster, 1, "SELECT FROM pg_replication_slot_advance('f', pg_current_wal_lsn())")
+            .await;
+        assert!(may_start(&cluster, "f", present).await);
+        // A slot does not inherit what another of its name has sent.
+        run(&cluster, 1, &format!("SELECT FROM pg_drop_replication_slot('s'); {create}")).await;
+        run(&cluster, 1, &increment(1)).await;
+        assert!(!may_start(&cluster, "s", present_position(&cluster).await).await);
     });
-    outcome.into_inner()
 }
 
-/// A client tells nothing but its position. So whatever refused the one would refuse the other, who has every right to go on.
+/// Nothing tells what such a slot has sent, so its client is believed until it has been read at level 6.
 #[test]
-fn clients_of_two_histories_that_have_leapt_alike_ask_with_the_very_same_bytes() {
-    let [one, other] = [1, 2].map(|amount| history_that_pays(amount, None));
-    assert!(one == other && one.1, "{one:?} {other:?}");
-    assert!(!history_that_pays(2, Some(one.0 - (1 << 30))).1, "only a coincidence passes");
-}
-
-#[test]
-#[should_panic(expected = "it passes over a payment")]
-fn known_issue_a_position_of_a_history_that_has_leapt_alike_is_refused() {
-    let (kept, _) = history_that_pays(1, None);
-    assert!(!history_that_pays(2, Some(kept)).1, "it passes over a payment that it never got");
+fn a_slot_from_level_5_serves_its_client_and_is_guarded_after_that() {
+    simulate(0..1, async |world: World| {
+        let cluster =
+            &start(&world, 1, |it| it.cluster.first_level = conclave_types::Level::V0_5).await;
+        run(cluster, 1, "CREATE PUBLICATION f FOR ALL TABLES").await;
+        let mut client = follower(cluster);
+        client.begin(1, 1).await.unwrap();
+        client.confirms = false;
+        cold_start(cluster, || ()).await;
+        run(cluster, 1, &increment(1)).await;
+        compare(cluster, &mut client).await;
+        finalize_after_standbys(&world.runtime(), &cluster.deployment).await.unwrap();
+        for _ in 0..2 {
+            assert!(may_start(cluster, "f", client.replica.as_ref().unwrap().position).await);
+        }
+        cold_start(cluster, || ()).await;
+        run(cluster, 1, &increment(2)).await;
+        assert!(!may_start(cluster, "f", present_position(cluster).await).await);
+        compare(cluster, &mut client).await;
+    });
 }
 
 #[test]

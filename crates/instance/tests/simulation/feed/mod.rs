@@ -1,6 +1,7 @@
 //! The feed: a slot that is read through a whole run of faults, and each of its rules where it matters most.
 
 mod changes;
+mod copies;
 mod histories;
 mod large_work;
 mod order;
