@@ -113,12 +113,13 @@ DO $$ BEGIN LOCK closings IN EXCLUSIVE MODE; INSERT INTO closings SELECT :key, s
 DO $$ BEGIN LOCK notes IN SHARE MODE; INSERT INTO notes SELECT :key, sum(amount) FROM postings; END $$
 DO $$ BEGIN DROP TABLE IF EXISTS extract; CREATE TABLE extract AS SELECT id, balance FROM accounts; INSERT INTO closings SELECT -1, sum(balance) FROM extract; END $$
 TRUNCATE notes
-CREATE INDEX IF NOT EXISTS by_amount ON postings (amount)
-DROP INDEX IF EXISTS by_amount
+CREATE INDEX IF NOT EXISTS by_credit ON cards (credit)
+DROP INDEX IF EXISTS by_credit
 ALTER TABLE orders ALTER amount TYPE int USING (amount + :amount) % 100
 
 -- [cursors]
 -- An open transaction declares one as `walk`, and fetches from it between its statements.
+-- No statement may change the schema of their tables, which an open cursor forbids.
 DECLARE walk CURSOR FOR SELECT id, balance FROM accounts WHERE id >= :key ORDER BY id
 DECLARE walk CURSOR FOR SELECT number, amount FROM postings WHERE account = :key ORDER BY number DESC
 

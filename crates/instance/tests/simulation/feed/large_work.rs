@@ -210,7 +210,6 @@ fn large_work_comes_in_its_serial_order_whatever_fails() {
         "sql: a draft took its place at its snapshot",
         "sql: a draft was begun again",
         "feed: a draft was sent before its turn in the stream",
-        "feed: several drafts came before one commit",
         "feed: a gap ended in vain",
         "feed: a new slot waited for a gap",
         "feed: a slot has moved",
@@ -263,6 +262,32 @@ async fn open_a_gap(cluster: &SimulatedCluster) -> crate::connection::Connection
     })
     .await;
     connection
+}
+
+/// One payment has both run again with their tables held. Nothing commits between their snapshots.
+#[test]
+fn two_totals_come_before_one_payment_that_neither_has_seen() {
+    simulate(0..2, async |world: World| {
+        let (cluster, mut follower) = start(&world, |_| {}).await;
+        let pay = async || run(&cluster, 3, "INSERT INTO debits VALUES ('')").await;
+        let opening = join_all([1, 2].map(async |worker| {
+            let work = "BEGIN; INSERT INTO totals# SELECT SEEN; CALL nap(4); SELECT SEEN";
+            let mut connection = connect(&cluster, worker).await.unwrap();
+            assert_eq!(ask(&mut connection, &statement(work, worker)).await.error, None);
+            connection
+        }));
+        let disturb = async {
+            world.sleep(3 * SECOND).await;
+            pay().await;
+        };
+        for mut open in join(opening, disturb).await.0.into_iter().rev() {
+            pay().await;
+            assert_eq!(ask(&mut open, "COMMIT").await.error, None);
+        }
+        compare(&cluster, &mut follower).await;
+        assert_eq!(assert_serial(&follower), 2);
+    })
+    .assert_reached(&["feed: several drafts came before one commit"]);
 }
 
 async fn a_slot_is_made_in_a_gap(world: World) {
