@@ -152,6 +152,22 @@ impl Levels {
         layers.len() > enough
             || (layers.len() == enough && layers[enough - 1].iter().all(is_covered))
             || self.flushed().len() >= enough * FLUSHED_RUNS_PER_LAYER
+            || self.may_hide_half_of_the_rest()
+    }
+
+    /// Whether the flushed runs that lie on sorted ones are half as large as all of those. A backfill in the order of
+    /// the key makes only one layer, yet each of its rows leaves a dead one beneath it.
+    fn may_hide_half_of_the_rest(&self) -> bool {
+        let (flushed, sorted) = self.runs.split_at(self.flushed().len());
+        let bytes = |(_, run): &(Rank, Arc<Run>)| run.meta().bytes();
+        let half = sorted.iter().map(bytes).sum::<u64>().div_ceil(2);
+        let lies_on_another = |(_, run): &&(Rank, Arc<Run>)| {
+            sorted.iter().any(|(_, other)| other.meta().keys.overlaps(&run.meta().keys))
+        };
+        // The first sum spares a large tree the search.
+        half > 0
+            && flushed.iter().map(bytes).sum::<u64>() >= half
+            && flushed.iter().filter(lies_on_another).map(bytes).sum::<u64>() >= half
     }
 
     /// A bulk load lists large runs side by side. They get a level as they are, and so do those that are spared.

@@ -500,8 +500,7 @@ fn merges_stay_small_and_few_are_spoilt_by_those_that_overtake_it() {
 
 /// As a backfill does it. The flushed runs then lie side by side.
 #[test]
-#[should_panic(expected = "bytes have become")]
-fn known_issue_rows_that_are_overwritten_in_order_add_at_most_half() {
+fn rows_that_are_overwritten_in_order_add_at_most_half() {
     simulate(0..1, |world| async move {
         let settings = Settings { segment_blocks: 8, ..Settings::default() };
         let (_cluster, mut tree) = start(&world, settings).await;
@@ -514,9 +513,9 @@ fn known_issue_rows_that_are_overwritten_in_order_add_at_most_half() {
         for batch in rows.chunks(4000) {
             tree.flush_with(None, batch.iter().cloned().collect()).await;
             tree.compact().await;
+            let after = tree.levels.bytes();
+            assert!(2 * after <= 3 * before, "{before} bytes have become {after}");
         }
-        let after = tree.levels.bytes();
-        assert!(2 * after <= 3 * before, "{before} bytes have become {after}");
     });
 }
 
