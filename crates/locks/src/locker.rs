@@ -294,7 +294,11 @@ impl Locker {
     /// Like all that release, it also withdraws.
     pub fn release(&self, claims: Vec<Claim>) -> Release {
         self.release_chosen(|ledger| {
-            ledger.untold.retain(|claim| !claims.contains(claim));
+            // Both may have thousands, and the whole instance's locks wait meanwhile.
+            if !ledger.untold.is_empty() {
+                let released = HashSet::from_iter(&claims);
+                ledger.untold.retain(|claim| !released.contains(claim));
+            }
             claims
         })
     }
