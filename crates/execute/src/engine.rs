@@ -168,6 +168,7 @@ struct Shared {
     tenancies: Arc<Tenancies>,
     pulse: Pulse,
     budget: Arc<Budget>,
+    monitoring_budget: Arc<Budget>,
     spill_budget: Arc<Budget>,
     samples: Samples,
     retry_counts: RetryCounts,
@@ -197,6 +198,7 @@ impl Engine {
                 runtime,
                 router,
                 budget: Budget::new(settings.client_memory_bytes, settings.memory_alarm.clone()),
+                monitoring_budget: Budget::new(settings.client_memory_bytes, Default::default()),
                 settings,
                 catalogs,
                 sessions: Arc::default(),
@@ -472,6 +474,32 @@ impl Payer for Engine {
 
     fn operator_memory_bytes(&self) -> usize {
         self.settings().operator_memory_bytes
+    }
+}
+
+/// Pays for the rows of `pg_stat_activity` and `pg_locks`. Those of administrators have a budget of their own, since they
+/// are most needed when the clients' memory has run out.
+pub(crate) struct Monitoring<'a>(pub &'a Engine);
+
+impl Payer for Monitoring<'_> {
+    fn role(&self) -> Option<Oid> {
+        self.0.role()
+    }
+
+    fn role_count(&self) -> usize {
+        self.0.role_count()
+    }
+
+    fn budget(&self) -> &Arc<Budget> {
+        if self.role().is_some() { self.0.budget() } else { &self.0.0.monitoring_budget }
+    }
+
+    fn spill_budget(&self) -> &Arc<Budget> {
+        self.0.spill_budget()
+    }
+
+    fn operator_memory_bytes(&self) -> usize {
+        self.0.operator_memory_bytes()
     }
 }
 

@@ -106,6 +106,10 @@ impl Budget {
         Arc::new(Self { limit, alarm, includes_reserve: true, taken })
     }
 
+    pub fn is_half_taken(&self) -> bool {
+        self.taken.lock().total > self.limit / 2
+    }
+
     /// How far all together may go when one takes more than its part of the reserve, and when it does not.
     fn ceilings(&self, owner: Owner) -> (usize, usize) {
         match (self.includes_reserve, owner) {

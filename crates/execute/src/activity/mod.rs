@@ -307,8 +307,7 @@ impl Activity {
 #[derive(Default)]
 pub struct Sessions {
     listed: Mutex<Listed>,
-    /// One survey at a time, so that no client can fill the links with them.
-    asking: tokio::sync::Mutex<()>,
+    asking: survey::Queues,
     last_survey: deadlock::LastSurvey,
     readers: Readers,
 }

@@ -3,11 +3,13 @@
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use conclave_locks::Listed;
 use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
+use conclave_plan::memory::Payer;
 use conclave_plan::stop::{Flow, fail};
 use conclave_transaction::LockKind;
 use conclave_types::{Member, codec};
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::deadlock::{Place, Waits};
 use super::{LockWait, Pid, Report, Waiter};
 use crate::Engine;
+use crate::engine::Monitoring;
 use crate::executor::{Executor, interruptible};
 use crate::locks::blockade::Offence;
 use crate::locks::readers::Notice;
@@ -29,6 +32,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A statement that asks about each session in turn makes do with one survey for this long.
 const FRESHNESS: Duration = Duration::from_millis(500);
+/// An administrator's query waits so long for those before it to give back their rows.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(8);
+const MEMORY_POLL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Signal {
@@ -129,11 +135,30 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
     Answer::Signalled
 }
 
-/// Thousands may be before it, which is no sign of a failure.
-async fn take_turn<'a>(executor: &mut Executor<'a>) -> Flow<tokio::sync::MutexGuard<'a, ()>> {
+/// Sessions ask the members one at a time, so that no crowd can fill the links or the memory with the answers.
+#[derive(Default)]
+pub(super) struct Queues {
+    roles: tokio::sync::Mutex<Option<Survey>>,
+    /// An administrator never waits behind the roles.
+    administrators: tokio::sync::Mutex<Option<Survey>>,
+    surveys_begun: AtomicU64,
+}
+
+/// The latest of a queue. It also serves all who were waiting there when it began.
+struct Survey {
+    /// How many had begun before it.
+    number: u64,
+    reports: Arc<[Report]>,
+}
+
+type QueueHead<'a> = tokio::sync::MutexGuard<'a, Option<Survey>>;
+
+/// Thousands may be before this session, which is no sign of a failure.
+async fn wait_in_queue<'a>(executor: &mut Executor<'a>) -> Flow<QueueHead<'a>> {
     let (engine, identity) = (executor.engine, executor.identity()?);
-    let mut turn =
-        pin!(identity.deadline.suspended(engine.runtime(), engine.sessions().asking.lock()));
+    let queues = &engine.sessions().asking;
+    let queue = if engine.role().is_some() { &queues.roles } else { &queues.administrators };
+    let mut turn = pin!(identity.deadline.suspended(engine.runtime(), queue.lock()));
     loop {
         match interruptible(engine, identity, Some(executor.next_look()), &mut turn).await {
             Some(turn) => return Ok(turn),
@@ -162,6 +187,13 @@ async fn ask_member(engine: &Engine, member: Member, question: &Question) -> Opt
     None
 }
 
+/// Like [`ask_all`], for a question whose answers are small. An administrator's waits in no queue.
+async fn tell_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Flow<Answer>>> {
+    let is_role = executor.engine.role().is_some();
+    let _head = if is_role { Some(wait_in_queue(executor).await?) } else { None };
+    ask_all(executor, question).await
+}
+
 /// The answers of all members. An error stands for one that neither answers nor leaves in time.
 async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Flow<Answer>>> {
     let (engine, identity) = (executor.engine, executor.identity()?);
@@ -173,8 +205,6 @@ async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<F
         };
         Ok(answer)
     };
-    // An administrator never waits behind the roles.
-    let _turn = if engine.role().is_some() { Some(take_turn(executor).await?) } else { None };
     let view = engine.database().membership().view();
     let asking = join_all(view.members.iter().map(ask));
     let mut asking = pin!(identity.deadline.suspended(engine.runtime(), asking));
@@ -232,7 +262,7 @@ pub fn announce_offence(engine: &Engine, role: Oid, offence: Offence) {
 
 /// Returns whether all open readers of its tables have locks on them.
 pub(crate) async fn give_notice(executor: &mut Executor<'_>, notice: Notice) -> Flow<bool> {
-    let answers = ask_all(executor, &Question::Notice(notice)).await?;
+    let answers = tell_all(executor, &Question::Notice(notice)).await?;
     answers.into_iter().try_fold(true, |all, answer| Ok(!matches!(answer?, Answer::Denied) && all))
 }
 
@@ -250,7 +280,7 @@ pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
     if executor.work.transaction.notes().pending().any(|it| it.lock.kind == LockKind::Advisory) {
         executor.locking().make_locks_real().await?;
     }
-    let mut locks = Vec::new();
+    let (_head, mut locks) = (wait_in_queue(executor).await?, Vec::new());
     for answer in ask_all(executor, &Question::Locks).await? {
         if let Answer::Locks(own) = answer? {
             locks.extend(own);
@@ -279,6 +309,33 @@ pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     {
         return Ok(reports.clone());
     }
+    executor.survey = None;
+    let reports = fresh_reports(executor).await?;
+    let bytes = reports.iter().map(Report::memory_bytes).sum();
+    executor.survey_charge.resize_for_role(bytes, executor.engine)?;
+    executor.survey = Some((statement, executor.engine.runtime().now(), reports.clone()));
+    Ok(reports)
+}
+
+/// Those of a survey that began after this call did.
+async fn fresh_reports(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
+    let begun = &executor.engine.sessions().asking.surveys_begun;
+    let begun_on_arrival = begun.load(Ordering::SeqCst);
+    let (engine, arrival) = (executor.engine, executor.engine.runtime().now());
+    let mut latest = wait_in_queue(executor).await?;
+    // A shared survey would otherwise let a whole crowd make its rows at once, and most would get 53200.
+    while engine.role().is_none()
+        && Monitoring(engine).budget().is_half_taken()
+        && engine.runtime().now() < arrival + MEMORY_PATIENCE
+    {
+        engine.runtime().sleep(MEMORY_POLL).await;
+        executor.check_interrupts()?;
+    }
+    if let Some(survey) = latest.as_ref().filter(|it| it.number >= begun_on_arrival) {
+        return Ok(survey.reports.clone());
+    }
+    executor.engine.runtime().probe("execute: the members were asked about their sessions");
+    let number = begun.fetch_add(1, Ordering::SeqCst);
     let (mut reports, mut lock_waits) = (Vec::new(), Vec::new());
     for answer in ask_all(executor, &Question::Report).await? {
         if let Answer::Report(own_reports, own_waits) = answer? {
@@ -286,13 +343,9 @@ pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
             lock_waits.extend(own_waits);
         }
     }
-    executor.survey = None;
-    let bytes = reports.iter().map(Report::memory_bytes).sum();
-    executor.survey_charge.resize_for_role(bytes, executor.engine)?;
     Report::connect(&mut reports, &lock_waits);
     reports.sort_by_key(|report| report.pid);
-    let made = (statement, executor.engine.runtime().now(), reports.into());
-    Ok(executor.survey.insert(made).2.clone())
+    Ok(latest.insert(Survey { number, reports: reports.into() }).reports.clone())
 }
 
 pub async fn blocking_pids(executor: &mut Executor<'_>, pid: Pid) -> Flow<Value> {
@@ -315,7 +368,7 @@ pub async fn send_signal(
     };
     let question = Question::Signal { pid, signal, sender };
     let mut outcome = Ok(false);
-    for answer in ask_all(executor, &question).await? {
+    for answer in tell_all(executor, &question).await? {
         match answer {
             Ok(Answer::Signalled) => return Ok(true),
             Ok(Answer::Denied) => fail!(

@@ -31,9 +31,13 @@ pub(super) async fn next(
                     crate::system::read(table, executor, frame.described.as_deref()).await?
                 }
             });
-            if !matches!(list.source, ListSource::System(table) if !table.is_of_sessions()) {
-                let bytes = charge.used() + arrays.last().map_or(0, Value::memory_size);
-                charge.resize_for_role(bytes, executor.engine)?;
+            let bytes = || charge.used() + arrays.last().map_or(0, Value::memory_size);
+            match list.source {
+                ListSource::System(table) if table.is_of_sessions() => {
+                    charge.resize(bytes(), &crate::engine::Monitoring(executor.engine))?
+                }
+                ListSource::System(_) => {}
+                _ => charge.resize_for_role(bytes(), executor.engine)?,
             }
         }
         (arrays, 0, charge)

@@ -155,3 +155,42 @@ fn a_long_statement_shows_how_far_it_has_come() {
         .await;
     });
 }
+
+#[test]
+fn a_crowd_of_administrators_shares_its_surveys_and_each_sees_itself() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut crowd = Vec::new();
+        for _ in 0..100 {
+            crowd.push(connect(&cluster, 1).await);
+        }
+        let look = async |(number, own): (usize, &mut Connection)| {
+            let query = format!(
+                "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '%mark {number}.%' AND state = 'active'"
+            );
+            assert_eq!(own.run(&query).await, "1");
+        };
+        futures::future::join_all(crowd.iter_mut().enumerate().map(look)).await;
+        let surveys = world.probe_count("execute: the members were asked about their sessions");
+        assert!((1..=10).contains(&surveys), "{surveys} surveys");
+    });
+}
+
+#[test]
+fn an_administrators_cursors_over_the_sessions_are_bounded() {
+    simulate(0..1, |world| async move {
+        let (cluster, _) = crate::rights::with_budget(&world, 4 << 20).await;
+        let mut crowd = Vec::new();
+        for _ in 0..200 {
+            crowd.push(connect(&cluster, 1).await);
+        }
+        let open = "BEGIN; DECLARE c CURSOR FOR SELECT 1 FROM pg_stat_activity; FETCH c";
+        let mut last = crowd.pop().unwrap();
+        assert_eq!(crowd[0].run(open).await, "1");
+        futures::future::join_all(crowd[1..].iter_mut().map(|own| own.query(open))).await;
+        assert_eq!(last.refusal(open).await, "53200");
+        drop(crowd);
+        world.sleep(MOMENT).await;
+        assert_eq!(last.run("ROLLBACK; SELECT count(*) FROM pg_stat_activity").await, "1");
+    });
+}

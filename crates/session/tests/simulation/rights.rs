@@ -511,7 +511,7 @@ fn an_instance_that_is_short_of_memory_does_only_small_work() {
 }
 
 /// With a budget of so many bytes, and the role `bank`.
-async fn with_budget(world: &World, client_memory_bytes: usize) -> (Cluster<Engine>, Engine) {
+pub async fn with_budget(world: &World, client_memory_bytes: usize) -> (Cluster<Engine>, Engine) {
     let open = move |runtime, database| {
         let settings = conclave_session::Settings { client_memory_bytes, ..Default::default() };
         let router = conclave_routing::Router::small(&database);
