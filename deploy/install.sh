@@ -7,7 +7,7 @@ set -eu
 deploy=$(dirname "$0")
 
 install -m 755 "$1" /usr/local/bin/conclave
-install -D -m 644 -t /etc/systemd/system "$deploy"/conclave-*@.service
+install -D -m 644 -t /etc/systemd/system "$deploy"/conclave-*@.service "$deploy"/conclave-disks.target
 install -d /usr/local/share/bash-completion/completions
 /usr/local/bin/conclave completions bash > /usr/local/share/bash-completion/completions/conclave
 exec "$deploy/configure.sh" "$2"

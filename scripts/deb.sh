@@ -10,7 +10,7 @@ root=$work/debian/conclave
 umask 022
 
 install -D --strip "$1" "$root/usr/bin/conclave"
-install -D -m 644 -t "$root/lib/systemd/system" "$source"/deploy/conclave-*@.service
+install -D -m 644 -t "$root/lib/systemd/system" "$source"/deploy/conclave-*@.service "$source"/deploy/conclave-disks.target
 sed -i 's|/usr/local/bin/|/usr/bin/|' "$root"/lib/systemd/system/*
 install -D -m 644 -t "$root/usr/share/conclave" \
     "$source/workload/schema.sql" "$source/deploy/alerts.yml" "$source/deploy/prometheus.yml"

@@ -41,6 +41,34 @@ fn every_alert_is_valid_tested_and_explained() {
     assert_eq!(words(include_str!("../../../docs/monitoring.md"), "Conclave"), alerts);
 }
 
+/// The values of one setting in a unit of `deploy`.
+fn settings_of(unit: &str, name: &str) -> Vec<String> {
+    let text = std::fs::read_to_string(format!("{ROOT}/deploy/{unit}")).unwrap();
+    text.lines().filter_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.into())).collect()
+}
+
+#[test]
+fn an_instance_stops_before_its_hosts_disks_and_an_archiver_makes_no_directory() {
+    let target = "conclave-disks.target";
+    assert!(!settings_of(target, "Description").is_empty());
+    for (kind, name) in [("disk", "Wants"), ("disk", "Before"), ("instance", "After")] {
+        let units = settings_of(&format!("conclave-{kind}@.service"), name).join(" ");
+        assert!(units.split(' ').any(|it| it == target), "{name} of the {kind}'s unit");
+    }
+    let check =
+        settings_of("conclave-archive@.service", "ExecStartPre").concat().replace("$$", "$");
+    let passes = |path| {
+        Command::new("sh")
+            .args(["-c", &check])
+            .env("ARCHIVE", path)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    assert_eq!([ROOT, "s3://books/a", "/mnt/no such/archive"].map(passes), [true, true, false]);
+}
+
 #[test]
 fn the_units_are_valid_and_the_completions_know_the_commands() {
     let directory = tempfile::tempdir().unwrap();
