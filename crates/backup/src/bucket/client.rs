@@ -7,12 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use conclave_runtime::Runtime;
+use md5::{Digest, Md5};
 use parking_lot::RwLock;
 use rusty_s3::{Credentials, S3Action, UrlStyle};
 use ureq::http::{Method, Request};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+
+use super::keys::Keys;
+use super::variable;
 
 const SIGNATURE_LIFE: Duration = Duration::from_mins(15);
 const ATTEMPTS: u32 = 6;
@@ -51,20 +56,15 @@ pub(super) fn unchanged(seen: Option<Reply>) -> Condition {
 pub(super) struct Client {
     pub runtime: Runtime,
     agent: ureq::Agent,
-    account: Arc<(rusty_s3::Bucket, Credentials)>,
+    account: Arc<(rusty_s3::Bucket, Keys)>,
     prefix: Arc<str>,
     /// Held for reading while a request is under way.
     is_open: Arc<RwLock<bool>>,
 }
 
-fn variable(names: &[&str]) -> Option<String> {
-    names.iter().find_map(|name| std::env::var(name).ok().filter(|value| !value.is_empty()))
-}
-
 impl Client {
     pub fn from_environment(runtime: &Runtime, name: &str, prefix: &str) -> io::Result<Self> {
-        let credentials = Credentials::from_env()
-            .ok_or_else(|| io::Error::other("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))?;
+        let keys = Keys::from_environment()?;
         let region = variable(&["AWS_REGION", "AWS_DEFAULT_REGION"]);
         let (endpoint, style) =
             match (variable(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]), &region) {
@@ -98,7 +98,7 @@ impl Client {
         Ok(Self {
             runtime: runtime.clone(),
             agent: config.max_idle_connections_per_host(10).tls_config(tls.build()).build().into(),
-            account: Arc::new((bucket.map_err(|_| unfit())?, credentials)),
+            account: Arc::new((bucket.map_err(|_| unfit())?, keys)),
             prefix: prefix.into(),
             is_open: Arc::new(true.into()),
         })
@@ -165,7 +165,10 @@ impl Client {
                 error.to_string().split('?').next().unwrap_or_default(),
             )
         };
-        let (request, bytes) = self.request(&key, &call);
+        // The file may be in the middle of its renewal.
+        let credentials = self.account.1.current();
+        let credentials = credentials.map_err(|it| io::Error::new(ErrorKind::ResourceBusy, it))?;
+        let (request, bytes) = self.request(&key, &call, &credentials);
         let patience = PATIENCE + Duration::from_secs(bytes / BYTES_PER_SECOND_MIN);
         let request = self.agent.configure_request(request.map_err(|it| unsent(it.into()))?);
         let mut response =
@@ -188,8 +191,12 @@ impl Client {
         let text = String::from_utf8_lossy(&body);
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         let kind = match response.status().as_u16() {
-            400 if code == Some("RequestTimeout") => ErrorKind::ResourceBusy,
+            400 if matches!(code, Some("RequestTimeout" | "BadDigest")) => ErrorKind::ResourceBusy,
             401 | 403 => ErrorKind::PermissionDenied,
+            // The object that the condition names has been deleted.
+            404 if matches!(call, Call::Put(_, Some(_))) && code == Some("NoSuchKey") => {
+                ErrorKind::AlreadyExists
+            }
             404 => ErrorKind::NotFound,
             412 => ErrorKind::AlreadyExists,
             416 => ErrorKind::UnexpectedEof,
@@ -204,8 +211,9 @@ impl Client {
         &self,
         key: &str,
         call: &'a Call,
+        credentials: &Credentials,
     ) -> (ureq::http::Result<Request<&'a [u8]>>, u64) {
-        let (bucket, credentials) = (&self.account.0, Some(&self.account.1));
+        let (bucket, credentials) = (&self.account.0, Some(credentials));
         let (mut request, mut body, mut bytes) = (Request::builder(), &[][..], 0);
         let (method, url) = match call {
             Call::List { after } => {
@@ -228,8 +236,10 @@ impl Client {
             }
             Call::Put(contents, condition) => {
                 let mut put = bucket.put_object(credentials, key);
-                if let Some((header, value)) = condition {
-                    put.headers_mut().insert(*header, value);
+                // A bucket with Object Lock takes no upload without a checksum.
+                let checksum = ("content-md5", BASE64_STANDARD.encode(Md5::digest(contents)));
+                for (header, value) in condition.iter().chain([&checksum]) {
+                    put.headers_mut().insert(*header, value.clone());
                     request = request.header(*header, value);
                 }
                 (body, bytes) = (contents, contents.len() as u64);

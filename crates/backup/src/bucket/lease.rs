@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use conclave_runtime::Task;
 
-use super::client::{Call, Client, Reply, unchanged};
+use super::client::{Call, Client, Condition, Reply, unchanged};
 use crate::Access;
 use crate::location::{in_use, taken_over};
 
@@ -39,16 +39,37 @@ impl Holder {
     /// Replaces what it has `seen`. Returns whether the lock is now its own.
     async fn write(&self, seen: Option<Reply>) -> io::Result<bool> {
         let condition = unchanged(seen);
-        let contents =
-            [&self.name[..], format!(" {:016x}\n", self.client.runtime.random()).as_bytes()]
-                .concat();
-        match self.client.call(LOCK_OBJECT, Call::Put(contents.into(), Some(condition))).await {
+        match self.put(condition).await {
             // An earlier attempt may have succeeded unheard.
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 Ok(self.own().await?.is_some())
             }
             outcome => outcome.map(|_| true),
         }
+    }
+
+    async fn put(&self, condition: Condition) -> io::Result<Reply> {
+        let contents =
+            [&self.name[..], format!(" {:016x}\n", self.client.runtime.random()).as_bytes()]
+                .concat();
+        self.client.call(LOCK_OBJECT, Call::Put(contents.into(), Some(condition))).await
+    }
+
+    /// Tries writes that must fail, since some services accept a condition and ignore it.
+    async fn require_conditions(&self) -> io::Result<()> {
+        let never_seen = Reply { body: Default::default(), tag: format!("\"{:032}\"", 0) };
+        for condition in [unchanged(None), unchanged(Some(never_seen))] {
+            match self.put(condition).await {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    return Err(io::Error::other(
+                        "this service ignores conditional writes, so two commands could spoil each other's backups",
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn own(&self) -> io::Result<Option<Reply>> {
@@ -103,7 +124,9 @@ impl Lease {
                 }
             }
         });
-        Ok(Self { holder, renewing: Some(renewing) })
+        let lease = Self { holder, renewing: Some(renewing) };
+        lease.holder.require_conditions().await?;
+        Ok(lease)
     }
 
     /// Fails unless nobody else has had the lock since it was taken.

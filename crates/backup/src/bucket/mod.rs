@@ -1,6 +1,7 @@
 //! Backups under a prefix of a bucket of S3, or of a service like it.
 
 mod client;
+mod keys;
 mod lease;
 mod readers;
 
@@ -21,6 +22,11 @@ use crate::{Access, Store};
 
 /// How often a write is tried whose condition the late requests of earlier commands keep spoiling.
 const REPLACEMENTS_MAX: u32 = 8;
+
+/// The first of these variables of the environment that has a value.
+fn variable(names: &[&str]) -> Option<String> {
+    names.iter().find_map(|name| std::env::var(name).ok().filter(|value| !value.is_empty()))
+}
 
 /// It uses the machine directly, so it is not for simulations.
 pub(crate) struct Bucket {
