@@ -51,7 +51,8 @@ pub struct Place {
 pub struct Choice {
     #[command(flatten)]
     place: Place,
-    /// Which of the directory's backups, as `conclave backups` lists them. The default is the latest.
+    /// Which of the directory's backups, as `conclave backups` lists them. Without --to-time, a
+    /// restore then leaves out the archive. The default is the latest, and all of the archive after it.
     #[arg(long)]
     number: Option<u64>,
     /// Go on through the archive up to this moment, such as 2027-01-08T13:05:00Z, or `latest`.
@@ -202,15 +203,22 @@ impl Choice {
             .for_each(|warning| eprintln!("conclave: after a restore, {warning}"));
         Ok((backup, route))
     }
+
+    /// The way to the archive's last commit, if there is any after `backup`. Unless a number was chosen, it may
+    /// begin at an earlier backup, from which alone the archive leads on.
+    async fn route_onwards(&self, backup: &Backup) -> Result<Option<Route>, Error> {
+        let Contents { store, manifest, conversion: None, .. } = backup.contents() else {
+            return Ok(None);
+        };
+        let route = Route::plan(&**store, self.number, Goal::Latest).await?;
+        Ok((route.time > manifest.instant.into() || !route.is_empty()).then_some(route))
+    }
 }
 
-/// All that the archive has after `backup`, if it has anything.
-async fn route_onwards(backup: &Backup) -> Result<Option<Route>, Error> {
-    let Contents { store, manifest, conversion: None, .. } = backup.contents() else {
-        return Ok(None);
-    };
-    let route = Route::plan(&**store, Some(manifest.number), Goal::Latest).await?;
-    Ok((route.time > manifest.instant.into() || !route.is_empty()).then_some(route))
+/// The backup at which `route` begins, unless that is `backup` itself.
+async fn other_base(backup: &Backup, route: Option<&Route>) -> Result<Option<Backup>> {
+    let Some(route) = route.filter(|it| it.base != backup.manifest.number) else { return Ok(None) };
+    Ok(Some(Backup::open(backup.contents().store.clone(), Some(route.base)).await?))
 }
 
 pub fn verify(choice: &Choice) -> Result<()> {
@@ -219,7 +227,10 @@ pub fn verify(choice: &Choice) -> Result<()> {
         conclave_instance::backup::verify(backup.contents(), progress).await?;
         let unsound = "the backup is sound, but not the archive after it";
         if route.is_none() {
-            route = route_onwards(&backup).await.context(unsound)?;
+            route = choice.route_onwards(&backup).await.context(unsound)?;
+        }
+        if let Some(base) = other_base(&backup, route.as_ref()).await.context(unsound)? {
+            conclave_instance::backup::verify(base.contents(), progress).await.context(unsound)?;
         }
         if let Some(route) = &route {
             route.verify(runtime, backup.contents().store, progress).await.context(unsound)?;
@@ -235,11 +246,18 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
         let config = &deployment.config;
         crate::init::check_votes(config)?;
         let settings = conclave_instance::Settings::of(config, &config.instances[0]);
-        let (backup, route) = choice.open(runtime).await?;
-        if route.is_none()
-            && let Ok(Some(Route { time, .. })) = route_onwards(&backup).await
-        {
-            eprintln!("conclave: this leaves out the archive, which reaches {time}; see --to-time");
+        let (mut backup, mut route) = choice.open(runtime).await?;
+        if route.is_none() {
+            match (choice.route_onwards(&backup).await, choice.number) {
+                (onwards, None) => {
+                    route = onwards.context(
+                        "the archive cannot be applied to its end (to restore less, give --to-time, or --number for a backup alone)",
+                    )?;
+                    backup = other_base(&backup, route.as_ref()).await?.unwrap_or(backup);
+                }
+                (Ok(None), Some(_)) => {}
+                (_, Some(_)) => eprintln!("conclave: --number leaves out the archive; see --to-time"),
+            }
         }
         let _disks = local::borrow_disks(runtime, directory, &deployment, |_| true).await?;
         let contents = Contents { route: route.as_ref(), ..backup.contents() };

@@ -122,11 +122,17 @@ impl Place {
         assert!(outcome.as_ref().is_err_and(|why| why.contains(reason)), "{outcome:?}");
     }
 
-    fn restore(&self, time: &str) -> Testbed {
+    /// Runs the `restore` command in `words` on a new cluster, and starts that.
+    fn restore_by(&self, words: &str) -> Testbed {
         let cluster =
             Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
-        self.run(&cluster, &format!("restore --to-time={time}")).unwrap();
+        self.run(&cluster, words).unwrap();
         cluster.restart_everything();
+        cluster
+    }
+
+    fn restore(&self, time: &str) -> Testbed {
+        let cluster = self.restore_by(&format!("restore --to-time={time}"));
         cluster.succeed(["check"]);
         cluster.succeed(format!("{BENCH} --steps=verify").split(' '));
         cluster
@@ -226,6 +232,27 @@ fn a_wrong_delete_is_undone_from_a_directory_and_a_gap_is_named() {
 }
 
 #[test]
+fn a_plain_restore_applies_the_whole_archive_or_fails() {
+    let (place, cluster) = (Place::directory(), small_cluster());
+    let notes = |words| query(&place.restore_by(words), "SELECT count(*) FROM notes");
+    query(&cluster, "CREATE TABLE notes AS SELECT 1 id");
+    place.run(&cluster, "backup").unwrap();
+    assert_eq!(notes("restore"), "1");
+
+    let mut archiver = Running::start(&mut place.command(&cluster, "archive"));
+    cluster.await_until("it has a base", || (archives_with_a_base(&cluster) == 1).then_some(()));
+    query(&cluster, "INSERT INTO notes SELECT generate_series(2, 100)");
+    cluster.terminate_command(&archiver.0);
+    assert!(archiver.0.wait().unwrap().success());
+    assert_eq!(notes("restore"), "100");
+
+    fs::remove_file(format!("{}/end-of-stream", place.path)).unwrap();
+    let blank = Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+    place.assert_refused(&blank, "restore", "may have lost its end");
+    assert_eq!(notes("restore --number=1"), "1");
+}
+
+#[test]
 fn a_wrong_delete_is_undone_from_s3_where_every_command_works() {
     let mut place = Place::bucket();
     let (cluster, time) = undo_a_wrong_delete(&place);
@@ -245,8 +272,13 @@ fn a_wrong_delete_is_undone_from_s3_where_every_command_works() {
     place.assert_refused(&cluster, "backups", "403 Forbidden (SignatureDoesNotMatch)");
 }
 
-/// Passes one connection's requests on, each after `look` has seen it.
-fn relay(client: TcpStream, server: &str, look: impl Fn(&[u8])) -> io::Result<()> {
+/// Passes one connection's requests on, each after `meddle` has had it. If that gives an answer, the
+/// client gets it in place of the server's.
+fn relay(
+    client: TcpStream,
+    server: &str,
+    meddle: impl Fn(&mut Vec<u8>) -> Option<String>,
+) -> io::Result<()> {
     let mut server = TcpStream::connect(server)?;
     let (mut answers, mut asker) = (server.try_clone()?, client.try_clone()?);
     thread::spawn(move || io::copy(&mut answers, &mut asker));
@@ -261,23 +293,130 @@ fn relay(client: TcpStream, server: &str, look: impl Fn(&[u8])) -> io::Result<()
         let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         let mut request = head.into_bytes();
         client.by_ref().take(length.unwrap_or(0)).read_to_end(&mut request)?;
-        look(&request);
-        server.write_all(&request)?;
+        match meddle(&mut request) {
+            Some(answer) => client.get_mut().write_all(answer.as_bytes())?,
+            None => server.write_all(&request)?,
+        }
     }
 }
 
 /// Has later commands go through a relay, and returns the address of the server itself.
 fn interpose(place: &mut Place, look: impl Fn(&[u8]) + Clone + Send + 'static) -> &'static str {
+    interpose_meddler(place, move |request| {
+        look(request);
+        None
+    })
+}
+
+fn interpose_meddler(
+    place: &mut Place,
+    meddle: impl Fn(&mut Vec<u8>) -> Option<String> + Clone + Send + 'static,
+) -> &'static str {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (variable, server) = place.environment.pop().unwrap();
     let server: &str = server.replace("http://", "").leak();
     place.environment.push((variable, format!("http://{}", listener.local_addr().unwrap())));
     thread::spawn(move || {
-        for (client, look) in listener.incoming().flatten().zip(std::iter::repeat(look)) {
-            thread::spawn(move || relay(client, server, look));
+        for (client, meddle) in listener.incoming().flatten().zip(std::iter::repeat(meddle)) {
+            thread::spawn(move || relay(client, server, meddle));
         }
     });
     server
+}
+
+fn head_of(request: &[u8]) -> String {
+    String::from_utf8_lossy(request).split("\r\n\r\n").next().unwrap().to_owned()
+}
+
+/// An answer in the form of S3's errors.
+fn refusal(status: u16, code: &str) -> String {
+    let body = format!("<Error><Code>{code}</Code></Error>");
+    format!("HTTP/1.1 {status} Refused\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+/// With Object Lock, S3 takes no upload without a checksum.
+#[test]
+fn every_upload_has_a_checksum_and_a_damaged_one_is_sent_again() {
+    let (mut place, damaged) = (Place::bucket(), Arc::new(OnceLock::new()));
+    let once = damaged.clone();
+    interpose_meddler(&mut place, move |request| {
+        let head = head_of(request);
+        if head.starts_with("PUT") && head.contains("/redo-") && once.set(()).is_ok() {
+            *request.last_mut().unwrap() ^= 1;
+        }
+        let is_unchecked = head.starts_with("PUT") && !head.contains("\ncontent-md5: ");
+        is_unchecked.then(|| refusal(400, "InvalidRequest"))
+    });
+    let cluster = small_cluster();
+    assert_eq!(place.run(&cluster, "backup").unwrap()["restarts"], 0);
+    assert!(damaged.get().is_some());
+    place.run(&cluster, "verify-backup").unwrap();
+}
+
+/// S3 answers 404, and not 412, if the object that a write is to replace has been deleted meanwhile.
+#[test]
+fn a_write_is_repeated_if_its_object_has_just_been_deleted() {
+    let (mut place, refused) = (Place::bucket(), Arc::new(OnceLock::new()));
+    let (cluster, once) = (small_cluster(), refused.clone());
+    interpose_meddler(&mut place, move |request| {
+        let head = head_of(request);
+        let is_replacement = head.contains("\nif-match: ") && !head.contains("/lock?");
+        (is_replacement && once.set(()).is_ok()).then(|| refusal(404, "NoSuchKey"))
+    });
+    place.run(&cluster, "backup").unwrap();
+    assert!(refused.get().is_some());
+}
+
+#[test]
+fn a_store_that_ignores_a_condition_is_refused() {
+    let (mut place, cluster) = (Place::bucket(), small_cluster());
+    let direct = place.environment.clone();
+    for condition in ["\nif-match: ", "\nif-none-match: "] {
+        (place.environment, place.path) =
+            (direct.clone(), format!("s3://ledger/{}", condition.len()));
+        let has_written = Arc::new(OnceLock::new());
+        // The first write takes the lock. Whatever follows with that condition is said to succeed.
+        interpose_meddler(&mut place, move |request| {
+            let head = head_of(request);
+            let is_later_write = head.starts_with("PUT") && has_written.set(()).is_err();
+            (is_later_write && head.contains(condition)).then(|| refusal(200, ""))
+        });
+        place.assert_refused(&cluster, "backup", "ignores conditional writes");
+    }
+}
+
+#[test]
+fn an_archiver_takes_up_new_credentials_from_their_file() {
+    let (mut place, cluster, (sender, requests)) =
+        (Place::bucket(), small_cluster(), mpsc::channel());
+    interpose(&mut place, move |request| drop(sender.send(head_of(request))));
+    place.shell(
+        "s3.configure -user=next -access_key=next -secret_key=Fresh=Ink -actions=Admin -apply",
+    );
+    let file = place.scratch.path().join("credentials");
+    let issue = |key: &str, secret: &str| {
+        let other = "[default]\naws_access_key_id = nobody\naws_secret_access_key = nothing\n";
+        let own = format!("[Books]\naws_access_key_id = {key}\naws_secret_access_key={secret}\n");
+        fs::write(&file, format!("{other}# Renewed each hour.\n{own}")).unwrap();
+    };
+    issue("clerk", "quill-and-ink");
+    place.environment.extend([
+        ("AWS_ACCESS_KEY_ID", String::new()),
+        ("AWS_SHARED_CREDENTIALS_FILE", file.display().to_string()),
+        ("AWS_PROFILE", "Books".into()),
+    ]);
+    let mut archiver = Running::start(&mut place.command(&cluster, "archive"));
+    cluster.await_until("it has a base", || (archives_with_a_base(&cluster) == 1).then_some(()));
+    issue("next", "Fresh=Ink");
+    cluster.await_until("it signs with the new key", || {
+        requests.try_iter().find(|it| it.contains("X-Amz-Credential=next"))
+    });
+    query(&cluster, "CREATE TABLE notes AS SELECT 1 id");
+    cluster.terminate_command(&archiver.0);
+    assert!(archiver.0.wait().unwrap().success());
+    assert_eq!(query(&place.restore_by("restore"), "SELECT id FROM notes"), "1");
+    place.environment.push(("AWS_PROFILE", "absent".into()));
+    place.assert_refused(&cluster, "backups", "has no profile \"absent\"");
 }
 
 /// A request that was given up, and sent again, may still arrive.

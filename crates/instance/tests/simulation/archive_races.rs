@@ -186,16 +186,16 @@ fn an_old_copy_of_an_archive_has_the_very_bytes_of_one_whose_cluster_was_lost() 
 }
 
 #[test]
-#[should_panic(expected = "an old copy passes for the latest")]
-fn known_issue_the_latest_moment_of_an_old_copy_of_an_archive_is_an_error() {
+fn an_old_copy_of_an_archive_claims_no_time_after_the_first_commit_that_it_lacks() {
     simulate(0..1, async |world: World| {
         let cluster = &start(&world, 1, |_| {}).await;
         let archive = Archive::begin(cluster).await;
         let copy = MemoryStore { files: archive.files.files.lock().clone().into() };
+        let before_the_commit = conclave_stream::Time::from(world.runtime().wall_clock());
         run(cluster, 1, &increment(1)).await;
         archive.catch_up().await;
-        let plan = Route::plan(&copy, None, Goal::Latest).await;
-        assert!(plan.is_err(), "an old copy passes for the latest");
+        let reached = Route::plan(&copy, None, Goal::Latest).await.unwrap().time;
+        assert!(reached <= before_the_commit, "clients would not send that commit again");
     });
 }
 
