@@ -7,6 +7,8 @@
 | storage, `each_disk_has_its_own_rate_…` | All seeds expect the members to share the copying. | The other half was for level 3. |
 | `a_function_keeps_its_calls_from_a_built_in_one_that_comes_later` | replaced by `a_function_from_level_3_keeps_its_calls_also_in_a_backup` | It has the same calls, on disks that 0.5.0 wrote, and also through a backup. It no longer replaces the function. |
 | `upgrades/disks.rs`: 0.2.0 to 0.4.1 | Each release now gets all four tests: refused, after kills, finalized, and a move. | They assert the same contents. |
+| `fuzz_greetings` | A greeting is sound if it offers level 5 or 6. | It still asserts both ways; fewer levels are served. |
+| `golden_bytes_of_a_backup_s_manifest` | The decoded manifest has one more absent field. | The stored bytes are the same. |
 
 These were deleted with the serving that they tested:
 

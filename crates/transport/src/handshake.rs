@@ -458,9 +458,9 @@ mod tests {
             _ = after_offer(&bytes[..CHALLENGE_BYTES], &credentials)
                 .map(|mut rest| Refusal::check(rest.get_u8()));
             let verdict = judge(bytes.first_chunk().unwrap(), &credentials, &[Purpose::Mesh]);
-            // A release also speaks the two levels before its own.
+            // A release also speaks the level before its own.
             let offered = bytes[8].saturating_sub(bytes[9])..=bytes[8];
-            let is_offered = (sound[8] - 2..=sound[8]).any(|it| offered.contains(&it));
+            let is_offered = (sound[8] - 1..=sound[8]).any(|it| offered.contains(&it));
             let is_sound = bytes.starts_with(MAGIC) && bytes[10..].starts_with(&sound[10..]);
             assert_eq!(verdict.is_ok(), is_sound && is_offered);
             verdict.is_ok().then_some(bytes)

@@ -46,8 +46,8 @@ fn golden_bytes_of_a_backup_s_manifest() {
     with_backup("20d960c", async |Backup { store, manifest, .. }| {
         let length = store.list().await.unwrap()["manifest"];
         let file = store.read("manifest".into(), 0..length).await.unwrap();
-        // Format 5 is format 3 and a cut, of which this has none.
-        assert_eq!(codec::encode(&manifest), [&file[20..file.len() - 4], &[0]].concat());
+        // Format 8 is format 3, a cut and a level, of which this has neither.
+        assert_eq!(codec::encode(&manifest), [&file[20..file.len() - 4], &[0, 0]].concat());
     });
 }
 
