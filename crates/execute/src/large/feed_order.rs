@@ -61,7 +61,8 @@ impl Work {
                 || draft.is_some_and(|it| it.targets.contains(&tree))
         };
         let former = draft.into_iter().flat_map(|it| it.base.tables());
-        self.attempt.catalog.tables().chain(former).any(|it| it.is_published() && is_written(it))
+        let tables = self.attempt.catalog.tables_unnoted();
+        tables.chain(former).any(|it| it.is_published() && is_written(it))
     }
 
     /// For a run that is about to be followed by a draft's.

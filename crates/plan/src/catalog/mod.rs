@@ -514,6 +514,14 @@ impl Catalog {
         })
     }
 
+    /// The same without noting a listing, for a caller that cares only for tables which the transaction has used by name.
+    pub fn tables_unnoted(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.whole().objects.values().filter_map(|object| match object {
+            Object::Table(table) => Some(table),
+            _ => None,
+        })
+    }
+
     pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.objects().filter_map(|object| match object {
             Object::View(view) => Some(view),
