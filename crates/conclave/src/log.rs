@@ -3,16 +3,20 @@
 //! Only the audit line that precedes a change of schema is waited for, and not if the log is stuck.
 
 use std::io::{self, Write};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use conclave_instance::ChangeStage;
+use conclave_instance::{ChangeStage, LOG_BACKLOG};
 use tracing::Metadata;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::fmt::MakeWriter;
 
-/// Beyond this many unwritten lines, new ones are dropped.
+/// Beyond this many unwritten lines, new ones are dropped, and counted.
 const BACKLOG_LINES: usize = 4096;
+/// Since the log last said so.
+static DROPPED_LINES: AtomicU64 = AtomicU64::new(0);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Begins a line that is waited for, and is followed by its number. No other line begins so.
 const AWAITED: u8 = 0;
@@ -43,18 +47,29 @@ impl Log {
     pub fn start(output: impl Write + Send + 'static) -> (Self, WorkerGuard) {
         let progress = Arc::default();
         let sink = Sink { output, progress: Arc::clone(&progress) };
-        let backlog = NonBlockingBuilder::default().buffered_lines_limit(BACKLOG_LINES);
+        // The queue has room for all that `enqueue` lets in, and so drops nothing uncounted.
+        let backlog = NonBlockingBuilder::default().buffered_lines_limit(BACKLOG_LINES + 1);
         let (queue, guard) = backlog.thread_name("log").finish(sink);
         (Self { queue, progress, is_awaited: false }, guard)
     }
 
+    fn enqueue(&mut self, entry: &[u8]) -> io::Result<()> {
+        if LOG_BACKLOG.fetch_add(1, Relaxed) < BACKLOG_LINES {
+            return self.queue.write_all(entry);
+        }
+        LOG_BACKLOG.fetch_sub(1, Relaxed);
+        DROPPED_LINES.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
     fn write_and_wait(&mut self, line: &[u8]) -> io::Result<()> {
-        let mut progress = self.progress.0.lock().expect("a panic ends the process");
+        let shared = self.progress.clone();
+        let mut progress = shared.0.lock().expect("a panic ends the process");
         progress.queued += 1;
         let number = progress.queued;
-        self.queue.write_all(&[&[AWAITED], &number.to_le_bytes()[..], line].concat())?;
+        self.enqueue(&[&[AWAITED], &number.to_le_bytes()[..], line].concat())?;
         let is_due = |it: &mut Progress| it.written < number && !it.is_stuck;
-        let waited = self.progress.1.wait_timeout_while(progress, PATIENCE, is_due);
+        let waited = shared.1.wait_timeout_while(progress, PATIENCE, is_due);
         let (mut progress, wait) = waited.expect("a panic ends the process");
         progress.is_stuck |= wait.timed_out();
         Ok(())
@@ -65,7 +80,7 @@ impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         match self.is_awaited {
             true => self.write_and_wait(line).map(|()| line.len()),
-            false => self.queue.write(line),
+            false => self.enqueue(line).map(|()| line.len()),
         }
     }
 
@@ -91,6 +106,11 @@ impl<W: Write> Write for Sink<W> {
     fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
         let awaited = entry.strip_prefix(&[AWAITED]).and_then(<[u8]>::split_first_chunk);
         let outcome = self.output.write_all(awaited.map_or(entry, |(_, line)| line));
+        if LOG_BACKLOG.fetch_sub(1, Relaxed) == 1
+            && let lines @ 1.. = DROPPED_LINES.swap(0, Relaxed)
+        {
+            tracing::warn!(lines, "the log fell behind, and dropped lines");
+        }
         let mut progress = self.progress.0.lock().expect("a panic ends the process");
         progress.is_stuck = false;
         if let Some((number, _)) = awaited {

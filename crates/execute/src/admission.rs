@@ -18,6 +18,8 @@ pub struct Admission {
     pub is_for_maintenance: bool,
     /// Those that administrators have stored.
     pub defaults: Vec<(String, String)>,
+    /// Its user is a role with `SUPERUSER`.
+    pub is_superuser: bool,
 }
 
 impl Admission {
@@ -27,7 +29,9 @@ impl Admission {
         user: &User,
         options: &[(String, String)],
     ) -> Result<Configuration, SqlError> {
-        let mut configuration = Configuration::at_startup(user, &self.defaults, options)?;
+        let is_superuser = user.is_administrator || self.is_superuser;
+        let mut configuration =
+            Configuration::at_startup(user, &self.defaults, options, is_superuser)?;
         configuration.is_for_maintenance = self.is_for_maintenance;
         Ok(configuration)
     }
@@ -44,7 +48,9 @@ impl Engine {
         }
         let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
         let is_for_maintenance = database != name;
-        Ok(Admission { database: database.into(), is_for_maintenance, defaults })
+        let owner = role.and_then(|oid| catalog.owner_of(oid));
+        let is_superuser = matches!(owner, Some(Object::Role(it)) if it.is_superuser);
+        Ok(Admission { database: database.into(), is_for_maintenance, defaults, is_superuser })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::activity::Sessions;
 use crate::deadline::{Deadline, LAST_DUTY, Pulse, Verdict};
 use crate::executor::Tenancies;
+use crate::executor::raised::RaisedQuotas;
 use crate::loader::Loader;
 use crate::locks::bars::LastingBars;
 use crate::locks::blockade::{Blockers, end_blocker};
@@ -162,6 +163,7 @@ struct Shared {
     statements: StatementCache,
     sequences: Sequences,
     rests: Rests,
+    raised_quotas: RaisedQuotas,
     locks: Locks,
     blockers: Blockers,
     lasting_bars: LastingBars,
@@ -204,6 +206,7 @@ impl Engine {
                 sessions: Arc::default(),
                 statements,
                 rests: Rests::default(),
+                raised_quotas: RaisedQuotas::default(),
                 blockers: Blockers::default(),
                 lasting_bars: LastingBars::default(),
                 tenancies: Arc::default(),
@@ -355,6 +358,10 @@ impl Engine {
 
     pub fn rests(&self) -> &Rests {
         &self.0.rests
+    }
+
+    pub(crate) fn raised_quotas(&self) -> &RaisedQuotas {
+        &self.0.raised_quotas
     }
 
     pub(crate) fn sequences(&self) -> &Sequences {

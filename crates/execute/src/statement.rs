@@ -121,7 +121,6 @@ impl Statement {
                     | Fetch { .. }
                     | Close(_)
                     | DiscardPlans
-                    | Nothing(_)
             )
         })
     }

@@ -46,7 +46,7 @@ pub mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use conclave_session::ChangeStage;
+pub use conclave_session::{ChangeStage, LOG_BACKLOG};
 pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError, read_private_file};

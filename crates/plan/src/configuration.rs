@@ -10,6 +10,7 @@ use conclave_value::{Context, DateOrder, Encoding, IntervalStyle, Result, TimeZo
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
+use crate::log::{Logging, StatementClass};
 use crate::protocol::{Severity, User};
 use crate::replication::refuse_client_that_needs_read_committed;
 use crate::stop::{error, fail, unsupported};
@@ -33,8 +34,12 @@ enum Kind {
     Only(&'static [&'static str]),
     /// Any of these is accepted, and the default holds all the same, being at least as strong.
     Overruled(&'static [&'static str]),
-    /// It only tunes PostgreSQL's own machinery or labels the session, so any value will do.
-    Free,
+    /// It only labels the session, or is the application's own, so any value will do.
+    Label,
+    /// It tunes machinery of PostgreSQL's that we lack, so any value will do. docs/sql.md must list it.
+    Hint,
+    /// The same, for one that is on or off.
+    HintFlag,
     Flag,
     Span,
     Special,
@@ -70,49 +75,52 @@ impl Isolation {
 
 /// The name, the default, what may be set, and whether clients are told of changes.
 const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
-    ("application_name", "", Kind::Free, true),
+    ("application_name", "", Kind::Label, true),
     ("bytea_output", "hex", Kind::Only(&["hex"]), false),
     ("check_function_bodies", "on", Kind::Flag, false),
     ("client_encoding", "UTF8", Kind::Special, true),
     ("client_min_messages", "notice", Kind::Special, false),
     ("data_directory_mode", "0700", Kind::Fixed, false),
     ("DateStyle", "ISO, MDY", Kind::Special, true),
-    ("deadlock_timeout", "1s", Kind::Free, false),
+    ("deadlock_timeout", "1s", Kind::Hint, false),
     // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
     // nobody. It is off because two open transactions can then both be told that they have changed a row. Turn
     // it on for roles that act on nothing before their commit. See journal/decisions/280-locks-that-exclude.md.
     ("defer_updates", "off", Kind::Flag, false),
-    ("default_statistics_target", "100", Kind::Free, false),
+    ("default_statistics_target", "100", Kind::Hint, false),
     ("default_table_access_method", "heap", Kind::Only(&["heap"]), false),
     ("default_tablespace", "", Kind::Only(&[""]), false),
     ("default_transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
     ("default_transaction_read_only", "off", Kind::Flag, true),
     ("default_with_oids", "off", Kind::Only(&["off", "false"]), false),
-    ("effective_cache_size", "4GB", Kind::Free, false),
-    ("default_transaction_deferrable", "off", Kind::Flag, false),
+    ("effective_cache_size", "4GB", Kind::Hint, false),
+    ("default_transaction_deferrable", "off", Kind::HintFlag, false),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"]), false),
-    ("escape_string_warning", "on", Kind::Flag, false),
+    ("escape_string_warning", "on", Kind::HintFlag, false),
     ("idle_in_transaction_session_timeout", "0", Kind::Span, false),
     ("idle_session_timeout", "0", Kind::Only(&["0"]), false),
     ("in_hot_standby", "off", Kind::Fixed, true),
     ("integer_datetimes", "on", Kind::Fixed, true),
     ("IntervalStyle", "postgres", Kind::Special, true),
     ("is_superuser", "on", Kind::Fixed, true),
-    ("jit", "off", Kind::Flag, false),
+    ("jit", "off", Kind::HintFlag, false),
     ("lc_collate", "C.UTF-8", Kind::Fixed, false),
     ("lc_ctype", "C.UTF-8", Kind::Fixed, false),
     ("lock_blocking_budget", "30s", Kind::Span, false),
     ("lock_blocking_grace", "250ms", Kind::Span, false),
     ("lock_timeout", "0", Kind::Span, false),
-    ("maintenance_work_mem", "64MB", Kind::Free, false),
+    ("log_min_duration_statement", "-1", Kind::Special, false),
+    ("log_min_messages", "warning", Kind::Special, false),
+    ("log_statement", "none", Kind::Special, false),
+    ("maintenance_work_mem", "64MB", Kind::Hint, false),
     ("max_connections", "10000", Kind::Fixed, false),
     ("max_identifier_length", "63", Kind::Fixed, false),
     ("max_index_keys", "32", Kind::Fixed, false),
-    ("max_parallel_workers_per_gather", "0", Kind::Free, false),
-    ("plan_cache_mode", "auto", Kind::Free, false),
-    ("random_page_cost", "4", Kind::Free, false),
+    ("max_parallel_workers_per_gather", "0", Kind::Hint, false),
+    ("plan_cache_mode", "auto", Kind::Hint, false),
+    ("random_page_cost", "4", Kind::Hint, false),
     ("role", "none", Kind::Special, false),
-    ("row_security", "on", Kind::Flag, false),
+    ("row_security", "on", Kind::HintFlag, false),
     (SEARCH_PATH, DEFAULT_PATH, Kind::Special, false),
     ("server_encoding", "UTF8", Kind::Fixed, true),
     ("server_version", "15.0 (Conclave)", Kind::Fixed, true),
@@ -127,7 +135,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
         Kind::Overruled(&["on", "off", "true", "false", "local", "remote_write", "remote_apply"]),
         false,
     ),
-    ("synchronize_seqscans", "off", Kind::Flag, false),
+    ("synchronize_seqscans", "off", Kind::HintFlag, false),
     ("tcp_keepalives_count", "9", Kind::Special, false),
     ("tcp_keepalives_idle", "15", Kind::Special, false),
     ("tcp_keepalives_interval", "15", Kind::Special, false),
@@ -138,16 +146,39 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("transaction_timeout", "0", Kind::Only(&["0"]), false),
     ("wal_level", "logical", Kind::Fixed, false),
     ("wal_sender_timeout", "1min", Kind::Fixed, false),
-    ("work_mem", "4MB", Kind::Free, false),
-    ("xmloption", "content", Kind::Free, false),
+    ("work_mem", "4MB", Kind::Hint, false),
+    ("xmloption", "content", Kind::Hint, false),
 ];
 
-/// More that tune PostgreSQL's planner, workers and log. They can be set, and nothing reads them.
+/// More that tune PostgreSQL's planner and workers. They can be set, and nothing reads them.
 const TUNING: &str = "constraint_exclusion cpu_index_tuple_cost cpu_operator_cost cpu_tuple_cost \
     cursor_tuple_fraction effective_io_concurrency force_parallel_mode from_collapse_limit geqo geqo_threshold \
-    hash_mem_multiplier jit_above_cost join_collapse_limit log_min_duration_statement log_min_messages log_statement \
+    hash_mem_multiplier jit_above_cost join_collapse_limit \
     max_parallel_maintenance_workers max_parallel_workers min_parallel_index_scan_size min_parallel_table_scan_size \
     parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost temp_buffers";
+
+/// Each of these after `enable_` turns a method of PostgreSQL's planner on or off.
+const PLANNER_METHODS: &str = "async_append bitmapscan gathermerge hashagg hashjoin incremental_sort indexonlyscan \
+    indexscan material memoize mergejoin nestloop parallel_append parallel_hash partition_pruning \
+    partitionwise_aggregate partitionwise_join seqscan sort tidscan";
+
+/// Their parameters look like an application's, but whoever sets one expects a check or a log.
+const MODULES: [&str; 3] = ["auto_explain.", "pgaudit.", "plpgsql."];
+
+/// Whether the value asks for something that the module does not do unless it is asked.
+fn asks_a_module(name: &str, value: &str) -> bool {
+    let is_off = !name.starts_with("plpgsql.") && ["none", "off", "false", "-1"].contains(&value);
+    MODULES.iter().any(|it| name.starts_with(it)) && !value.is_empty() && !is_off
+}
+
+/// Whether only a superuser may set the parameter, even to the value that it has.
+pub fn is_for_superusers(name: &str) -> bool {
+    matches!(name, "log_min_duration_statement" | "log_min_messages" | "log_statement")
+}
+
+pub fn permission_denied_to_set(name: &str) -> conclave_value::SqlError {
+    error!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"")
+}
 
 /// A search path names the user's schema only while there is one, so that other roles share plans.
 #[derive(Clone, Default, PartialEq, Serialize)]
@@ -191,6 +222,9 @@ pub struct Configuration {
     pub blocking_limits: BlockingLimits,
     /// A change that shows nothing of its rows does not lock them before the commit.
     pub defers_updates: bool,
+    pub logging: Logging,
+    /// The least of `RAISE DEBUG` and `RAISE LOG` that its client is sent, if any. A hub does not know it.
+    verbosity: Option<Severity>,
 }
 
 /// When a session is ended because others wait for its rows.
@@ -212,9 +246,11 @@ impl Default for BlockingLimits {
 fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
     match PARAMETERS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name)) {
         Some(&(own, default, kind, _)) => Some((own, default, kind)),
-        None if name.starts_with("enable_") => Some((name, "on", Kind::Flag)),
-        None if TUNING.split(' ').any(|it| it == name) => Some((name, "", Kind::Free)),
-        None if name.contains('.') => Some((name, "", Kind::Free)),
+        None if PLANNER_METHODS.split(' ').any(|it| Some(it) == name.strip_prefix("enable_")) => {
+            Some((name, "on", Kind::HintFlag))
+        }
+        None if TUNING.split(' ').any(|it| it == name) => Some((name, "", Kind::Hint)),
+        None if name.contains('.') => Some((name, "", Kind::Label)),
         None => None,
     }
 }
@@ -233,14 +269,27 @@ impl Configuration {
         user: &User,
         defaults: &[(String, String)],
         options: &[(String, String)],
+        is_superuser: bool,
     ) -> Result<Self> {
         let mut configuration = Self::of(user);
         for (name, value) in defaults {
-            configuration.set_default(name, value, user)?;
+            // An earlier release may have stored what is refused now. As in PostgreSQL, that keeps nobody out.
+            if let Err(error) = configuration.set_default(name, value, user) {
+                tracing::warn!(
+                    user = &*user.name,
+                    setting = name,
+                    reason = error.message,
+                    "skipped a stored default"
+                );
+            }
         }
+        let mut set = |name: String, value: &str| match is_for_superusers(&name) && !is_superuser {
+            true => Err(permission_denied_to_set(&name)),
+            false => configuration.set(&name, value, user),
+        };
         for (name, value) in options {
             if name != "options" {
-                configuration.set(&name.to_lowercase(), value, user)?;
+                set(name.to_lowercase(), value)?;
                 continue;
             }
             let line = value.replace("\\ ", "\0");
@@ -249,14 +298,15 @@ impl Configuration {
                 let Some((name, value)) = setting.split_once('=') else {
                     fail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
                 };
-                configuration.set(
-                    &name.replace('-', "_").to_lowercase(),
-                    &value.replace('\0', " "),
-                    user,
-                )?;
+                set(name.replace('-', "_").to_lowercase(), &value.replace('\0', " "))?;
             }
         }
         Ok(configuration)
+    }
+
+    /// Fails unless sessions could begin with this setting.
+    pub fn check_default(name: &str, value: &str, user: &User) -> Result<()> {
+        Self::of(user).set_default(name, value, user)
     }
 
     /// Takes a setting from `ALTER ROLE` or `ALTER DATABASE`, which only an administrator can have stored.
@@ -495,6 +545,7 @@ impl Configuration {
     #[inline]
     pub fn can_be_borrowed(&self) -> bool {
         (self.date_order, self.encoding, self.is_for_maintenance) == Default::default()
+            && self.verbosity.is_none()
     }
 
     /// All that a statement's rows can depend on, in some encoding.
@@ -522,6 +573,8 @@ impl Configuration {
             idle_timeout: _,
             keepalive: _,
             blocking_limits: _,
+            logging: _,
+            verbosity: _,
             channels,
         } = self;
         (
@@ -543,10 +596,16 @@ impl Configuration {
     pub fn wants(&self, response: &crate::protocol::Response) -> bool {
         let crate::protocol::Response::Notice(severity, _) = response else { return true };
         match (self.shown.get("client_min_messages").map(String::as_str), severity) {
-            (_, Severity::Info) => true,
+            // The last two are made only if they are wanted.
+            (_, Severity::Info | Severity::Log | Severity::Debug) => true,
             (level, Severity::Notice) => !matches!(level, Some("warning" | "error")),
             (level, Severity::Warning) => level != Some("error"),
         }
+    }
+
+    /// Whether its client is sent a message of the level `LOG` or `DEBUG`.
+    pub fn is_verbose_for(&self, severity: Severity) -> bool {
+        self.verbosity.is_some_and(|least| least == Severity::Debug || least == severity)
     }
 
     /// Gives a parameter the value that it has in `initial`.
@@ -583,15 +642,13 @@ impl Configuration {
                 if is_weaker { "read committed" } else { default }.to_owned()
             }
             Kind::Overruled(_) => return Err(invalid()),
-            Kind::Free if name.starts_with("plpgsql.") && !value.is_empty() => {
-                unsupported!("the parameter {name}")
-            }
-            Kind::Free if name == "application_name" && !self.may_read_committed => {
+            Kind::Label if asks_a_module(name, &lower) => unsupported!("the parameter {name}"),
+            Kind::Label if name == "application_name" && !self.may_read_committed => {
                 refuse_client_that_needs_read_committed(value, user)?;
                 value.to_owned()
             }
-            Kind::Free => value.to_owned(),
-            Kind::Flag => {
+            Kind::Label | Kind::Hint => value.to_owned(),
+            Kind::Flag | Kind::HintFlag => {
                 let flag = Value::from_text(Type::Bool, value, &Context::default());
                 let is_on = flag.map_err(|_| invalid())?.is_true();
                 if name.ends_with("transaction_read_only") {
@@ -607,7 +664,7 @@ impl Configuration {
         };
         let is_changed = shown != self.shown.get(name).map_or(default, String::as_str);
         if is_changed && OF_ADMINISTRATORS.contains(&name) && !user.is_administrator {
-            fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+            return Err(permission_denied_to_set(name));
         }
         let custom_count = || self.shown.keys().filter(|it| it.contains('.')).count();
         let is_new = name.contains('.') && !self.shown.contains_key(name);
@@ -628,11 +685,34 @@ impl Configuration {
             "lock_blocking_grace" => self.blocking_limits.grace = span.unwrap_or_default(),
             _ => self.idle_timeout = span,
         }
-        match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size))
-        {
-            Some((unit, size)) => format!("{}{unit}", milliseconds / size),
-            None => "0".to_owned(),
-        }
+        shown_span(milliseconds)
+    }
+
+    /// Like [`Self::set_special`], for a value in lower case.
+    fn set_logging(&mut self, name: &str, value: String) -> Result<Option<String>> {
+        let logging = &mut self.logging;
+        Ok(match name {
+            "log_statement" => StatementClass::named(&value).map(|class| {
+                logging.statements = class;
+                value
+            }),
+            "log_min_duration_statement" if value.trim() == "-1" => {
+                logging.duration_min = None;
+                Some("-1".to_owned())
+            }
+            "log_min_duration_statement" => parse_milliseconds(&value).map(|milliseconds| {
+                logging.duration_min = Some(Duration::from_millis(milliseconds));
+                shown_span(milliseconds)
+            }),
+            // Of a session's messages, the log has always just those of `RAISE LOG`.
+            _ if ["warning", "error", "log"].contains(&&*value) => Some(value),
+            _ if ["notice", "info", "fatal", "panic"].contains(&&*value)
+                || value.starts_with("debug") =>
+            {
+                unsupported!("setting {name} to \"{value}\"")
+            }
+            _ => None,
+        })
     }
 
     /// Like [`Self::set_special`]. Zero stands for the default, and what is in force is shown.
@@ -710,8 +790,12 @@ impl Configuration {
             }
             "client_min_messages" => {
                 let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
-                (is_level || lower.starts_with("debug")).then_some(lower)
+                let is_debug = lower.starts_with("debug");
+                let log = (lower == "log").then_some(Severity::Log);
+                self.verbosity = if is_debug { Some(Severity::Debug) } else { log };
+                (is_level || is_debug).then_some(lower)
             }
+            _ if name.starts_with("log_") => self.set_logging(name, lower)?,
             _ if name.starts_with("tcp_") => self.set_keepalive(name, &lower),
             "search_path" => {
                 if value.matches(',').count() >= SCHEMAS_MAX {
@@ -740,6 +824,13 @@ impl Configuration {
 const UNITS: &[(&str, u64)] =
     &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
+fn shown_span(milliseconds: u64) -> String {
+    match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size)) {
+        Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+        None => "0".to_owned(),
+    }
+}
+
 fn parse_milliseconds(text: &str) -> Option<u64> {
     let number = text.trim().trim_end_matches(char::is_alphabetic);
     let size = match &text.trim()[number.len()..] {
@@ -748,4 +839,79 @@ fn parse_milliseconds(text: &str) -> Option<u64> {
     };
     let milliseconds = (number.trim().parse::<f64>().ok()? * size as f64).round();
     (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Effect = (&'static str, &'static str, fn(&Configuration) -> bool);
+
+    /// Each parameter that works, with a value, and what others then read.
+    const EFFECTS: &[Effect] = &[
+        ("application_name", "till", |it| it.application() == "till"),
+        ("check_function_bodies", "off", |it| it.show("check_function_bodies").unwrap().1 == "off"),
+        ("client_encoding", "latin1", |it| it.encoding != Encoding::Utf8),
+        ("client_min_messages", "debug1", |it| it.is_verbose_for(Severity::Debug)),
+        ("datestyle", "dmy", |it| it.date_order == DateOrder::Dmy),
+        ("default_transaction_read_only", "on", |it| it.is_read_only),
+        ("defer_updates", "on", |it| it.defers_updates),
+        ("idle_in_transaction_session_timeout", "1s", |it| it.idle_timeout.is_some()),
+        ("intervalstyle", "iso_8601", |it| it.interval_style == IntervalStyle::Iso8601),
+        ("lock_blocking_budget", "0", |it| it.blocking_limits.budget.is_none()),
+        ("lock_blocking_grace", "0", |it| it.blocking_limits.grace.is_zero()),
+        ("lock_timeout", "1s", |it| it.lock_timeout.is_some()),
+        ("log_min_duration_statement", "0", |it| it.logging.duration_min.is_some()),
+        ("log_statement", "mod", |it| it.logging.statements == StatementClass::Change),
+        ("role", "clerk", |it| it.role.is_some()),
+        ("search_path", "ledger", |it| it.path.is_some()),
+        ("statement_timeout", "1s", |it| it.statement_timeout.is_some()),
+        ("tcp_keepalives_count", "3", |it| it.keepalive.count == 3),
+        ("tcp_keepalives_idle", "3", |it| it.keepalive.idle.as_secs() == 3),
+        ("tcp_keepalives_interval", "3", |it| it.keepalive.interval.as_secs() == 3),
+        ("tcp_user_timeout", "3", |it| it.keepalive.user_timeout.is_some()),
+        ("timezone", "+01:30", |it| it.zone != TimeZone::default()),
+        ("transaction_read_only", "on", |it| it.is_read_only),
+    ];
+
+    fn administrator() -> User {
+        User { name: "conclave".into(), is_administrator: true }
+    }
+
+    #[test]
+    fn every_setting_works_or_is_refused_or_is_listed_in_the_manual() {
+        let manual = include_str!("../../../docs/sql.md").split("\n## ");
+        let hints = manual.into_iter().find(|it| it.starts_with("What has no effect")).unwrap();
+        let own = PARAMETERS.iter().map(|it| it.0.to_lowercase());
+        let others = [include_str!("postgresql_parameters.txt"), TUNING];
+        let others = others.into_iter().flat_map(str::split_ascii_whitespace).map(str::to_owned);
+        for name in own.chain(others).chain(["enable_seqscan".to_owned()]) {
+            let mut configuration = Configuration::of(&administrator());
+            let effect = EFFECTS.iter().find(|it| it.0 == name);
+            let listed_as = if name.starts_with("enable_") { "enable_…" } else { &name };
+            match (look_up(&name).map(|it| it.2), effect) {
+                (None | Some(Kind::Fixed | Kind::Only(_)), _) => {
+                    let error = configuration.set(&name, "7", &administrator()).unwrap_err();
+                    assert!(["0A000", "55P02"].contains(&error.state.as_str()), "{name}: {error}");
+                }
+                (_, Some((_, value, is_in_force))) => {
+                    assert!(!is_in_force(&configuration), "{name}");
+                    configuration.set(&name, value, &administrator()).unwrap();
+                    assert!(is_in_force(&configuration), "{name}");
+                }
+                (_, None) => assert!(
+                    hints.contains(&format!("`{listed_as}`")),
+                    "{name} is accepted: give it an effect, refuse it, or list it in docs/sql.md"
+                ),
+            }
+        }
+    }
+
+    #[test]
+    fn a_stored_default_that_is_refused_now_keeps_nobody_out() {
+        let stored = [("pgaudit.log", "all"), ("log_statement", "lots"), ("lock_timeout", "1s")];
+        let stored = stored.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let begun = Configuration::at_startup(&administrator(), &stored, &[], true).unwrap();
+        assert!(begun.lock_timeout.is_some() && begun.show("pgaudit.log").is_err());
+    }
 }

@@ -21,6 +21,7 @@
 pub mod bind;
 pub mod catalog;
 pub mod configuration;
+pub mod log;
 pub mod lowered;
 pub mod memory;
 pub mod plan;

@@ -38,6 +38,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub fn query_text(&self) -> Option<&Bytes> {
+        if let Self::Query(text) = self { Some(text) } else { None }
+    }
+
     pub fn depends_on_encoding(&self) -> bool {
         matches!(self, Self::Query(text) | Self::Parse { text, .. } if !text.is_ascii())
     }
@@ -103,10 +107,32 @@ impl Formats {
 }
 
 /// A column of a result.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Field {
     pub name: String,
     pub declared: DeclaredType,
+    pub source: ColumnSource,
+}
+
+impl Field {
+    /// A column that comes from no table.
+    pub fn new(name: impl Into<String>, declared: impl Into<DeclaredType>) -> Self {
+        Self { name: name.into(), declared: declared.into(), source: ColumnSource::default() }
+    }
+}
+
+/// Leaves out the source: as in PostgreSQL, a prepared statement outlives a table that is made anew.
+impl PartialEq for Field {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name && self.declared == other.declared
+    }
+}
+
+/// The column of a table or a view that a result shows unchanged, as `pg_attribute` numbers it. Zeros stand for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnSource {
+    pub relation: u32,
+    pub number: i16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +148,9 @@ pub enum Severity {
     Info,
     Notice,
     Warning,
+    /// No hub sends this or the next: a session that wants them does its own work.
+    Log,
+    Debug,
 }
 
 /// One message to a client.
@@ -131,7 +160,8 @@ pub enum Response<'a> {
     BindComplete,
     CloseComplete,
     ParameterDescription(Vec<Type>),
-    RowDescription(Vec<Field>, Formats),
+    /// What a hub sends for a [`Self::RowDescription`] below level 6.
+    DescriptionWithoutSources(Vec<(String, DeclaredType)>, Formats),
     NoData,
     /// The body of a `DataRow`: a 16-bit count, then each value after its 32-bit length.
     Row(#[serde(serialize_with = "as_bytes")] &'a [u8]),
@@ -160,6 +190,7 @@ pub enum Response<'a> {
         channel: &'a str,
         payload: &'a str,
     },
+    RowDescription(Vec<Field>, Formats),
 }
 
 pub fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -251,6 +282,7 @@ impl Response<'_> {
                 | CloseComplete
                 | ParameterDescription(_)
                 | RowDescription(..)
+                | DescriptionWithoutSources(..)
                 | NoData
         )
     }
@@ -270,5 +302,26 @@ impl Outcome {
 
     pub fn counted(verb: &'static str, count: u64) -> Self {
         Self { verb, count: Some(count) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_types::codec::encode;
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes_of_row_descriptions() {
+        let (declared, formats) = (DeclaredType::from(Type::Bool), Formats::default);
+        let column = [b"\x01\x01n", &encode(&declared)[..]].concat();
+        let bare = Response::DescriptionWithoutSources(vec![("n".into(), declared)], formats());
+        assert_eq!(encode(&bare), [b"\x04", &column[..], b"\0"].concat());
+        let source = ColumnSource { relation: 16388, number: 2 };
+        let full = Response::RowDescription(
+            vec![Field { source, ..Field::new("n", declared) }],
+            formats(),
+        );
+        assert_eq!(encode(&full), [b"\x12", &column[..], b"\x84\x80\x01\x04\0"].concat());
     }
 }

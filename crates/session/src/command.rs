@@ -10,13 +10,14 @@ use conclave_execute::lifetimes::Attempt;
 use conclave_execute::routine::Continuation;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::{Mark, Work};
-use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_plan::configuration::{Configuration, Isolation, is_for_superusers};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, LockRequest, Moment, Plan};
 use conclave_plan::protocol::{Field, Formats, Outcome, Response, Severity};
 use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{TransactionControl, TransactionModes};
+use conclave_types::Level;
 use conclave_value::{SqlError, Type, Value};
 
 use crate::respond::{Responder, drop_portal};
@@ -55,12 +56,7 @@ pub(super) fn fields_of(statement: &Statement) -> Option<Vec<Field>> {
     let names = name
         .as_deref()
         .map_or(vec!["name", "setting", "description"], |name| vec![Configuration::spelling(name)]);
-    Some(
-        names
-            .into_iter()
-            .map(|name| Field { name: name.to_owned(), declared: Type::Text.into() })
-            .collect(),
-    )
+    Some(names.into_iter().map(|name| Field::new(name, Type::Text)).collect())
 }
 
 impl Block {
@@ -238,6 +234,12 @@ impl Block {
     async fn command(&mut self, run: &Execute, executor: &mut Executor<'_>) -> Flow<()> {
         use ast::Statement::*;
         let statement = &run.prepared.statement;
+        if let Some(Set { name, .. } | Reset(Some(name))) = &statement.tree
+            && is_for_superusers(name)
+        {
+            executor.work.read_catalog(executor.engine).await?;
+            executor.act_for_session()?;
+        }
         let verb = match &statement.tree {
             None => return executor.work.answers.put(&Response::EmptyQuery),
             Some(Transaction(control)) => self.control(control, run.sent, executor).await?,
@@ -274,7 +276,6 @@ impl Block {
                 executor.identity()?.readings.lock().forget();
                 "DISCARD PLANS"
             }
-            Some(Nothing(tag)) => tag,
             Some(Close(name)) => Responder::new(executor).close_cursor(name.as_deref())?,
             Some(Fetch { name, count, gives_rows }) => {
                 executor.work.read_catalog(executor.engine).await?;
@@ -509,7 +510,8 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
         Box::pin(Responder::new(executor).drain_portals()).await?;
     }
     if let Some(fields) = run.sent.describes().then(|| result_fields(plan)).flatten() {
-        executor.work.answers.put(&Response::RowDescription(fields, Formats::default()))?;
+        let description = description_of(fields, executor);
+        executor.work.answers.put(&description)?;
     }
     match run.limit.filter(|_| plan.fields.is_some() && !matches!(plan.body, Body::CopyOut(..))) {
         Some((portal, limit)) => {
@@ -533,6 +535,15 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
             Ok(())
         }
     }
+}
+
+/// For a simple query, the only kind that a hub describes. Below level 6 its origin may be of release 0.5.
+fn description_of(fields: Vec<Field>, executor: &Executor) -> Response<'static> {
+    if executor.is_forwarded() && executor.work.transaction.level() < Level::V0_6 {
+        let columns = fields.into_iter().map(|it| (it.name, it.declared));
+        return Response::DescriptionWithoutSources(columns.collect(), Formats::default());
+    }
+    Response::RowDescription(fields, Formats::default())
 }
 
 /// A statement that may change the time zone as it runs must have read all its literals before.

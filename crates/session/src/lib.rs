@@ -35,6 +35,7 @@ mod respond;
 mod scout;
 mod script;
 mod server;
+mod statement_log;
 mod step;
 mod sweeper;
 mod told;
@@ -60,6 +61,7 @@ pub use conclave_execute::{
 use conclave_locks::Release;
 use conclave_plan::catalog::RoleId;
 use conclave_plan::configuration::Configuration;
+pub use conclave_plan::log::{LOG_BACKLOG, Quota};
 pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 pub use conclave_plan::protocol::*;
@@ -278,12 +280,8 @@ impl Session {
             self.release_engine();
         }
         let has_sync = matches!(requests.last(), Some(Request::Sync));
-        let mut steps = take(&mut self.steps);
-        let query = if let Some(Request::Query(text)) = requests.last() {
-            Some(text.clone())
-        } else {
-            None
-        };
+        let (mut steps, mut timed) = (take(&mut self.steps), None);
+        let query = requests.last().and_then(Request::query_text).cloned();
         let query_start = self.resolve(engine, requests, &mut steps);
         if self.chaining.is_next_fatal() {
             steps.truncate(steps.iter().take_while(|step| step.is_framing()).count());
@@ -302,17 +300,21 @@ impl Session {
             return Ok(());
         }
         if let Some(engine) = engine {
-            self.list_in(engine);
-            let text = query.as_deref().or_else(|| Step::main_text(&steps));
-            self.identity.activity.begin(text, engine.runtime().now());
+            self.show_as_active(engine, query.as_deref(), &steps);
+            if self.may_log(&steps) {
+                timed = Some(Box::pin(self.log_batch(engine, query.as_ref(), &steps)).await);
+            }
         }
         drop(query);
         // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
         let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
         let closes = query_start.is_some() || (has_sync && !expects_copy);
         let mut told = Told::new(client);
-        let Progress { failed, is_refusal, .. } =
-            self.run_steps(engine, &mut steps, closes, &mut told).await?;
+        let progress = self.run_steps(engine, &mut steps, closes, &mut told).await;
+        if let (Some(engine), Some(timed)) = (engine, timed) {
+            Box::pin(self.log_durations(engine, timed)).await;
+        }
+        let Progress { failed, is_refusal, .. } = progress?;
         let Told { to_copy: has_copied, error, .. } = told;
         // A client may go on after an error. What it meant for one block must not commit piece by piece.
         if opens_block && (is_refusal || !is_paid) && matches!(self.state, State::Idle) {
@@ -341,6 +343,14 @@ impl Session {
             self.end_request(engine, client).await;
         }
         Ok(())
+    }
+
+    /// For `pg_stat_activity`.
+    #[inline]
+    fn show_as_active(&mut self, engine: &Engine, query: Option<&[u8]>, steps: &[Step]) {
+        self.list_in(engine);
+        let text = query.or_else(|| Step::main_text(steps));
+        self.identity.activity.begin(text, engine.runtime().now());
     }
 
     async fn end_request(&mut self, engine: Option<&Engine>, client: &mut dyn Client) {

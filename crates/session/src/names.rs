@@ -344,6 +344,11 @@ impl Names {
         };
     }
 
+    pub fn statement_of_portal(&self, id: u64) -> Option<&Arc<Statement>> {
+        let found = self.portals.iter().find(|(_, portal)| portal.id == id);
+        found.map(|(_, portal)| &portal.prepared.statement)
+    }
+
     pub fn has_named_portals(&self) -> bool {
         self.portals.iter().any(|(name, _)| !name.is_empty())
     }

@@ -15,6 +15,7 @@ pub mod ast;
 mod lexer;
 mod lift;
 mod parser;
+mod passwords;
 
 use conclave_value::{Result, Type};
 
@@ -24,6 +25,7 @@ pub use lexer::NAME_LENGTH_MAX;
 use lexer::Pace;
 pub use lift::{Lifted, Lifter};
 use parser::Parser;
+pub use passwords::{Censored, without_passwords};
 
 /// How deeply a statement may nest. The deepest leaves most of a 2 MiB stack free.
 pub const DEPTH_MAX: u32 = 128;

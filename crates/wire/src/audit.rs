@@ -4,15 +4,12 @@
 //! exceeds it is counted, and the next line of its kind gives the count.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use conclave_runtime::Instant;
-use conclave_session::ChangeStage;
+use conclave_session::{ChangeStage, Quota};
 use conclave_value::SqlError;
 use parking_lot::Mutex;
 
-/// What one line takes from its quota.
-const LINE_COST: Duration = Duration::from_millis(100);
 const ACCOUNTS_KEPT: usize = 1024;
 /// A message may quote what its client has sent.
 const MESSAGE_BYTES_MAX: usize = 160;
@@ -35,12 +32,6 @@ impl Account {
             Self::Denials(_) | Self::WrongPasswords => 1000,
         }
     }
-}
-
-#[derive(Default)]
-struct Quota {
-    full_at: Instant,
-    unlogged: u64,
 }
 
 /// Only users who have logged in get accounts. A routine can let one make ever new changes, such as of
@@ -79,17 +70,11 @@ impl Audit {
 
     /// If a line may be written, returns how many have been left out since the last, if any.
     fn charge(&self, now: Instant, account: Account) -> Option<Option<u64>> {
-        let (mut accounts, limit) = (self.0.lock(), now + LINE_COST * account.burst());
+        let (mut accounts, burst) = (self.0.lock(), account.burst());
         if accounts.len().is_multiple_of(ACCOUNTS_KEPT) && !accounts.contains_key(&account) {
-            accounts.retain(|_, quota| quota.full_at > now || quota.unlogged > 0);
+            accounts.retain(|_, quota| !quota.is_as_new(now));
         }
-        let quota = accounts.entry(account).or_default();
-        if quota.full_at >= limit {
-            quota.unlogged += 1;
-            return None;
-        }
-        quota.full_at = quota.full_at.max(now) + LINE_COST;
-        Some(Some(std::mem::take(&mut quota.unlogged)).filter(|count| *count > 0))
+        accounts.entry(account).or_default().charge(now, burst)
     }
 }
 
@@ -103,7 +88,7 @@ mod tests {
         let deny = |now, user: &str| audit.charge(now, Account::Denials(user.to_owned()));
         assert_eq!((0..1500).filter_map(|_| deny(start, "bank")).count(), 1000);
         assert_eq!(deny(start, "other"), Some(None));
-        assert_eq!(deny(start + LINE_COST, "bank"), Some(Some(500)));
+        assert_eq!(deny(start + Quota::LINE_COST, "bank"), Some(Some(500)));
     }
 
     #[test]
@@ -111,7 +96,7 @@ mod tests {
         let audit = Audit::default();
         for number in 0..5000 {
             let account = Account::Changes("bank".into(), number.to_string());
-            audit.charge(Instant::default() + LINE_COST * number, account);
+            audit.charge(Instant::default() + Quota::LINE_COST * number, account);
         }
         assert!(audit.0.lock().len() <= 1024);
     }

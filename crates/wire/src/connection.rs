@@ -163,7 +163,12 @@ impl Connection {
         };
         let answer = async {
             let mut chain = session.begin_chain(engine, calls_in(socket.input()))?;
-            Some(session.run_chain(engine, &mut chain, socket).await)
+            let bytes = session.run_chain(engine, &mut chain, socket).await;
+            if session.was_slow(engine, &chain) {
+                let answered = calls_in(&socket.input()[..bytes]);
+                Box::pin(session.log_slow_calls(engine, &chain, answered)).await;
+            }
+            Some(bytes)
         };
         let answered = match &registration.role {
             None => answer.await,

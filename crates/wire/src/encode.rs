@@ -40,6 +40,10 @@ pub(crate) fn response(response: &Response<'_>, encoding: Encoding, output: &mut
         Response::RowDescription(fields, formats) => {
             message(b'T', output, |output| describe(fields, formats, encoding, output))
         }
+        Response::DescriptionWithoutSources(columns, formats) => {
+            let fields = Vec::from_iter(columns.iter().map(|it| Field::new(&it.0, it.1)));
+            message(b'T', output, |output| describe(&fields, formats, encoding, output))
+        }
         Response::ParameterDescription(types) => message(b't', output, |output| {
             output.put_u16(types.len() as u16);
             types.iter().for_each(|base| output.put_u32(base.oid()));
@@ -49,12 +53,15 @@ pub(crate) fn response(response: &Response<'_>, encoding: Encoding, output: &mut
         Response::CopyData(data) => message(b'd', output, |output| output.extend_from_slice(data)),
         Response::CopyDone => message(b'c', output, |_| {}),
         Response::Error(error) => report(b'E', "ERROR", error, encoding, output),
-        Response::Notice(Severity::Info, notice) => report(b'N', "INFO", notice, encoding, output),
-        Response::Notice(Severity::Notice, notice) => {
-            report(b'N', "NOTICE", notice, encoding, output)
-        }
-        Response::Notice(Severity::Warning, notice) => {
-            report(b'N', "WARNING", notice, encoding, output)
+        Response::Notice(severity, notice) => {
+            let level = match severity {
+                Severity::Debug => "DEBUG",
+                Severity::Log => "LOG",
+                Severity::Info => "INFO",
+                Severity::Notice => "NOTICE",
+                Severity::Warning => "WARNING",
+            };
+            report(b'N', level, notice, encoding, output)
         }
         Response::Notification { pid, channel, payload } => message(b'A', output, |output| {
             output.put_u32(*pid);
@@ -89,8 +96,8 @@ fn describe(fields: &[Field], formats: &Formats, encoding: Encoding, output: &mu
     output.put_u16(fields.len() as u16);
     for (index, field) in fields.iter().enumerate() {
         encoded(&field.name, encoding, output);
-        // The table and the column that it comes from, which a server need not tell.
-        output.put_bytes(0, 4 + 2);
+        output.put_u32(field.source.relation);
+        output.put_i16(field.source.number);
         output.put_u32(field.declared.base.oid());
         output.put_i16(field.declared.base.size());
         output.put_i32(field.declared.wire_modifier());

@@ -379,6 +379,58 @@ fn dumps_go_in_and_out() {
 }
 
 #[test]
+fn a_dump_has_the_extensions_that_it_needs() {
+    const USES: &str = "create domain seal as bytea default digest('', 'md5') check (length(value) <= length(digest('', 'sha1')));
+        create table advice (body bytea check (hmac(body, 'k', 'md5') <> ''), own seal, id uuid default uuid_generate_v4(),
+            sum bytea generated always as (digest(body, 'sha256')) stored, other bytea default public.digest('a', 'md5'));
+        create index on advice (digest(body, 'md5')) where digest(body, 'md5') <> '';
+        create view sealed as select digest(body, 'md5') from advice;
+        create function pass(bytea default digest('', 'md5')) returns bytea language sql as 'select $1';
+        create function keep() returns trigger language plpgsql as 'begin return new; end';
+        create trigger keep before insert on advice for each row when (digest(new.body, 'md5') <> '') execute function keep();
+        insert into advice values ('x')";
+    const BODIES: &str = "create schema ext; create function f() returns text language plpgsql
+        as $$begin return ext.digest(uuid_generate_v4()::text, 'md5'); end$$";
+    const OWN: &str = "create function digest(text, text) returns text language sql as 'select $1';
+        create view own as select digest('a'::text, 'b'::text)";
+    let (cluster, oracle) = (start_cluster(false), Oracle::start());
+    let created = format!("create schema ext; create extension pgcrypto schema ext; {USES}");
+    let list = "select string_agg(extname || '@' || extnamespace::regnamespace, ' ' order by extname) from pg_extension";
+    for (schema, query, wanted) in [
+        (USES, "table sealed", "pgcrypto@public plpgsql@pg_catalog"),
+        (&created, "table sealed", "pgcrypto@ext plpgsql@pg_catalog"),
+        (BODIES, "select f()", "pgcrypto@ext plpgsql@pg_catalog uuid-ossp@public"),
+        (OWN, "table own", "plpgsql@pg_catalog"),
+    ] {
+        let clear = "drop schema if exists ext, public cascade; create schema public";
+        psql(&cluster, 1, &format!("{clear}; {schema}"));
+        let script = format!(
+            "set -eo pipefail; theirs='{}'; load='psql -XqAt --set=ON_ERROR_STOP=1'; $load -c '{clear}' \"$theirs\"
+            pg_dump --no-owner | $load -o /dev/null \"$theirs\"; $load -o /dev/null -c '{query}' \"$theirs\"
+            dump=$(pg_dump --clean); $load -o /dev/null <<<\"$dump\"; $load -o /dev/null -c '{query}'
+            pg_dump --clean --no-owner --no-acl \"$theirs\" | $load -o /dev/null
+            $load -c \"{list}\" \"$theirs\"",
+            oracle.address()
+        );
+        assert_eq!(run(&cluster, 1, "bash", &["-c", &script]), wanted, "{schema}");
+        assert_eq!(psql(&cluster, 2, list), wanted, "{schema}");
+    }
+    cluster.succeed(["check"]);
+}
+
+#[test]
+fn grants_that_a_dump_makes_along_with_others_warn_of_what_they_cannot_give() {
+    let cluster = start_cluster(false);
+    let mut peer = crate::peer::Peer::log_in(&cluster, 1);
+    peer.query("create role clerk; create schema books; create table books.till ()");
+    for grant in ["all on schema public", "all on schema books", "select, trigger on books.till"] {
+        let answer = peer.query(&format!("grant {grant} to clerk"));
+        assert!(answer.has("WARNING 01007") && answer.has("done GRANT"), "{grant}: {answer}");
+    }
+    assert!(peer.query("set role clerk; table books.till").has("done SELECT 0"));
+}
+
+#[test]
 fn a_dump_keeps_the_collation_of_a_column_that_was_made_from_a_name() {
     let cluster = start_cluster(false);
     psql(

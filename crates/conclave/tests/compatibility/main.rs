@@ -21,6 +21,7 @@ mod reports;
 mod routines;
 mod security;
 mod serial;
+mod statement_log;
 mod strangers;
 mod written;
 

@@ -242,12 +242,16 @@ fn take_string(body: &mut &[u8]) -> String {
 fn record(tag: u8, mut body: &[u8], transcript: &mut Transcript) {
     let column = |body: &mut &[u8]| {
         let name = take_string(body);
-        body.advance(6);
+        // Each system has its own identifiers for tables, and its own columns in its catalog.
+        let source = match (body.get_u32(), body.get_i16()) {
+            (16384.., number @ 1..) => format!("@{number}"),
+            _ => String::new(),
+        };
         let (oid, size, _modifier, format) =
             (body.get_u32(), body.get_i16(), body.get_i32(), body.get_u16());
         // Each system numbers the types of its users in its own way.
         let oid = oid.min(1 << 14);
-        format!("{name}:{oid}/{size}/{format}")
+        format!("{name}{source}:{oid}/{size}/{format}")
     };
     let value = |body: &mut &[u8]| match usize::try_from(body.get_i32()) {
         Ok(length) => format!("'{}'", body.split_off(..length).unwrap().escape_ascii()),

@@ -41,6 +41,16 @@ fn syntax() {
 }
 
 #[test]
+fn column_sources() {
+    compare(include_str!("cases/column_sources.sql"));
+}
+
+#[test]
+fn effects() {
+    compare(include_str!("cases/effects.sql"));
+}
+
+#[test]
 fn applications() {
     compare(include_str!("cases/applications.sql"));
 }

@@ -66,8 +66,9 @@ impl AccessDefiner<'_, '_> {
                 "at most {SETTINGS_MAX} settings can be stored, in {SETTING_BYTES_MAX} bytes"
             );
         }
-        // What fails here would fail every login.
-        Configuration::at_startup(&self.executor.identity()?.user, &settings, &[])?;
+        if let (Some(name), Some(value)) = (name, value) {
+            Configuration::check_default(name, value, &self.executor.identity()?.user)?;
+        }
         if settings.is_empty() {
             self.drop_defaults(audience).await?;
         } else {

@@ -123,6 +123,7 @@ impl Definer<'_, '_> {
                         )
                         .into());
                     }
+                    self.drop_extensions_in(&wanted.name, cascade).await?;
                     for object in contents.into_iter().chain(found) {
                         // A table takes its sequences along.
                         if self.catalog().object(&object.key()).is_some() {

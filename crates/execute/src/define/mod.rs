@@ -6,6 +6,7 @@ mod columns;
 mod database;
 mod domains;
 mod drop;
+mod extensions;
 mod labels;
 mod likeness;
 mod literals;
@@ -22,6 +23,7 @@ mod triggers;
 mod types;
 mod views;
 
+use conclave_plan::bind::tables_of_view;
 use conclave_plan::catalog::{Catalog, Object};
 use conclave_plan::plan::{Body, Plan};
 use conclave_plan::protocol::{Outcome, Severity};
@@ -188,7 +190,10 @@ impl Definer<'_, '_> {
                 .transpose()?;
             match relation {
                 Object::Table(table) => tables.push(table.clone()),
-                _ if is_weak => {}
+                Object::View(view) if is_weak => {
+                    tables.extend(tables_of_view(self.catalog(), view)?)
+                }
+                _ if is_weak => fail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\""),
                 _ => unsupported!("this mode of LOCK on anything but a table"),
             }
         }
@@ -287,7 +292,7 @@ impl Definer<'_, '_> {
             Statement::Publication(statement) => {
                 Box::pin(self.change_publications(statement)).await
             }
-            Statement::CreateExtension => Ok("CREATE EXTENSION"),
+            Statement::Extension(statement) => self.change_extensions(statement).await,
             Statement::Comment { kind, object, text } => {
                 self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")
             }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use conclave_plan::catalog::{Grants, Object, Role};
-use conclave_plan::stop::{Flow, fail, unsupported};
+use conclave_plan::protocol::Severity;
+use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ObjectKind, Privilege};
-use conclave_value::Result;
+use conclave_value::{Result, SqlError};
 use ring::{digest, hmac, pbkdf2};
 
 use super::drop::find_object;
@@ -124,6 +125,9 @@ impl AccessDefiner<'_, '_> {
                     .collect()
             }
         };
+        let owner = objects.first().and_then(Object::owner);
+        let owner =
+            owner.filter(|_| objects.iter().all(|it| it.owner() == owner)).map(str::to_owned);
         for mut object in objects {
             let possible = object.privileges();
             for privilege in grant.privileges.as_deref().unwrap_or(possible) {
@@ -139,7 +143,42 @@ impl AccessDefiner<'_, '_> {
             }
             self.executor.work.put_object(object).await?;
         }
-        Ok(())
+        if is_granted { self.admit_grant(grant, owner.as_deref()) } else { Ok(()) }
+    }
+
+    /// `CREATE`, `REFERENCES` and `TRIGGER` serve only to change the schema, which no ordinary role may do. A grant that
+    /// asks for them is refused, but for the forms in which a dump gives them along with the rest. `owner` is that of
+    /// all its objects, whose privileges a dump restates.
+    fn admit_grant(&mut self, grant: &ast::Grant, owner: Option<&str>) -> Flow<()> {
+        use Privilege::{Create, References, Trigger};
+        let catalog = self.executor.catalog();
+        let is_limited = |name: &&String| !catalog.role(name).is_some_and(|it| it.is_superuser);
+        let Some(role) =
+            grant.roles.iter().filter(is_limited).find(|it| Some(it.as_str()) != owner)
+        else {
+            return Ok(());
+        };
+        let is_idle = |it: &Privilege| matches!(it, Create | References | Trigger);
+        let all: &[Privilege] = if grant.kind == ObjectKind::Schema { &[Create] } else { &[] };
+        let Some(idle) = grant.privileges.as_deref().unwrap_or(all).iter().find(|it| is_idle(it))
+        else {
+            return Ok(());
+        };
+        let name = format!("{idle:?}").to_uppercase();
+        let reason = "Only administrators can change the schema.";
+        if grant
+            .privileges
+            .as_ref()
+            .is_some_and(|it| it.contains(&Create) || it.iter().all(is_idle))
+        {
+            let refusal = SqlError::unsupported(format_args!(
+                "granting {name} to a role that is no superuser"
+            ));
+            return Err(refusal.with_detail(reason).into());
+        }
+        let warning =
+            error!(PRIVILEGE_NOT_GRANTED, "role \"{role}\" cannot use the privilege {name}");
+        self.executor.notice(Severity::Warning, warning.with_detail(reason))
     }
 }
 

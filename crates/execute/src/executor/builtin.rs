@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::parse_name;
-use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_plan::configuration::{
+    Configuration, Isolation, is_for_superusers, permission_denied_to_set,
+};
 use conclave_plan::plan::{Builtin, Expression, Operation, Task};
 use conclave_plan::stop::{Flow, fail};
 use conclave_runtime::Bug;
@@ -233,6 +235,8 @@ impl Executor<'_> {
         let identity = self.identity()?;
         if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
             fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
+        } else if is_for_superusers(name) && self.rights().are_limited() {
+            return Err(permission_denied_to_set(name).into());
         }
         fuel::note(self.work.attempt.configuration.memory_bytes());
         let catalog = self.work.has_read().then(|| self.work.attempt.catalog.clone());

@@ -12,6 +12,7 @@ mod evaluate;
 mod in_use;
 mod interrupts;
 mod pacing;
+pub(crate) mod raised;
 mod reach;
 mod store;
 pub(crate) mod stream;
@@ -280,7 +281,7 @@ impl<'a> Executor<'a> {
         self.employer.is_some()
     }
 
-    pub(crate) fn is_forwarded(&self) -> bool {
+    pub fn is_forwarded(&self) -> bool {
         self.origin.is_none() && !self.is_worker()
     }
 

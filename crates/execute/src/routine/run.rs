@@ -625,7 +625,11 @@ impl Interpreter<'_, '_> {
             SqlError::new(state, code.filter(|_| message.is_empty()).unwrap_or(message));
         (error.detail, error.hint, error.is_raised) = (detail, hint, true);
         match raise.level {
-            RaiseLevel::Debug | RaiseLevel::Log => {}
+            RaiseLevel::Debug => self.executor.notice_if_verbose(Severity::Debug, error)?,
+            RaiseLevel::Log => {
+                self.executor.log_raised(&error);
+                self.executor.notice_if_verbose(Severity::Log, error)?
+            }
             RaiseLevel::Info => self.executor.notice(Severity::Info, error)?,
             RaiseLevel::Notice => self.executor.notice(Severity::Notice, error)?,
             RaiseLevel::Warning => self.executor.notice(Severity::Warning, error)?,

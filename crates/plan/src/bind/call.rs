@@ -656,7 +656,7 @@ impl Binder<'_> {
     pub(super) fn procedure_call(&mut self, call: &FunctionCall) -> Result<(Call, Vec<Field>)> {
         let (candidate, given) = self.choose_procedure(call)?;
         let results = candidate.routine.results().into_iter();
-        let fields = results.map(|(name, base)| Field { name, declared: base.into() }).collect();
+        let fields = results.map(|(name, base)| Field::new(name, base)).collect();
         Ok((self.routine_call(&candidate, given)?, fields))
     }
 

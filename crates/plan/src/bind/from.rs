@@ -12,8 +12,9 @@ use super::Binder;
 use super::call::Called;
 use super::former::Construct;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
+use super::sources::Sources;
 use super::spool::Sharing;
-use crate::catalog::{Object, Table, View, schema_name};
+use crate::catalog::{Object, Sequence, Table, View, schema_name};
 use crate::plan::{
     Expression, JoinShape, ListSource, Modify, Node, Operation, Query, Scan, Slot, Task,
 };
@@ -199,9 +200,10 @@ impl Binder<'_> {
                     |it: &&ast::Locking| it.tables.is_empty() || it.tables.contains(&alias.name);
                 self.locks.hand_down(locking.filter(is_meant));
                 let visible = if *lateral { earlier } else { &[] };
-                let (query, names) = self.laterally(visible, |it| it.query(query))?;
+                let (query, names, sources) =
+                    self.laterally(visible, |it| it.sourced_query(query))?;
                 let (node, relation) = self.derived(query, names, &alias.name)?;
-                (node, relation, Some(alias))
+                (node, Relation { sources, ..relation }, Some(alias))
             }
             FromItem::Function { call, with_ordinality, alias } => {
                 let (node, relation) = self.laterally(earlier, |it| {
@@ -268,26 +270,24 @@ impl Binder<'_> {
             Object::View(view) => {
                 self.locks.hand_down(locking);
                 let (node, relation) = self.view(view)?;
-                Ok((node, Relation { object: Some(object.clone()), ..relation }))
+                let sources = Sources::of(view.oid, 0..view.columns.len());
+                Ok((node, Relation { object: Some(object.clone()), sources, ..relation }))
             }
             Object::Sequence(sequence) => {
                 self.uses
                     .sequences
                     .recalled
                     .push(Some(ast::unqualified(&sequence.name).to_owned()));
-                let columns = [
-                    ("last_value", Type::Int8),
-                    ("log_cnt", Type::Int8),
-                    ("is_called", Type::Bool),
-                ];
-                let columns = columns.map(|(name, base)| (name.to_owned(), base.into()));
+                let sources = Sources::of(sequence.oid, 0..Sequence::COLUMNS.len());
+                let columns = Sequence::COLUMNS.map(|(name, base)| (name.to_owned(), base.into()));
                 let Called::Rows(node, columns) =
                     self.unnest(ListSource::Sequence(sequence.clone()), columns.into())
                 else {
                     unreachable!("it gives rows")
                 };
                 let (names, outputs) = columns.into_iter().unzip();
-                self.derived(Query { node, outputs }, names, name).map(in_schema(schema_name(&key)))
+                let derived = self.derived(Query { node, outputs }, names, name);
+                derived.map(in_schema(schema_name(&key))).map(with_sources(sources))
             }
             other => fail!(WRONG_OBJECT_TYPE, "{} cannot be read", other.title()),
         }
@@ -340,6 +340,7 @@ impl Binder<'_> {
             }
             CommonSource::Prelude { position, fields } => {
                 let slots = self.allocate(fields.len());
+                let sources = fields.iter().map(|it| it.source).collect();
                 let column =
                     |((field, slot), value): ((crate::protocol::Field, _), &Expression)| Name {
                         name: field.name,
@@ -353,7 +354,7 @@ impl Binder<'_> {
                     fields.into_iter().zip(slots.clone()).zip(returned).map(column).collect();
                 (
                     Node::Prelude { position, slots },
-                    Relation { alias: name, columns, ..Relation::default() },
+                    Relation { alias: name, columns, sources, ..Relation::default() },
                 )
             }
             CommonSource::OutOfReach => unsupported!("this recursive reference to \"{name}\""),
@@ -365,27 +366,32 @@ impl Binder<'_> {
                 let mut later = self.common_tables.split_off(position);
                 let mut inner = self.scopes.split_off(scope_count);
                 let (start, before) = (self.start(), self.size.relation_count);
-                let (mut query, names) = if is_recursive {
+                let (mut query, names, sources) = if is_recursive {
                     self.recursive_query(&query, &later)?
                 } else {
-                    self.query(&query)?
+                    self.sourced_query(&query)?
                 };
                 if self.must_spool(&query, sharing, start) {
                     let source = self.spool(query, start, sharing.is_limited)?;
                     query = self.read_spool(&source);
                     let (names, relation_count) =
                         (names.clone(), self.size.relation_count - before);
-                    later[0].source = CommonSource::Spooled { source, names, relation_count };
+                    later[0].source = CommonSource::Spooled {
+                        source,
+                        names,
+                        sources: sources.clone(),
+                        relation_count,
+                    };
                 }
                 self.common_tables.append(&mut later);
                 self.scopes.append(&mut inner);
-                self.derived(query, names, &name)?
+                self.derived(query, names, &name).map(with_sources(sources))?
             }
-            CommonSource::Spooled { source, names, relation_count } => {
+            CommonSource::Spooled { source, names, sources, relation_count } => {
                 // What walks a plan goes into it at each use.
                 (0..relation_count).try_for_each(|_| self.count_relation())?;
                 let query = self.read_spool(&source);
-                self.derived(query, names, &name)?
+                self.derived(query, names, &name).map(with_sources(sources))?
             }
         };
         rename(&mut relation, &columns)?;
@@ -535,7 +541,12 @@ impl Binder<'_> {
         }
         let (node, own) =
             self.derived(query, names, relation.name).map(in_schema(relation.schema))?;
-        Ok((node, Relation { is_abridged: relation.is_abridged(), ..own }))
+        // Drivers look a source up in `pg_attribute`, which does not list the columns of the catalog's views.
+        let sources = match &relation.definition {
+            Definition::Table(table) => Sources::of(relation.oid, 0..table.columns.len()),
+            Definition::View(_) => Sources::default(),
+        };
+        Ok((node, Relation { is_abridged: relation.is_abridged(), sources, ..own }))
     }
 
     fn join(
@@ -709,6 +720,10 @@ fn written(schema: Option<&str>, name: &str) -> String {
 
 fn in_schema(schema: &str) -> impl FnOnce((Node, Relation)) -> (Node, Relation) {
     |(node, relation)| (node, Relation { schema: Some(schema.to_owned()), ..relation })
+}
+
+fn with_sources(sources: Sources) -> impl FnOnce((Node, Relation)) -> (Node, Relation) {
+    |(node, relation)| (node, Relation { sources, ..relation })
 }
 
 fn rename(relation: &mut Relation, names: &[String]) -> Result<()> {

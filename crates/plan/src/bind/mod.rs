@@ -19,6 +19,7 @@ mod parts;
 mod query;
 mod scalar;
 mod scope;
+mod sources;
 mod spool;
 mod trace;
 
@@ -41,6 +42,7 @@ pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
 pub(crate) use self::scope::is_system_column;
 use self::scope::{CommonTable, Names, Scope};
+use self::sources::Sources;
 pub use self::trace::*;
 use crate::catalog::{Catalog, Column, Object, Table, View};
 use crate::plan::{
@@ -204,6 +206,13 @@ pub fn admit_default(catalog: &Catalog, text: &str, base: Type, context: &Contex
     binder.stored_expression(text, base)?;
     binder.require_lasting(context)?;
     require_plain_default(catalog, text, base)
+}
+
+/// The tables that a view reads, also through other views.
+pub fn tables_of_view(catalog: &Catalog, view: &View) -> Result<Vec<Arc<Table>>> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    binder.view(view)?;
+    Ok(binder.uses.tables)
 }
 
 /// Binds an expression over a frame that is just a row of these `columns`, which it may use by
@@ -480,11 +489,11 @@ impl<'a> Binder<'a> {
     }
 
     fn logical(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
-        let (query, names) = self.query(query)?;
+        let (query, names, sources) = self.sourced_query(query)?;
         let mut outputs = self.settle_all(query.outputs)?;
         let mut node = self.compute_subqueries(query.node, &mut outputs);
         self.prune(&mut node);
-        let fields = fields_of(names, &outputs);
+        let fields = fields_of(names, &sources, &outputs);
         Ok((Query { node, outputs }, fields))
     }
 
@@ -595,7 +604,7 @@ impl<'a> Binder<'a> {
 }
 
 fn plan_fields() -> Vec<Field> {
-    vec![Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() }]
+    vec![Field::new("QUERY PLAN", Type::Text)]
 }
 
 /// The plan that runs this one, and says what it did.
@@ -612,7 +621,11 @@ fn analyzed(inner: Plan) -> Result<Plan> {
     Ok(plan)
 }
 
-fn fields_of(names: Vec<String>, outputs: &[Expression]) -> Vec<Field> {
-    let field = |(name, output): (_, &Expression)| Field { name, declared: output.kept_type() };
-    names.into_iter().zip(outputs).map(field).collect()
+fn fields_of(names: Vec<String>, sources: &Sources, outputs: &[Expression]) -> Vec<Field> {
+    let field = |(at, (name, output)): (_, (_, &Expression))| Field {
+        name,
+        declared: output.kept_type(),
+        source: sources.at(at),
+    };
+    names.into_iter().zip(outputs).enumerate().map(field).collect()
 }

@@ -385,10 +385,10 @@ impl Binder<'_> {
         names: Names,
         modify: &mut Modify,
     ) -> Result<Vec<Field>> {
-        let (outputs, names) =
+        let (outputs, names, sources) =
             self.within(Scope::new(names), "RETURNING", |b| b.select_list(items))?;
         modify.returning = self.settle_all(outputs)?;
-        Ok(fields_of(names, &modify.returning))
+        Ok(fields_of(names, &sources, &modify.returning))
     }
 
     fn update(&mut self, update: &ast::Update) -> Result<(Modify, Vec<Field>)> {

@@ -11,6 +11,7 @@ use super::Binder;
 use super::grouping_sets::GroupingSets;
 use super::locks::LockMark;
 use super::scope::{BoundWindow, Name, Names, Scope};
+use super::sources::Sources;
 use crate::plan::*;
 use crate::stop::{fail, unsupported};
 
@@ -51,6 +52,7 @@ struct Selection {
     outputs: Vec<Expression>,
     /// Of the result's columns only.
     names: Vec<String>,
+    sources: Sources,
     order: Vec<Ordering>,
     /// The outputs whose values each row must be the first to have.
     distinct: Option<Vec<usize>>,
@@ -60,7 +62,8 @@ struct Selection {
 
 impl Selection {
     fn new(node: Node, outputs: Vec<Expression>, names: Vec<String>) -> Self {
-        Self { node, outputs, names, order: Vec::new(), distinct: None, input: Names::default() }
+        let (sources, order, distinct, input) = Default::default();
+        Self { node, outputs, names, sources, order, distinct, input }
     }
 }
 
@@ -81,6 +84,14 @@ impl Ordering {
 impl Binder<'_> {
     /// Returns also the names of the outputs. An output's type may still be unknown.
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
+        self.sourced_query(query).map(|(query, names, _)| (query, names))
+    }
+
+    /// [`Self::query`], for outputs that may reach the client as they are.
+    pub(super) fn sourced_query(
+        &mut self,
+        query: &ast::Query,
+    ) -> Result<(Query, Vec<String>, Sources)> {
         self.count_relation()?;
         let (is_loop, inherited) = (take(&mut self.is_loop), self.locks.inherited.take());
         let is_locked_by_reader = inherited.is_some()
@@ -107,9 +118,9 @@ impl Binder<'_> {
                     || selection.outputs.iter().all(Expression::is_steady));
             binder.arrange(selection, query, if is_plain { binder.lock_mark() } else { mark })
         };
-        let ((Query { node, outputs }, names), correlated) =
+        let ((Query { node, outputs }, names, sources), correlated) =
             self.with(query.with.as_ref(), query.limit.is_some(), bind)?;
-        Ok((Query { node: node.renewing(correlated.into_iter()), outputs }, names))
+        Ok((Query { node: node.renewing(correlated.into_iter()), outputs }, names, sources))
     }
 
     fn select(
@@ -126,11 +137,11 @@ impl Binder<'_> {
             self.expose_locked(&node, &mut locked);
         }
         // A parameter has the type of its first use, so the clauses are bound in PostgreSQL's order.
-        let (mut outputs, mut names) = self.select_list(&select.items)?;
+        let (mut outputs, mut names, sources) = self.select_list(&select.items)?;
         let node = node.filtered(self.filter(select.filter.as_ref())?);
         outputs.extend(locked);
         names.resize(outputs.len(), String::new());
-        let mut selection = Selection::new(node, outputs, names);
+        let mut selection = Selection { sources, ..Selection::new(node, outputs, names) };
         let bind_having =
             |having| self.without_windows("HAVING", |b| b.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(bind_having).transpose()?;
@@ -273,8 +284,8 @@ impl Binder<'_> {
     pub(super) fn select_list(
         &mut self,
         items: &[SelectItem],
-    ) -> Result<(Vec<Expression>, Vec<String>)> {
-        let mut columns = Vec::new();
+    ) -> Result<(Vec<Expression>, Vec<String>, Sources)> {
+        let (mut columns, mut sources) = (Vec::new(), Vec::new());
         for item in items {
             let sets = self.scope().set_count;
             match item {
@@ -292,6 +303,7 @@ impl Binder<'_> {
                 }
             }
             limit_list(columns.len())?;
+            sources.extend(columns[sources.len()..].iter().map(|it| self.source_of(item, &it.0)));
             let scope = self.scope();
             let is_bare = matches!(item, SelectItem::Expr { expr, .. } if is_call(expr))
                 && columns.last().is_some_and(|(it, _)| {
@@ -300,7 +312,8 @@ impl Binder<'_> {
                 });
             scope.has_nested_set |= scope.set_count - sets > usize::from(is_bare);
         }
-        Ok(columns.into_iter().unzip())
+        let (outputs, names) = columns.into_iter().unzip();
+        Ok((outputs, names, Sources::from_iter(sources)))
     }
 
     fn wildcard(
@@ -514,8 +527,8 @@ impl Binder<'_> {
         selection: Selection,
         query: &ast::Query,
         mark: LockMark,
-    ) -> Result<(Query, Vec<String>)> {
-        let Selection { node, mut outputs, names, order, distinct, input } = selection;
+    ) -> Result<(Query, Vec<String>, Sources)> {
+        let Selection { node, mut outputs, names, sources, order, distinct, input } = selection;
         let deciders = order.iter().map(|key| key.output).chain(distinct.iter().flatten().copied());
         let mut node = self.with_keys(node, &mut outputs, deciders)?;
         let keys = order.iter().map(|it| it.key(&outputs)).collect();
@@ -545,7 +558,7 @@ impl Binder<'_> {
             node = node.limited(Limit { count, offset });
         }
         outputs.truncate(names.len());
-        Ok((Query { node, outputs }, names))
+        Ok((Query { node, outputs }, names, sources))
     }
 
     /// Gives some of the outputs slots, and returns what must be put into those.

@@ -817,7 +817,7 @@ impl Binder<'_> {
             ));
         }
         let (query, outside, fields) = self.subquery(query)?;
-        let Ok([Field { name, declared }]) = <[_; 1]>::try_from(fields) else {
+        let Ok([Field { name, declared, .. }]) = <[_; 1]>::try_from(fields) else {
             fail!(SYNTAX_ERROR, "subquery must return only one column");
         };
         Ok((subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared), name))

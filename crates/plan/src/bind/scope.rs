@@ -6,6 +6,7 @@ use std::sync::Arc;
 use conclave_syntax::ast;
 use conclave_value::{Collation, DeclaredType, Result, SqlError};
 
+use super::sources::Sources;
 use super::spool::Sharing;
 use super::{Binder, Use};
 use crate::catalog::{Column, Object, Table, schema_name};
@@ -31,6 +32,7 @@ pub(super) struct Relation {
     /// That name is also written as its alias, as a view's text comes to have it.
     pub is_aliased: bool,
     pub columns: Vec<Name>,
+    pub sources: Sources,
     /// The slots of its primary key, which determine all its other columns.
     pub key: Vec<Slot>,
     /// A slot that is null only where an outer join has found no row.
@@ -104,6 +106,7 @@ pub(super) enum CommonSource {
     Spooled {
         source: Arc<Spooled>,
         names: Vec<String>,
+        sources: Sources,
         /// What it counts as, towards the limit on a statement's relations.
         relation_count: usize,
     },
@@ -171,6 +174,7 @@ impl Names {
                 .then(|| schema_name(&table.name).to_owned()),
             is_aliased: false,
             columns: columns.collect(),
+            sources: Sources::of(table.oid, table.live_columns().map(|(at, _)| at)),
             stored_key: table.key_positions().map(|at| base + at).collect(),
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),

@@ -8,6 +8,7 @@ use conclave_value::{Result, Type, common_type};
 
 use super::Binder;
 use super::scope::{CommonSource, CommonTable, Names};
+use super::sources::Sources;
 use crate::plan::{Expression, Node, Query, Recursion, Slot, Spooled, Subquery, SubqueryKind};
 use crate::stop::{fail, unsupported};
 
@@ -152,7 +153,7 @@ impl Binder<'_> {
         &mut self,
         query: &ast::Query,
         tables: &[CommonTable],
-    ) -> Result<(Query, Vec<String>)> {
+    ) -> Result<(Query, Vec<String>, Sources)> {
         let position = self.common_tables.len();
         let is_recursive = |table: &&CommonTable| {
             matches!(
@@ -173,9 +174,10 @@ impl Binder<'_> {
                 if is_bare(query) && reads_row_by_row(right, &tables[0].name) =>
             {
                 self.count_relation()?;
-                self.recursion(position, left, right, *all)?
+                let (query, names) = self.recursion(position, left, right, *all)?;
+                (query, names, Sources::default())
             }
-            _ => self.query(query)?,
+            _ => self.sourced_query(query)?,
         };
         self.common_tables.truncate(position);
         Ok(bound)

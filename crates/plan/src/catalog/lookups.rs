@@ -196,6 +196,7 @@ impl Object {
             Self::Database(it) => Arc::as_ptr(it).addr(),
             Self::Defaults(it) => Arc::as_ptr(it).addr(),
             Self::Publication(it) => Arc::as_ptr(it).addr(),
+            Self::Extension(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
             Self::Hold(_) | Self::Announcement(_) => return None,
         })

@@ -11,7 +11,7 @@ use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualifie
 use conclave_syntax::{NAME_LENGTH_MAX, Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
-use super::{Catalog, Column, Object, Routine, Schema, Seniority};
+use super::{Catalog, Column, KnownExtension, Object, Routine, Schema, Seniority};
 use crate::stop::{error, fail, unsupported};
 
 pub const PUBLIC: &str = "public";
@@ -401,10 +401,14 @@ impl Catalog {
             Referent::Function => match self.resolve_routine(name) {
                 key if self.overloads(&key).iter().any(|it| self.is_hidden(it, name)) => None,
                 key if !self.overloads(&key).is_empty() => Some(spell(&key)),
-                // PostgreSQL has it only in an extension.
-                key => {
-                    (unqualified(&key) == "uuid_generate_v4").then(|| "gen_random_uuid".to_owned())
-                }
+                // PostgreSQL has these in extensions. They are built in here, and so are stored without a schema.
+                key => match unqualified(&key) {
+                    "uuid_generate_v4" => Some("gen_random_uuid".to_owned()),
+                    own => ((own == "gen_random_uuid"
+                        || KnownExtension::with_function(own).is_some())
+                        && self.visible_routines(own).is_empty())
+                    .then(|| own.to_owned()),
+                },
             },
             _ => None,
         }

@@ -31,6 +31,7 @@ pub enum Object {
     Database(Arc<str>),
     Defaults(Arc<Defaults>),
     Publication(Arc<super::Publication>),
+    Extension(Arc<super::CreatedExtension>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub enum ObjectKey {
     Database,
     Defaults(Audience),
     Publication(String),
+    Extension(String),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -104,6 +106,7 @@ impl Object {
             Self::Database(_) => ObjectKey::Database,
             Self::Defaults(defaults) => ObjectKey::Defaults(defaults.audience),
             Self::Publication(it) => ObjectKey::Publication(it.name.clone()),
+            Self::Extension(it) => ObjectKey::Extension(it.name.clone()),
         }
     }
 
@@ -119,6 +122,7 @@ impl Object {
             Self::Schema(schema) => &schema.name,
             Self::Database(name) => name,
             Self::Publication(it) => &it.name,
+            Self::Extension(it) => &it.name,
             Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
         }
     }
@@ -262,6 +266,7 @@ impl Object {
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
+            | Self::Extension(_)
             | Self::Defaults(_) => NEW_OID,
         }
     }
@@ -275,6 +280,7 @@ impl Object {
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
+            | Self::Extension(_)
             | Self::Defaults(_) => Vec::new(),
             _ => vec![self.oid()],
         }
@@ -298,6 +304,7 @@ impl Object {
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
+            | Self::Extension(_)
             | Self::Defaults(_) => return Vec::new(),
         }]
     }
@@ -316,6 +323,7 @@ impl Object {
             Self::Domain(domain) => format!("type {}", domain.name),
             Self::Schema(schema) => format!("schema {}", schema.name),
             Self::Publication(it) => format!("publication {}", it.name),
+            Self::Extension(it) => format!("extension {}", it.name),
             Self::Comment(_) => "a comment".to_owned(),
             Self::Database(name) => format!("database {name}"),
             Self::Defaults(_) => "the defaults of settings".to_owned(),
@@ -490,6 +498,9 @@ pub struct Sequence {
 }
 
 impl Sequence {
+    /// Those that a query of it gives.
+    pub(crate) const COLUMNS: [(&str, Type); 3] =
+        [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
     const PRIVILEGES: &[Privilege] = &[Privilege::Usage, Privilege::Select, Privilege::Update];
 
     pub fn give_to(&mut self, role: Option<&str>) {

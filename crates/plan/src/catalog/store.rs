@@ -423,6 +423,14 @@ mod tests {
     }
 
     #[test]
+    fn golden_bytes_of_a_created_extension() {
+        let created = crate::catalog::CreatedExtension { name: "e".into(), schema: "s".into() };
+        let object = Object::Extension(created.into());
+        assert_eq!(object_key(&object.key()), b"\x01\x09\x01e");
+        assert_eq!(encode_object(&object), b"\x0e\x01e\x01s");
+    }
+
+    #[test]
     fn golden_bytes_of_publishing() {
         let [publication, table, role] = &objects_of_the_feed();
         assert_eq!(object_key(&publication.key()), b"\x01\x08\x01p");

@@ -335,7 +335,7 @@ impl Compiler<'_> {
             Some([first, rest @ ..]) if rest.iter().all(|it| it == first) => first.clone(),
             _ => return Err(refusal()),
         };
-        let field = |(number, declared)| Field { name: format!("f{number}"), declared };
+        let field = |(number, declared)| Field::new(format!("f{number}"), declared);
         let targets = self.targets(targets, &Vec::from_iter((1..).zip(types).map(field)))?;
         targets.into_iter().map(|it| it.within_column().ok_or_else(refusal)).collect()
     }
@@ -546,7 +546,7 @@ impl Compiler<'_> {
 
     fn diagnose(&mut self, target: &ast::Variable, field: ast::ErrorField) -> Result<Instruction> {
         let scalar = self.scalar_target(target)?;
-        let row = [Field { name: String::new(), declared: Type::Text.into() }];
+        let row = [Field::new("", Type::Text)];
         let state = self.handler("GET STACKED DIAGNOSTICS")?;
         Ok(Instruction::Diagnose(state, field, self.fill(&[scalar], &row)?))
     }

@@ -77,7 +77,7 @@ type ShapeField = (String, DeclaredType, Option<usize>);
 
 impl Shapes {
     pub fn number(&self, fields: &[Field]) -> i64 {
-        let describe = |Field { name, declared }: &Field| {
+        let describe = |Field { name, declared, .. }: &Field| {
             let row = declared.base.user().filter(|user| Type::User(user).is_row());
             (name.clone(), *declared, row.map(|user| std::ptr::from_ref(user).addr()))
         };

@@ -206,7 +206,7 @@ pub(super) struct Deparser<'c> {
 impl Deparser<'_> {
     pub fn text(&self, text: &str) -> Result<String> {
         let text = if self.is_pretty { bare(text) } else { text };
-        self.catalog.respell(text, |key| self.catalog.spell(key))
+        self.catalog.shown_text(text)
     }
 
     fn condition(&self, table: &Table, condition: &Formula) -> Result<String> {
@@ -230,9 +230,7 @@ impl Deparser<'_> {
     }
 
     pub fn index(&self, table: &Table, path: Path) -> Result<String> {
-        let part = |it: &IndexPart| {
-            Ok(self.catalog.respell(&it.text, |key| self.catalog.spell(key))? + it.remark)
-        };
+        let part = |it: &IndexPart| Ok(self.catalog.shown_text(&it.text)? + it.remark);
         let parts = index_parts(table, path)?.iter().map(part).collect::<Result<Vec<_>>>()?;
         let predicate = match table.index(path).and_then(|index| index.predicate.as_ref()) {
             Some(predicate) => format!(" WHERE {}", self.condition(table, predicate)?),
@@ -313,7 +311,7 @@ impl Deparser<'_> {
 
     /// The query is wrapped if it would not give the view's columns by itself.
     pub fn view(&self, view: &View) -> Result<String> {
-        let text = self.catalog.respell(&view.text, |key| self.catalog.spell(key))?;
+        let text = self.catalog.shown_text(&view.text)?;
         let bound = match conclave_syntax::parse(&text)?.pop().map(|statement| statement.tree) {
             Some(conclave_syntax::ast::Statement::Query(query)) => bind_view(self.catalog, &query),
             _ => Ok(Vec::new()),
@@ -336,25 +334,28 @@ impl Deparser<'_> {
         })
     }
 
-    pub fn arguments(&self, routine: &Routine, with_defaults: bool) -> String {
-        joined(routine.declared_parameters().filter(|it| !it.0.is_column).map(|(it, declared)| {
-            let mode = match (it.is_input, it.is_output) {
-                _ if it.is_variadic => "VARIADIC ",
-                (true, true) => "INOUT ",
-                (false, _) => "OUT ",
-                (true, false) => {
-                    if routine.is_procedure {
-                        "IN "
-                    } else {
-                        ""
+    pub fn arguments(&self, routine: &Routine, with_defaults: bool) -> Result<String> {
+        let all =
+            routine.declared_parameters().filter(|it| !it.0.is_column).map(|(it, declared)| {
+                let mode = match (it.is_input, it.is_output) {
+                    _ if it.is_variadic => "VARIADIC ",
+                    (true, true) => "INOUT ",
+                    (false, _) => "OUT ",
+                    (true, false) => {
+                        if routine.is_procedure {
+                            "IN "
+                        } else {
+                            ""
+                        }
                     }
-                }
-            };
-            let name = it.name.as_ref().map(|name| quote(name) + " ").unwrap_or_default();
-            let default = it.default.as_ref().filter(|_| with_defaults);
-            let default = default.map(|text| format!(" DEFAULT {text}")).unwrap_or_default();
-            format!("{mode}{name}{}{default}", self.declared(declared))
-        }))
+                };
+                let name = it.name.as_ref().map(|name| quote(name) + " ").unwrap_or_default();
+                let default = it.default.as_ref().filter(|_| with_defaults);
+                let default = default.map(|text| self.catalog.shown_text(text)).transpose()?;
+                let default = default.map(|text| format!(" DEFAULT {text}")).unwrap_or_default();
+                Ok(format!("{mode}{name}{}{default}", self.declared(declared)))
+            });
+        Ok(all.collect::<Result<Vec<_>>>()?.join(", "))
     }
 
     pub fn result(&self, routine: &Routine) -> Option<String> {
@@ -373,7 +374,7 @@ impl Deparser<'_> {
         })
     }
 
-    pub fn routine(&self, it: &Routine) -> String {
+    pub fn routine(&self, it: &Routine) -> Result<String> {
         let mut tag = format!("${}$", it.kind());
         while it.body.contains(&tag[..tag.len() - 1]) {
             tag.insert(tag.len() - 1, 'x');
@@ -390,7 +391,7 @@ impl Deparser<'_> {
                 "CREATE OR REPLACE {} {}({})",
                 it.kind().to_uppercase(),
                 spell_fully(&it.name),
-                self.arguments(it, true)
+                self.arguments(it, true)?
             )),
             self.result(it).map(|result| format!(" RETURNS {result}")),
             Some(format!(" LANGUAGE {}", if it.is_sql { "sql" } else { "plpgsql" })),
@@ -398,7 +399,7 @@ impl Deparser<'_> {
             it.search_path.as_ref().map(|path| format!(" SET search_path TO {path}")),
             Some(format!("AS {tag}{}{tag}", it.body)),
         ];
-        lines.into_iter().flatten().map(|line| line + "\n").collect()
+        Ok(lines.into_iter().flatten().map(|line| line + "\n").collect())
     }
 }
 

@@ -6,8 +6,9 @@ use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
-    Audience, Catalog, ColumnDefault, Defaults, Domain, Grants, Object, Oid, Path, Routine,
-    Sequence, Table, Trigger, View, is_temporary, names_in, schema_name, spell_fully,
+    Audience, Catalog, ColumnDefault, Defaults, Domain, EXTENSIONS, Grants, KnownExtension, Object,
+    Oid, PLPGSQL, Path, Routine, Sequence, Table, Trigger, View, is_temporary, names_in,
+    schema_name, spell_fully,
 };
 use crate::configuration::Configuration;
 
@@ -159,6 +160,13 @@ impl Describer<'_> {
             pubinsert: inserts, pubupdate: updates, pubdelete: deletes, pubtruncate: truncates);
     }
 
+    fn extension(&mut self, it: &KnownExtension) {
+        let Some(schema) = self.catalog.schema_of_extension(it) else { return };
+        put!(self, pg_extension, oid: it.oid, extname: it.name, extversion: it.version,
+            extnamespace: schema_oid(self.catalog, &schema), extrelocatable: it.name != PLPGSQL);
+        put!(self, pg_description, objoid: it.oid, classoid: oid_of("pg_extension"), description: it.description);
+    }
+
     fn defaults(&self, role: Oid) -> Option<Vec<String>> {
         let audience = Audience { role: Some(role), is_in_database: false };
         self.catalog.defaults(audience).map(|it| assignments(it))
@@ -186,7 +194,9 @@ impl Describer<'_> {
             put!(self, pg_opclass, oid: operator_class(base), opcname: format!("{name}_ops"), opcintype: base.oid());
         }
         put!(self, pg_tablespace, oid: 1663, spcname: "pg_default");
-        put!(self, pg_extension, oid: 13002, extname: "plpgsql", extversion: "1.0");
+        if matches!(self.rows.table.name, "pg_extension" | "pg_description") {
+            EXTENSIONS.iter().for_each(|it| self.extension(it));
+        }
         put!(self, pg_description, objoid: PUBLIC_OID, classoid: oid_of("pg_namespace"),
             description: "standard public schema");
         put!(self, pg_roles, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
@@ -547,6 +557,9 @@ impl Describer<'_> {
         put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relpersistence: persistence(&it.name),
             relkind: "S", relnatts: 3, relowner: self.owner(&grants),
             relnamespace: self.namespace(&it.name), relacl: self.access("s", &grants));
+        for (at, (name, base)) in Sequence::COLUMNS.into_iter().enumerate() {
+            self.attribute((it.oid, at), name, base.into(), true, None);
+        }
         put!(self, pg_sequence, seqrelid: it.oid, seqtypid: it.base.oid(), seqstart: it.start, seqcycle: it.cycle,
             seqincrement: it.increment, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache);
         if let Some((table, column)) = &it.owner {

@@ -148,11 +148,11 @@ static FUNCTIONS: &[SystemFunction] = {
         "pg_get_viewdef"(Text) -> Text => |it, given| view(it, given)?;
         "pg_get_viewdef"(Text, Bool) -> Text => |it, given| view(it, given)?;
         "pg_get_functiondef"(Oid) -> Text =>
-            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).routine(own));
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).routine(own)).transpose()?;
         "pg_get_function_arguments"(Oid) -> Text =>
-            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, true));
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, true)).transpose()?;
         "pg_get_function_identity_arguments"(Oid) -> Text =>
-            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, false));
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, false)).transpose()?;
         "pg_get_function_result"(Oid) -> Text =>
             |it, given| lookup(it).routine(oid(given)).and_then(|own| deparser(it, &[]).result(own));
 

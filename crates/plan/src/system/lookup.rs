@@ -48,7 +48,12 @@ impl<'a> Lookup<'a> {
             .map(Into::into)
     }
 
-    pub fn comment(&self, oid: Oid, column: usize) -> Option<&'a String> {
+    pub fn comment(&self, oid: Oid, column: usize) -> Option<&'a str> {
+        if let Some(extension) =
+            crate::catalog::EXTENSIONS.iter().find(|it| (it.oid, 0) == (oid, column))
+        {
+            return self.catalog.schema_of_extension(extension).map(|_| extension.description);
+        }
         match self.catalog.object(&ObjectKey::Comment(oid, column))? {
             Object::Comment(comment) => Some(&comment.text),
             _ => None,

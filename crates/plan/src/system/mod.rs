@@ -196,7 +196,8 @@ impl SystemTable {
         Ok(rows.into_value())
     }
 
-    /// Whether its rows are the same whatever relations and types there are.
+    /// Whether its rows are the same whatever relations and types there are. A new table can add a row to `pg_extension`, but
+    /// only for functions that could be called before, so no migration that has asked need mind.
     fn ignores_relations(&self) -> bool {
         const NAMES: &str = "pg_am pg_auth_members pg_cast pg_collation pg_db_role_setting pg_extension \
             pg_language pg_opclass pg_proc pg_range pg_roles pg_shdescription pg_tablespace";

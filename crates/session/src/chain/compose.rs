@@ -10,6 +10,7 @@ use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
+use conclave_plan::log::StatementClass;
 use conclave_plan::plan::Plan;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 use conclave_plan::protocol::Formats;
@@ -169,6 +170,8 @@ impl Session {
         assert!(self.is_idle(), "a call is a whole transaction");
         let mut part = parts.next().filter(|_| {
             self.configuration.can_be_borrowed()
+                // Statements are logged before they run, and a chain may leave any of its calls to be read again.
+                && self.configuration.logging.statements < StatementClass::Change
                 && self.configuration.channels.is_empty()
                 && !engine.database().clock().day().is_in_doubt()
         })?;

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use conclave_execute::Engine;
 use conclave_execute::answers::responses;
+use conclave_execute::statement::Statement;
 use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop, blames_a_failure};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Outcome, Standing, Terms};
+use conclave_runtime::Instant;
 use conclave_transaction::{Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlError;
@@ -30,6 +32,17 @@ fn with_margin(calls: usize) -> usize {
 }
 
 impl Chain {
+    pub(crate) fn began(&self) -> Instant {
+        self.began
+    }
+
+    /// One for each of its [`super::CallPart`]s. The statements of a simple query share one, and so count as one.
+    pub(crate) fn statements_of_parts(&self) -> impl Iterator<Item = &Arc<Statement>> {
+        let ends_part =
+            |step: &&Pending| step.is_last || self.statement_of(step).sent == Sent::AsPortal;
+        self.steps.iter().filter(ends_part).map(|step| &self.statement_of(step).prepared.statement)
+    }
+
     fn may_have_effect(&self, step: &Pending) -> bool {
         self.statement_of(step).plan.as_ref().is_some_and(|it| !it.is_plain_query() || it.uses.acts)
     }

@@ -34,6 +34,8 @@ pub struct Inbox {
     /// How many `ParseComplete` and `RowDescription` there have been.
     pub parsed: usize,
     pub described: usize,
+    /// The numbers that the last described columns have in their tables.
+    pub sources: Vec<i16>,
     /// It is used as soon as a `COPY` asks for data.
     pub cancels_copy: Option<Canceller>,
     /// The payloads of all notifications so far.
@@ -53,7 +55,14 @@ impl Client for Inbox {
             Response::Complete(tag) => self.tags.push(tag.to_owned()),
             Response::PortalSuspended => self.tags.push("suspended".to_owned()),
             Response::ParseComplete => self.parsed += 1,
-            Response::RowDescription(..) => self.described += 1,
+            Response::RowDescription(fields, _) => {
+                self.described += 1;
+                self.sources = fields.iter().map(|it| it.source.number).collect();
+            }
+            Response::DescriptionWithoutSources(..) => {
+                self.described += 1;
+                self.sources.clear();
+            }
             Response::CopyIn { .. } => self.cancels_copy.iter().for_each(Canceller::cancel),
             Response::Notice(..) => self.notices += 1,
             Response::Notification { payload, .. } => self.heard.push(payload.to_owned()),

@@ -315,3 +315,16 @@ fn temporary_tables_and_settings_follow_a_transaction_to_the_hub() {
     })
     .assert_reached(&[MOVED]);
 }
+
+#[test]
+fn a_hub_names_the_sources_of_its_columns() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, _) = hot_table(&world).await;
+        for sql in [ADD, "BEGIN", ADD, ADD] {
+            a.inbox.sources.clear();
+            a.run(sql).await;
+            assert_eq!(a.inbox.sources, if sql == ADD { &[2][..] } else { &[] });
+        }
+    })
+    .assert_reached(&[MOVED]);
+}

@@ -59,8 +59,6 @@ pub enum Statement {
     },
     /// Absent for `CLOSE ALL`.
     Close(Option<String>),
-    /// A statement that has nothing to do here. This is its tag.
-    Nothing(&'static str),
     Vacuum(Vec<String>),
     Analyze(Vec<String>),
 
@@ -111,8 +109,7 @@ pub enum Statement {
         name: String,
         if_not_exists: bool,
     },
-    /// Only of those whose common functions are built in.
-    CreateExtension,
+    Extension(Box<ExtensionStatement>),
     Comment {
         kind: ObjectKind,
         object: ObjectName,
@@ -171,6 +168,13 @@ pub enum Statement {
     Grant(Box<Grant>),
     Revoke(Box<Grant>),
     Publication(Box<PublicationStatement>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ExtensionStatement {
+    Create { name: String, if_not_exists: bool, schema: Option<String> },
+    Drop { names: Vec<String>, if_exists: bool, cascade: bool },
+    Comment { name: String, text: Option<String> },
 }
 
 /// `SET` or `RESET` in `ALTER ROLE` or `ALTER DATABASE`.

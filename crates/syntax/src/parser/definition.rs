@@ -750,6 +750,8 @@ impl Parser<'_> {
         self.refuse(&["user mapping for", "user mapping if"])?;
         if self.eat("publication") {
             return self.drop_publications();
+        } else if self.eat("extension") {
+            return self.drop_extensions();
         }
         let says_aggregate = self.at("aggregate");
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;

@@ -4,7 +4,6 @@ use conclave_value::Result;
 
 use super::Parser;
 use crate::ast::*;
-use crate::keywords::is_among;
 use crate::lexer::Kind;
 
 impl Parser<'_> {
@@ -68,19 +67,21 @@ impl Parser<'_> {
     /// What follows the word `COMMENT`.
     pub(super) fn comment(&mut self) -> Result<Statement> {
         self.expect("on")?;
-        let is_built_in = self.eat("extension");
+        if let Some(name) = self.after("extension", Self::name)? {
+            let text = self.comment_text()?;
+            return Ok(Statement::Extension(ExtensionStatement::Comment { name, text }.into()));
+        }
         let kind = self
             .eat_one_of(&[("column", ObjectKind::Column), ("constraint", ObjectKind::Constraint)])
-            .or_else(|| if is_built_in { Some(ObjectKind::Schema) } else { self.object_kind() })
+            .or_else(|| self.object_kind())
             .ok_or_else(|| self.unknown_object("COMMENT ON"))?;
         let object = self.object_of_kind(kind)?;
+        Ok(Statement::Comment { kind, object, text: self.comment_text()? })
+    }
+
+    fn comment_text(&mut self) -> Result<Option<String>> {
         self.expect("is")?;
-        let text = if self.eat("null") { None } else { Some(self.expect_token(Kind::String)?) };
-        Ok(if is_built_in {
-            Statement::Nothing("COMMENT")
-        } else {
-            Statement::Comment { kind, object, text }
-        })
+        if self.eat("null") { Ok(None) } else { self.expect_token(Kind::String).map(Some) }
     }
 
     pub(super) fn create_schema(&mut self) -> Result<Statement> {
@@ -94,14 +95,19 @@ impl Parser<'_> {
 
     pub(super) fn create_extension(&mut self) -> Result<Statement> {
         self.expect("extension")?;
-        self.eat("if not exists");
-        let name = self.name()?;
-        if !is_among(&name, "plpgsql pgcrypto uuid-ossp") {
-            return Err(self.unsupported(format_args!("the extension {name}")));
-        }
+        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
         self.eat("with");
-        self.after("schema", Self::name)?;
-        Ok(Statement::CreateExtension)
+        let schema = self.after("schema", Self::name)?;
+        self.refuse(&["version"])?;
+        // No extension that we have needs another.
+        self.eat("cascade");
+        Ok(Statement::Extension(ExtensionStatement::Create { name, if_not_exists, schema }.into()))
+    }
+
+    pub(super) fn drop_extensions(&mut self) -> Result<Statement> {
+        let (if_exists, names, cascade) =
+            (self.eat("if exists"), self.list(Self::name)?, self.cascade());
+        Ok(Statement::Extension(ExtensionStatement::Drop { names, if_exists, cascade }.into()))
     }
 
     pub(super) fn create_type(&mut self) -> Result<Statement> {

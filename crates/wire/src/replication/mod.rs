@@ -119,8 +119,7 @@ impl Connection {
     }
 
     fn send_row(&mut self, columns: [(&str, Type, Option<&str>); 4]) -> Result<()> {
-        let fields =
-            columns.map(|(name, base, _)| Field { name: name.into(), declared: base.into() });
+        let fields = columns.map(|(name, base, _)| Field::new(name, base));
         self.socket.send(Response::RowDescription(fields.into(), Default::default()));
         let mut row = Vec::from((columns.len() as u16).to_be_bytes());
         for (.., text) in columns {

@@ -59,6 +59,16 @@ public class Check {
             connection.commit();
 
             connection.setAutoCommit(true);
+            var updatable = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+                    .executeQuery("select id, s, n + 1 from rows where id = 1");
+            var columns = updatable.getMetaData();
+            assert columns.getTableName(1).equals("rows") && columns.getTableName(3).isEmpty();
+            assert columns.isAutoIncrement(1) && !columns.isAutoIncrement(2);
+            assert columns.isNullable(1) == ResultSetMetaData.columnNoNulls && updatable.next();
+            updatable.updateString("s", "changed");
+            updatable.updateRow();
+            assert connection.createStatement().executeQuery("select from rows where id = 1 and s = 'changed'").next();
+
             connection.createStatement().execute("create function twice(n int) returns int language sql as 'select 2 * n'");
             var call = connection.prepareCall("{? = call twice(?)}");
             call.registerOutParameter(1, Types.INTEGER);
