@@ -29,8 +29,12 @@ const LONGEST_QUEUE: usize = 1 << 16;
 pub(crate) enum Request {
     /// With its sequence number.
     Transfer(Transfer, usize),
-    /// So many transfers from this one on, as one transaction. It is only ever resent whole.
-    Batch(Serial, usize),
+    /// Transfers in one transaction. It is only ever resent whole, with the keys of its first connection.
+    Batch {
+        first: Serial,
+        count: usize,
+        connection: usize,
+    },
     Overdraft(Transfer),
     /// A transfer that another instance has acknowledged.
     Duplicate(Transfer),
@@ -42,7 +46,9 @@ impl Request {
     fn sequences(&self) -> Range<usize> {
         match *self {
             Self::Transfer(_, sequence) => sequence..sequence + 1,
-            Self::Batch(first, count) => first.sequence as usize..first.sequence as usize + count,
+            Self::Batch { first, count, .. } => {
+                first.sequence as usize..first.sequence as usize + count
+            }
             Self::Overdraft(_) | Self::Duplicate(_) | Self::Read(_) => 0..0,
         }
     }
@@ -118,6 +124,8 @@ pub(crate) struct Desk {
     retries: VecDeque<Job>,
     /// The last transfer that each instance acknowledged.
     latest: Vec<Option<Transfer>>,
+    /// The connection of each transfer, if a later read needs that to know its key.
+    senders: Vec<u16>,
     /// The jobs that each connection has begun but not ended, in order.
     in_flight: Vec<VecDeque<Job>>,
     pub journal: Journal,
@@ -162,6 +170,7 @@ impl Desk {
             schedule,
             retries: VecDeque::new(),
             latest: vec![None; brief.hosts],
+            senders: Vec::new(),
             in_flight: vec![VecDeque::new(); brief.connections],
             journal,
             tally: Tally::new(window, brief.hosts),
@@ -216,7 +225,7 @@ impl Desk {
                 Some(schedule) => schedule.due.pop_front()?,
                 None => (now < self.window.end).then_some(now)?,
             };
-            let request = self.make_up(host);
+            let request = self.make_up(connection, host);
             Some(Job { request, scheduled, may_have_happened: false, first_host: host })
         })?;
         self.in_flight[connection].push_back(job);
@@ -247,8 +256,8 @@ impl Desk {
                 self.latest[host] = Some(transfer);
                 self.settled(&job, now);
             }
-            (Request::Batch(..), Answer::Done) => self.settled(&job, now),
-            (Request::Transfer(..) | Request::Batch(..), Answer::DuplicateKey)
+            (Request::Batch { .. }, Answer::Done) => self.settled(&job, now),
+            (Request::Transfer(..) | Request::Batch { .. }, Answer::DuplicateKey)
                 if job.may_have_happened =>
             {
                 self.settled(&job, now);
@@ -285,18 +294,25 @@ impl Desk {
         !self.full_mix || self.random.random_ratio(TRANSFERS, ALL_REQUESTS)
     }
 
-    fn make_up(&mut self, host: usize) -> Request {
+    fn make_up(&mut self, connection: usize, host: usize) -> Request {
         let next = self.journal.fates.len();
         if self.batch > 1 {
             self.journal.fates.resize(next + self.batch, Fate::Unknown);
-            return Request::Batch(self.journal.serial(next), self.batch);
+            return Request::Batch {
+                first: self.journal.serial(next),
+                count: self.batch,
+                connection,
+            };
         }
         if self.is_transfer() {
-            return Request::Transfer(self.fresh(Fate::Unknown), next);
+            return Request::Transfer(self.fresh(Fate::Unknown, connection), next);
         }
         let pick = self.random.random_range(0..READS + OVERDRAFTS + DUPLICATES);
         if pick < OVERDRAFTS {
-            return Request::Overdraft(Transfer { amount: OVERDRAFT, ..self.fresh(Fate::Refused) });
+            return Request::Overdraft(Transfer {
+                amount: OVERDRAFT,
+                ..self.fresh(Fate::Refused, connection)
+            });
         }
         let hosts = self.latest.len();
         let other = (host + self.random.random_range(1..hosts.max(2))) % hosts;
@@ -316,9 +332,13 @@ impl Desk {
         })
     }
 
-    fn fresh(&mut self, fate: Fate) -> Transfer {
+    fn fresh(&mut self, fate: Fate, connection: usize) -> Transfer {
         self.journal.fates.push(fate);
-        self.workload.transfer(self.journal.serial(self.journal.fates.len() - 1))
+        if self.full_mix && self.journal.traffic.rising.is_some() {
+            self.senders.push(connection as u16);
+        }
+        self.workload
+            .transfer_through(self.journal.serial(self.journal.fates.len() - 1), connection)
     }
 
     /// Half of the time, any transfer of the history.
@@ -332,7 +352,9 @@ impl Desk {
     fn earlier(&mut self) -> Option<Transfer> {
         let sequence = self.random.random_range(0..=self.journal.fates.len());
         let is_settled = self.journal.fates.get(sequence) == Some(&Fate::Settled);
-        is_settled.then(|| self.workload.transfer(self.journal.serial(sequence)))
+        let connection = self.senders.get(sequence).map_or(0, |&it| it.into());
+        is_settled
+            .then(|| self.workload.transfer_through(self.journal.serial(sequence), connection))
     }
 }
 
@@ -340,6 +362,7 @@ impl Desk {
 mod tests {
     use super::*;
     use crate::Case;
+    use crate::journal::{Senders, Traffic};
 
     fn at(millis: u64) -> Instant {
         Instant::from_nanos(millis * 1_000_000)
@@ -392,6 +415,28 @@ mod tests {
         );
         let counts = desk.tally.counts;
         assert_eq!((counts.settled, counts.unanswered, counts.problems), (4, 2, 0));
+    }
+
+    #[test]
+    fn with_rising_keys_each_connection_is_a_bank_and_a_resend_keeps_its_key() {
+        let mut desk = desk(None, 1);
+        let rising = Some(Senders { first: 7, count: 2 });
+        desk.workload = Traffic { rising, ..Traffic::default() }.on(desk.workload);
+        desk.in_flight.push(VecDeque::new());
+        let mut send = |connection, answer| {
+            let Some(Request::Transfer(sent, _)) = desk.begin(connection, 0, at(0)) else {
+                panic!("only transfers are sent");
+            };
+            desk.end(connection, 0, answer, at(0));
+            (sent.bank, sent.reference)
+        };
+        let mut last = [(1 << 62) - 1; 2];
+        for connection in [0, 1, 1, 0, 0, 1, 0] {
+            let (bank, reference) = send(connection, Answer::Done);
+            assert_eq!(bank, 7 + connection as i64);
+            assert!(std::mem::replace(&mut last[connection], reference) < reference);
+        }
+        assert_eq!(send(0, Answer::Unknown), send(1, Answer::Done));
     }
 
     #[test]

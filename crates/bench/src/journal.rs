@@ -37,11 +37,35 @@ pub(crate) struct Traffic {
     /// Or the rank of the one tenant that pays, and after how many transfers the next has that rank.
     #[serde(default)]
     pub rank: Option<(u8, u64)>,
+    /// The thread's connections, if each is a bank whose references rise.
+    #[serde(default)]
+    pub rising: Option<Senders>,
+}
+
+/// Some of a run's connections, by their numbers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Senders {
+    pub first: usize,
+    pub count: usize,
+}
+
+impl Senders {
+    /// The place of the run's connection `number` among these.
+    pub fn place_of(self, number: usize) -> Option<usize> {
+        number.checked_sub(self.first).filter(|&place| place < self.count)
+    }
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { popular_sets: 1, drift: None, crossing_per_million: 0, only: None, rank: None }
+        Self {
+            popular_sets: 1,
+            drift: None,
+            crossing_per_million: 0,
+            only: None,
+            rank: None,
+            rising: None,
+        }
     }
 }
 

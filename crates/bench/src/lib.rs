@@ -169,6 +169,7 @@ impl Bench {
             history,
             form,
             full_mix,
+            rising_keys: bench.options.rising_keys,
             instances,
             connections,
             pipeline,

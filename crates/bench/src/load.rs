@@ -19,6 +19,9 @@ const SCHEMA: &str = include_str!("../../../workload/schema.sql");
 const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
     DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts;";
 
+/// Another ledger's file may make this schema for its other tables and routines. They are dropped with the ledger.
+pub(crate) const OWN_SCHEMA: &str = "bench_app";
+
 const TABLES: [&str; 3] = ["accounts", "transfers", "entries"];
 /// The comment on those that a bench has made. Real ledgers have tables of the same names, and no other is dropped.
 const LABEL: &str = "Made by conclave bench, whose next load drops it.";
@@ -125,15 +128,18 @@ impl Bench {
         let names = ledgers.iter().flat_map(|ledger| TABLES.map(|it| format!("'{it}{ledger}'")));
         let names = Vec::from_iter(names).join(", ");
         if read_mark(&mut first, case).await?.is_some() {
-            let opener =
-                if ledgers.len() > 1 { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
+            let extras = match ledgers.len() {
+                1 => format!(
+                    "DROP PROCEDURE IF EXISTS open_accounts; DROP SCHEMA IF EXISTS {OWN_SCHEMA} CASCADE;"
+                ),
+                _ => String::new(),
+            };
             let found = find_tables(&mut first, &names).await?;
             if let Some((name, _)) = found.iter().find(|(_, is_labelled)| !**is_labelled) {
                 bail!("the table {name} exists, {NOT_ITS_OWN}");
             }
             // Without its tables, nothing says that the procedures are still the bench's.
-            let own =
-                if found.is_empty() { String::new() } else { opener.to_owned() + &for_all(DROP) };
+            let own = if found.is_empty() { String::new() } else { extras + &for_all(DROP) };
             let sql = format!("{own} DROP TABLE {mark}");
             first.run(&sql, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }

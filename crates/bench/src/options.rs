@@ -12,6 +12,7 @@ use crate::Target;
 use crate::calendar::DAYS;
 use crate::journal::Traffic;
 use crate::share::Share;
+use crate::workload::BANKS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,7 +64,7 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..), help_heading = "Workload")]
     pub accounts: Option<u32>,
     /// Another schema for the same payments; see workload/ledgers
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["history", "form", "full_mix"], help_heading = "Workload")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["history", "form"], help_heading = "Workload")]
     pub ledger: Option<PathBuf>,
     /// With --case tenants: this share of the transfers pays another tenant
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, help_heading = "Workload")]
@@ -124,6 +125,9 @@ pub struct Options {
     /// So many unrelated sets of accounts are popular, and each transfer stays within one
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
     pub popular_sets: u32,
+    /// Make each connection a bank whose references rise. Without it, banks and references are random
+    #[arg(long, help_heading = "Traffic")]
+    pub rising_keys: bool,
     /// Other accounts become the popular ones each time that a thread has sent so many transfers
     #[arg(long, value_name = "TRANSFERS", value_parser = clap::value_parser!(u64).range(1..), help_heading = "Traffic")]
     pub drift: Option<u64>,
@@ -203,6 +207,10 @@ impl Options {
             self.crossing == 0.0 || self.case == Case::Tenants,
             "--crossing needs --case tenants"
         );
+        ensure!(
+            !self.rising_keys || i64::from(self.connections) <= BANKS,
+            "--rising-keys takes at most {BANKS} connections, one for each bank"
+        );
         let count = self.case.tenants();
         ensure!(
             !self.apart
@@ -232,6 +240,7 @@ impl Options {
             crossing_per_million: (crossing * 1e4).round() as u32,
             only,
             rank: None,
+            rising: None,
         }
     }
 

@@ -18,6 +18,8 @@ pub struct Report {
     pub history: u64,
     pub form: Form,
     pub full_mix: bool,
+    #[serde(default)]
+    pub rising_keys: bool,
     pub instances: usize,
     pub connections: u32,
     #[serde(default = "one")]
@@ -190,13 +192,14 @@ impl Report {
         let several =
             |what, count| if count > 1 { format!(", {what} of {count}") } else { "".into() };
         format!(
-            "{}, {} accounts, {}{}{}{}, {} connections to {} instance{}",
+            "{}, {} accounts, {}{}{}{}{}, {} connections to {} instance{}",
             name(&self.case),
             grouped(self.accounts.into()),
             name(&self.form),
             several("batches", self.batch),
             several("pipelines", self.pipeline),
             if self.full_mix { ", full mix" } else { "" },
+            if self.rising_keys { ", rising keys" } else { "" },
             grouped(self.connections.into()),
             self.instances,
             if self.instances == 1 { "" } else { "s" },
@@ -225,11 +228,15 @@ impl fmt::Display for Report {
             }
             Some(books) => writeln!(
                 out,
-                "books      {}: {} transfers ({} known to be acknowledged), {} entries",
+                "books      {}: {} transfers ({} known to be acknowledged), {} entries{}",
                 if books.verified { "verified" } else { "WRONG" },
                 grouped(books.transfers),
                 grouped(books.acknowledged),
                 grouped(books.entries),
+                match books.own_checks {
+                    0 => String::new(),
+                    count => format!(", and {count} checks of the ledger's own"),
+                },
             )?,
             None => writeln!(out, "books      not checked")?,
         }

@@ -12,7 +12,7 @@ use crate::Bench;
 use crate::client::{Connection, Failure};
 use crate::desk::{ALL_REQUESTS, Brief, Desk, TRANSFERS};
 use crate::hosts::{Hosts, watch};
-use crate::journal::Journal;
+use crate::journal::{Journal, Senders};
 use crate::report::{Run, grouped, milliseconds};
 use crate::statements::Dialect;
 use crate::tally::{Latencies, Recent, Tally, Window, no_latencies};
@@ -38,6 +38,7 @@ const SEARCH_PRECISION: f64 = 0.05;
 struct Crew {
     runtime: Runtime,
     hosts: Hosts,
+    senders: Senders,
     seats: Vec<(Seat, Result<Connection, Failure>)>,
 }
 
@@ -87,6 +88,7 @@ impl Bench {
         let workers: Vec<_> = (crews.into_iter().zip(0..))
             .map(|(crew, worker)| {
                 let mut traffic = self.options.traffic();
+                traffic.rising = self.options.rising_keys.then_some(crew.senders);
                 if self.options.apart {
                     let share = crew.seats.len() as f64 / f64::from(self.options.connections);
                     traffic = self.options.case.traffic_apart(traffic, worker, share);
@@ -150,13 +152,14 @@ impl Bench {
             let thread = numbers.start.midpoint(numbers.end) * threads / total;
             let (runtime, dialer) = (runtimes[thread].clone(), self.dialer.clone());
             runtime.clone().spawn_owned(async move {
+                let senders = Senders { first: numbers.start, count: numbers.len() };
                 let seats = stream::iter(numbers.enumerate()).map(|(index, number)| {
                     let (seat, runtime, dialer) =
                         (Seat { index, home: number % host_count }, &runtime, &dialer);
                     async move { (seat, open(runtime, dialer, seat.home, &dialect).await) }
                 });
                 let seats = seats.buffer_unordered(LOGINS_AT_ONCE).collect().await;
-                Crew { runtime, hosts: Hosts::new(host_count), seats }
+                Crew { runtime, hosts: Hosts::new(host_count), senders, seats }
             })
         });
         let crews = try_join_all(crews).await?;
@@ -202,7 +205,7 @@ impl Bench {
         rate: Option<u32>,
         window: Window,
     ) -> Arc<Worker> {
-        let Crew { runtime, hosts, seats } = crew;
+        let Crew { runtime, hosts, seats, .. } = crew;
         let share = seats.len() as f64 / f64::from(self.options.connections);
         let has_report = self.options.full_mix && !self.options.no_report && journal.worker == 0;
         let brief = Brief {

@@ -14,11 +14,12 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::client::{Connection, Failure, Statement};
+use crate::client::{Connection, Failure, Row, Statement};
 use crate::desk::Answer;
 use crate::journal::{Fate, Journal};
+use crate::load::OWN_SCHEMA;
 use crate::share::Share;
-use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
+use crate::workload::{BANKS, OPENING_BALANCE, RisingKey, Serial, Transfer, Workload, mix};
 use crate::{Bench, Options, Step};
 
 const PROBLEMS_MAX: usize = 10;
@@ -40,6 +41,9 @@ pub struct Books {
     pub entries: u64,
     /// The transfers that this bench knows to be settled, with the history. Each was looked for.
     pub acknowledged: u64,
+    /// How many checks the ledger's file has for its other tables.
+    #[serde(default)]
+    pub own_checks: u64,
     pub problems: Vec<String>,
     sums: Sums,
 }
@@ -123,7 +127,33 @@ impl Reader<'_> {
              ORDER BY bank, reference"
         );
         self.scan(&sql, audit, Audit::transfer).await?;
+        if self.sorts && part.is_first() {
+            self.read_own_checks(&mut audit.found).await?;
+        }
         self.connection.run("COMMIT", |_| ()).await
+    }
+
+    /// Only another ledger's file knows its other tables, so the server computes both sides of these checks.
+    async fn read_own_checks(&mut self, books: &mut Books) -> Result<(), Failure> {
+        let (view, mut exists) = (format!("{OWN_SCHEMA}.checks"), false);
+        let sql = format!("SELECT 1 WHERE to_regclass('{view}') IS NOT NULL");
+        self.connection.run(&sql, |_| exists = true).await?;
+        if !exists {
+            return Ok(());
+        }
+        let sql = format!("SELECT name, found, expected FROM {view}");
+        let check = |row: Row| {
+            books.own_checks += 1;
+            match &Vec::from_iter(row.columns().map(String::from_utf8_lossy))[..] {
+                [name, found, expected] => books.require(found == expected, || {
+                    format!("{name}: {found} instead of {expected}")
+                }),
+                _ => books.require(false, || format!("a row of {view} has a null")),
+            }
+        };
+        self.connection.run(&sql, check).await?;
+        books.require(books.own_checks > 0, || format!("{view} is empty"));
+        Ok(())
     }
 
     /// `sql` orders by its first columns.
@@ -191,6 +221,7 @@ impl Books {
         self.accounts += part.accounts;
         self.transfers += part.transfers;
         self.entries += part.entries;
+        self.own_checks += part.own_checks;
         part.problems.into_iter().for_each(|problem| self.require(false, || problem));
         if !self.is_partial() {
             self.judge(accounts);
@@ -301,14 +332,27 @@ impl<'a> Audit<'a> {
                 self.found.sums.unmatched.wrapping_sub(hash([bank, reference, account, gain]));
         }
 
-        let serial = Serial::of_reference(reference);
-        let Some((fate, workload)) = self.fate_of(serial) else { return };
-        let sent = workload.transfer(serial);
+        let Some((fate, sent)) = self.sent_with(reference) else { return };
         if (sent.bank, sent.reference) == (bank, reference) {
             self.found.sums.acknowledged_found += u64::from(fate == Fate::Settled);
             self.require(fate != Fate::Refused, || format!("refused or retired {sent:?} is there"));
             self.require(columns == sent.columns(), || format!("{sent:?} became {columns:?}"));
         }
+    }
+
+    /// The transfer that was sent with this reference, and what must have become of it.
+    fn sent_with(&self, reference: i64) -> Option<(Fate, Transfer)> {
+        let (serial, connection) = match RisingKey::of_reference(reference) {
+            None => (Serial::of_reference(reference), 0),
+            Some(RisingKey { series, sequence, connection }) => {
+                self.journals.range((series, 0)..=(series, u8::MAX)).find_map(|(_, journal)| {
+                    let place = journal.traffic.rising?.place_of(connection)?;
+                    Some((journal.serial(sequence as usize), place))
+                })?
+            }
+        };
+        let (fate, workload) = self.fate_of(serial)?;
+        Some((fate, workload.transfer_through(serial, connection)))
     }
 
     fn fate_of(&self, serial: Serial) -> Option<(Fate, Workload)> {

@@ -176,10 +176,11 @@ impl Worker {
         for queued in 0..count {
             match desk.begin(seat.index, host, now) {
                 Some(Request::Read(read)) => connection.queue_read(&dialect.workload, read),
-                Some(Request::Batch(first, count)) => {
+                Some(Request::Batch { first, count, connection: sender }) => {
                     let sequences = (first.sequence..).take(count);
-                    let transfer =
-                        |sequence| dialect.workload.transfer(Serial { sequence, ..first });
+                    let transfer = |sequence| {
+                        dialect.workload.transfer_through(Serial { sequence, ..first }, sender)
+                    };
                     connection.queue_transfers(dialect, sequences.map(transfer));
                 }
                 Some(

@@ -2,6 +2,7 @@
 //!
 //! A transfer is a function of its [`Serial`], and its reference is that serial, scrambled. So the
 //! books can be checked against all that was sent while remembering one byte for each transfer.
+//! With rising keys it also depends on its connection, and its reference is a [`RisingKey`].
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -65,6 +66,40 @@ impl Serial {
         let source = packed >> SEQUENCE_BITS;
         let sequence = packed & mask(SEQUENCE_BITS);
         Self { series: source >> WORKER_BITS, worker: source as u8, sequence }
+    }
+}
+
+/// A reference that is above the connection's earlier ones, and above all of the history.
+///
+/// Which connection takes a transfer depends on timing. The reference names it, so that the journal need not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RisingKey {
+    pub series: u64,
+    pub sequence: u64,
+    /// Its number among all of the run's.
+    pub connection: usize,
+}
+
+impl RisingKey {
+    const CONNECTION_BITS: u32 = BANKS.ilog2() + 1;
+    const SEQUENCE_BITS: u32 = REFERENCE_BITS - SERIES_COUNT.ilog2() - Self::CONNECTION_BITS;
+
+    fn reference(self) -> i64 {
+        let Self { series, sequence, connection } = self;
+        assert!(series < SERIES_COUNT && sequence >> Self::SEQUENCE_BITS == 0);
+        assert!(connection >> Self::CONNECTION_BITS == 0);
+        let numbered = series << Self::SEQUENCE_BITS | sequence;
+        (1 << REFERENCE_BITS | numbered << Self::CONNECTION_BITS | connection as u64) as i64
+    }
+
+    /// `None` for a scrambled reference.
+    pub fn of_reference(reference: i64) -> Option<Self> {
+        let numbered = (reference as u64 & mask(REFERENCE_BITS)) >> Self::CONNECTION_BITS;
+        (reference >> REFERENCE_BITS == 1).then_some(Self {
+            series: numbered >> Self::SEQUENCE_BITS,
+            sequence: numbered & mask(Self::SEQUENCE_BITS),
+            connection: (reference as u64 & mask(Self::CONNECTION_BITS)) as usize,
+        })
     }
 }
 
@@ -212,6 +247,16 @@ impl Workload {
             payee: 1 + other * each + payee,
             amount,
         }
+    }
+
+    /// The transfer as it is sent if the thread's `connection` is the first to take it.
+    pub fn transfer_through(&self, serial: Serial, connection: usize) -> Transfer {
+        let transfer = self.transfer(serial);
+        let Some(senders) = self.traffic.rising else { return transfer };
+        let (connection, banks) = (senders.first + connection, self.banks_per_tenant());
+        let key = RisingKey { series: serial.series, sequence: serial.sequence, connection };
+        let bank = transfer.bank / banks * banks + connection as i64 % banks;
+        Transfer { bank, reference: key.reference(), ..transfer }
     }
 
     /// An account, drawn by popularity, at the time of a thread's transfer number `sequence`.
