@@ -65,6 +65,60 @@ fn the_books_verify_on_other_ledgers_and_with_other_traffic() {
 }
 
 #[test]
+fn the_books_verify_with_rising_keys_on_a_history() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    for traffic in
+        ["--full-mix", "--pipeline 8 --batch 3", "--case tenants --pipeline 8 --full-mix"]
+    {
+        let flags = "--rising-keys --accounts 2000 --history 3000 --threads 3 --duration 1s";
+        bench(&testbed, &format!("{flags} {traffic}"), || ());
+    }
+    testbed.succeed(
+        "bench --accounts 2000 --rising-keys --connections 7 --warmup 0s --duration 1s".split(' '),
+    );
+    let banks = "SELECT count(DISTINCT bank), max(bank) FROM transfers";
+    assert_eq!(testbed.client("psql", 1).args(["-Atc", banks]).output().unwrap().stdout, b"7|6\n");
+}
+
+/// Each ledger of `set` replaces the one before, and gets payments, reads, overdrafts and duplicates.
+fn the_books_verify_on_each_ledger_of(set: &str) {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    let files = std::fs::read_dir(format!("../../workload/ledgers/{set}")).unwrap();
+    let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    files.sort();
+    assert_eq!(files.len(), 10);
+    for file in files {
+        let traffic =
+            "--case banks --accounts 200 --rising-keys --full-mix --connections 6 --pipeline 4";
+        let flags = format!("--ledger {} {traffic} --duration 1500ms", file.display());
+        let results = bench(&testbed, &flags, || ());
+        assert!(results["books"]["own_checks"].as_u64() > Some(0), "{file:?}");
+    }
+}
+
+#[test]
+fn the_books_verify_on_the_tuning_ledgers() {
+    the_books_verify_on_each_ledger_of("tuning");
+}
+
+#[test]
+fn the_books_verify_on_the_held_back_ledgers() {
+    the_books_verify_on_each_ledger_of("held-back");
+}
+
+#[test]
+fn a_fault_in_another_table_of_a_ledger_voids_its_books() {
+    let testbed = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    let ledger = "--case banks --ledger ../../workload/ledgers/tuning/outbox.sql";
+    bench(&testbed, &format!("{ledger} --connections 2 --duration 1s"), || ());
+    let lose = "DELETE FROM bench_app.outbox WHERE id = (SELECT min(id) FROM bench_app.outbox)";
+    assert!(testbed.client("psql", 1).args(["-c", lose]).output().unwrap().status.success());
+    let output = testbed.run(format!("bench --steps verify {ledger}").split(' '), &[]);
+    let told = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && told.contains("PROBLEM    events: "), "{told}");
+}
+
+#[test]
 fn the_books_of_several_ledgers_and_of_tenants_verify() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     for case in [
