@@ -1,5 +1,6 @@
 //! The fixed list of cases. Changing one makes the figures in the journal incomparable: add another.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -7,14 +8,17 @@ use anyhow::{Result, ensure};
 use crate::Options;
 use crate::disturbance::Disturbance;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Case {
     pub name: &'static str,
     pub about: &'static str,
     /// Flags of `conclave bench`.
     workload: &'static str,
+    /// Its file in workload/ledgers, if not the usual schema.
+    pub ledger: Option<&'static str>,
     pace: Pace,
     /// If not the usual number.
-    connections: Option<u32>,
+    pub connections: Option<u32>,
     /// The rate is held for so many times as long as usual.
     length: u32,
     /// Past transfers.
@@ -41,7 +45,72 @@ const BANKS: &str = "--case banks";
 const PIPELINED: &str = "--case customers --pipeline 1000";
 const LEDGERS: &str = "--case ledgers";
 
-pub(crate) const CASES: &[Case] = &[
+/// These ledgers are for judging only, so a pattern must name them to choose them.
+const HELD_BACK: &str = "held-back";
+
+/// Directories of workload/ledgers, and their files.
+const LEDGER_SETS: [(&str, [&str; 10]); 2] = [
+    (
+        "tuning",
+        [
+            "aliases",
+            "append-only",
+            "audited",
+            "cards",
+            "exchange",
+            "journal",
+            "limits",
+            "outbox",
+            "statement",
+            "tariffs",
+        ],
+    ),
+    (
+        HELD_BACK,
+        [
+            "chained",
+            "directory",
+            "exposure",
+            "merchants",
+            "messages",
+            "netting",
+            "orm",
+            "pockets",
+            "reserves",
+            "versioned",
+        ],
+    ),
+];
+
+/// Each of those ledgers is run in each of these ways.
+const LEDGER_CASES: [Case; 3] = [
+    case("single", "--case banks --rising-keys", "1,000 accounts and rising keys, flat out")
+        .paced(Pace::Closed),
+    case("pipelined", "--case banks --rising-keys --pipeline 256", "those, in 16 pipelines")
+        .paced(Pace::Closed)
+        .through(16),
+    case(
+        "mixed",
+        "--case banks --rising-keys --full-mix",
+        "those, in the full mix at the usual rate",
+    ),
+];
+
+pub(crate) static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
+    let mut cases = MAIN_CASES.to_vec();
+    for (set, ledgers) in LEDGER_SETS {
+        for ledger in ledgers {
+            cases.extend(LEDGER_CASES.map(|case| Case {
+                name: format!("{set}-{ledger}-{}", case.name).leak(),
+                ledger: Some(format!("{set}/{ledger}.sql").leak()),
+                ..case
+            }));
+        }
+    }
+    cases
+});
+
+const MAIN_CASES: &[Case] = &[
     case("even", EVEN, "10 million accounts, all equally popular"),
     case("customers", CUSTOMERS, "10 million accounts, the busiest in 12% of transfers"),
     case("banks", BANKS, "1,000 accounts, the busiest in 25% of transfers"),
@@ -117,6 +186,25 @@ pub(crate) const CASES: &[Case] = &[
         .paced(Pace::High),
     case("tenants-crossing", "--case tenants --crossing 100", "those, all crossing")
         .paced(Pace::High),
+    case(
+        "rising-single",
+        "--case customers --rising-keys",
+        "customers; each connection is a bank whose references rise",
+    )
+    .paced(Pace::High),
+    case(
+        "rising-pipelined",
+        "--case customers --rising-keys --pipeline 1000",
+        "those, at 100,000 a second in 16 pipelines",
+    )
+    .paced(Pace::At(100_000))
+    .through(16),
+    case(
+        "rising-history",
+        "--case customers --accounts 1000000 --rising-keys",
+        "those, singly on a long history",
+    )
+    .cold(),
 ];
 
 const fn case(name: &'static str, workload: &'static str, about: &'static str) -> Case {
@@ -125,6 +213,7 @@ const fn case(name: &'static str, workload: &'static str, about: &'static str) -
         name,
         about,
         workload,
+        ledger: None,
         pace,
         connections: None,
         length: 1,
@@ -161,7 +250,12 @@ impl Case {
         Self { history: 100_000_000, cache: Some("256MiB"), ..self }
     }
 
-    /// The flags of `conclave bench` that run this case.
+    /// The ledger, if this case looks for its highest rate, which can be compared with PostgreSQL's.
+    pub fn compared_ledger(&self) -> Option<&'static str> {
+        self.ledger.filter(|_| matches!(self.pace, Pace::Closed))
+    }
+
+    /// The flags of `conclave bench` that run this case, but for its ledger.
     pub fn flags(&self, options: &Options) -> String {
         let rate = match self.pace {
             Pace::Usual => format!("--rate {}", options.rate),
@@ -180,18 +274,22 @@ impl Case {
     }
 
     fn matches(&self, pattern: &str) -> bool {
-        pattern.strip_suffix('*').map_or(self.name == pattern, |stem| self.name.starts_with(stem))
+        let fits = match pattern.split_once('*') {
+            Some((start, end)) => self.name.strip_prefix(start).is_some_and(|it| it.ends_with(end)),
+            None => self.name == pattern,
+        };
+        fits && (pattern.starts_with(HELD_BACK) || !self.name.starts_with(HELD_BACK))
     }
 }
 
-/// The cases that match any of the patterns, or all if there are none.
+/// The cases that match any of the patterns, or that match `*` if there are none.
 pub(crate) fn choose(patterns: &[String]) -> Result<Vec<&'static Case>> {
     for pattern in patterns {
         let is_known = CASES.iter().any(|case| case.matches(pattern));
         ensure!(is_known, "no case is called {pattern}: see --list");
     }
-    let is_chosen = |case: &&Case| patterns.iter().any(|pattern| case.matches(pattern));
-    Ok(CASES.iter().filter(|case| patterns.is_empty() || is_chosen(case)).collect())
+    let patterns = if patterns.is_empty() { &["*".into()] } else { patterns };
+    Ok(CASES.iter().filter(|case| patterns.iter().any(|pattern| case.matches(pattern))).collect())
 }
 
 #[cfg(test)]
@@ -203,9 +301,30 @@ mod tests {
     #[test]
     fn the_bench_accepts_every_case() {
         let options = Options::parse_from(["scorecard", "conclave"]);
-        for case in CASES {
-            crate::measure::bench_options(&case.flags(&options)).unwrap();
+        for case in CASES.iter() {
+            crate::measure::bench_options(&options, case, "run").unwrap();
         }
+    }
+
+    #[test]
+    fn every_ledger_of_both_sets_has_its_cases() {
+        for (set, ledgers) in LEDGER_SETS {
+            let directory = format!("{}/../../workload/ledgers/{set}", env!("CARGO_MANIFEST_DIR"));
+            let files = std::fs::read_dir(directory).unwrap();
+            let mut files = Vec::from_iter(files.map(|it| it.unwrap().file_name()));
+            files.sort();
+            assert_eq!(files, ledgers.map(|it| std::ffi::OsString::from(format!("{it}.sql"))));
+        }
+    }
+
+    #[test]
+    fn held_back_ledgers_are_chosen_only_by_name() {
+        let held_back = |patterns: &[&str]| {
+            let chosen = choose(&Vec::from_iter(patterns.iter().map(|&it| it.into()))).unwrap();
+            chosen.iter().filter(|case| case.name.starts_with(HELD_BACK)).count()
+        };
+        assert_eq!(held_back(&[]) + held_back(&["*", "h*", "*-single"]), 0);
+        assert_eq!(held_back(&["held-back-*-single"]), 10);
     }
 
     #[test]

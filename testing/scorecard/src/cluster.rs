@@ -73,8 +73,7 @@ struct Role {
 impl Cluster {
     /// Returns once every instance serves.
     pub fn start(options: &Options, program: &Path, cache: Option<&str>) -> Result<Self> {
-        let scratch = options.scratch.as_ref().unwrap_or(&options.results);
-        let directory = scratch.join(format!("scorecard-cluster-{}", options.port));
+        let directory = options.scratch().join(format!("scorecard-cluster-{}", options.port));
         // An interrupted run leaves its files behind.
         let _ = fs::remove_dir_all(&directory);
         let complaints = options.results.join("up.log");

@@ -15,8 +15,12 @@ use crate::Options;
 use crate::cases::Case;
 use crate::cluster::{Cluster, Counters, Process};
 use crate::disturbance::Disturbance;
+use crate::postgres::Postgres;
 
-/// Costs are for each transfer that was settled while the rate was held.
+/// PostgreSQL has no pages or routes to settle, and is at its fastest while its tables are young.
+const POSTGRES_WARMUP: Duration = Duration::from_secs(1);
+
+/// Costs are for each transfer that was settled while the rate was held. PostgreSQL's are not measured.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Figures {
     pub settled_per_second: f64,
@@ -29,10 +33,10 @@ pub(crate) struct Figures {
     /// That of all instances and disk servers. `None` likewise.
     pub cluster_microseconds: Option<f64>,
     /// Reads and writes, of all copies, with the redo.
-    pub disk_ios: f64,
-    pub disk_bytes: f64,
+    pub disk_ios: Option<f64>,
+    pub disk_bytes: Option<f64>,
     /// The most that any instance has had resident, while loading too.
-    pub peak_memory_bytes: u64,
+    pub peak_memory_bytes: Option<u64>,
     pub load_seconds: Option<f64>,
     /// Attempts that had no effect, and were made again.
     pub retried: u64,
@@ -47,9 +51,7 @@ pub(crate) fn measure(
     program: &Path,
     name: &str,
 ) -> Result<Figures> {
-    let place = options.results.join(name);
-    let mut bench = bench_options(&case.flags(options))?;
-    (bench.json, bench.chart) = (Some(place.join("bench.json")), Some(place.join("chart.svg")));
+    let bench = bench_options(options, case, name)?;
     let cluster = Cluster::start(options, program, case.cache)?;
     let target = cluster.target()?;
 
@@ -65,23 +67,67 @@ pub(crate) fn measure(
         let report = conclave_bench::measure(bench.clone(), target, on_start);
         (report, observer.join().expect("the observer does not panic"))
     });
-    cluster.keep_logs(&place)?;
+    cluster.keep_logs(&options.results.join(name))?;
     let report = report?;
-    report.save(&bench)?;
+    let seen = seen_by_clients(&report, &bench)?;
+    Ok(with_costs(seen, case, &report, observed?))
+}
+
+/// The same on PostgreSQL, whose costs are not measured.
+pub(crate) fn measure_postgres(
+    options: &Options,
+    case: &Case,
+    postgres: &Postgres,
+    connections: u32,
+    name: &str,
+) -> Result<Figures> {
+    let bench = conclave_bench::Options {
+        connections,
+        warmup: POSTGRES_WARMUP,
+        ..bench_options(options, case, name)?
+    };
+    std::fs::create_dir_all(options.results.join(name))?;
+    let server = postgres.open(options, connections)?;
+    seen_by_clients(&conclave_bench::measure(bench.clone(), server.target.clone(), || ())?, &bench)
+}
+
+/// Saves the report, and fails if it is void.
+fn seen_by_clients(report: &Report, bench: &conclave_bench::Options) -> Result<Figures> {
+    report.save(bench)?;
     if let Some(problem) = report.problems().next() {
         bail!("{problem}");
     }
-    Ok(figures(case, &report, observed?))
+    let run = report.run.as_ref().expect("every case has a run");
+    Ok(Figures {
+        settled_per_second: run.settled_per_second,
+        p50_ms: run.latency.p50_ms,
+        p99_ms: run.latency.p99_ms,
+        p999_ms: run.latency.p999_ms,
+        longest_ms: run.latency.max_ms,
+        load_seconds: report.load_seconds,
+        retried: run.counts.retried,
+        ..Figures::default()
+    })
 }
 
-pub(crate) fn bench_options(flags: &str) -> Result<conclave_bench::Options> {
+pub(crate) fn bench_options(
+    options: &Options,
+    case: &Case,
+    name: &str,
+) -> Result<conclave_bench::Options> {
     #[derive(Parser)]
     #[command(no_binary_name = true)]
     struct Bench {
         #[command(flatten)]
         options: conclave_bench::Options,
     }
-    Ok(Bench::try_parse_from(flags.split_whitespace())?.options)
+    let place = options.results.join(name);
+    Ok(conclave_bench::Options {
+        ledger: case.ledger.map(|file| options.repository.join("workload/ledgers").join(file)),
+        json: Some(place.join("bench.json")),
+        chart: Some(place.join("chart.svg")),
+        ..Bench::try_parse_from(case.flags(options).split_whitespace())?.options
+    })
 }
 
 /// What was seen from outside while the rate was held.
@@ -127,7 +173,7 @@ impl Meters {
     }
 }
 
-fn figures(case: &Case, report: &Report, observed: Observed) -> Figures {
+fn with_costs(seen: Figures, case: &Case, report: &Report, observed: Observed) -> Figures {
     let Observed { before, after, remark } = observed;
     let run = report.run.as_ref().expect("every case has a run");
     let transfers = run.counts.settled.max(1) as f64;
@@ -137,20 +183,14 @@ fn figures(case: &Case, report: &Report, observed: Observed) -> Figures {
     let cost = |microseconds: f64| has_one_hub.then_some(microseconds / transfers);
     let disk_cost = |count| (after.of_all_disks(count) - before.of_all_disks(count)) / transfers;
     Figures {
-        settled_per_second: run.settled_per_second,
-        p50_ms: run.latency.p50_ms,
-        p99_ms: run.latency.p99_ms,
-        p999_ms: run.latency.p999_ms,
-        longest_ms: run.latency.max_ms,
         hub_microseconds: cost(instances.iter().copied().fold(0.0, f64::max)),
         cluster_microseconds: cost(instances.iter().chain(&disk_servers).sum()),
-        disk_ios: disk_cost(|disk| disk.reads + disk.writes),
-        disk_bytes: disk_cost(|disk| disk.bytes_read + disk.bytes_written),
-        peak_memory_bytes: after.peak_memory,
-        load_seconds: report.load_seconds,
-        retried: run.counts.retried,
+        disk_ios: Some(disk_cost(|disk| disk.reads + disk.writes)),
+        disk_bytes: Some(disk_cost(|disk| disk.bytes_read + disk.bytes_written)),
+        peak_memory_bytes: Some(after.peak_memory),
         evictions: after.evictions,
         remark,
+        ..seen
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::measure::Figures;
-use crate::{Outcome, Run, Scorecard};
+use crate::{Outcome, Run, Scorecard, Server};
 
 /// With fewer runs of each binary, ranges that do not overlap are too often chance: one time in
 /// three with two runs, against one in ten with three.
@@ -25,8 +25,8 @@ const COLUMNS: &[Column] = &[
     cost("p99.9 ms", |it| Some(it.p999_ms)),
     cost("longest ms", |it| Some(it.longest_ms)),
     cost("hub µs", |it| it.hub_microseconds),
-    cost("I/Os", |it| Some(it.disk_ios)),
-    cost("disk KB", |it| Some(it.disk_bytes / 1000.0)),
+    cost("I/Os", |it| it.disk_ios),
+    cost("disk KB", |it| Some(it.disk_bytes? / 1000.0)),
 ];
 
 /// Differences of less than this share are never marked. At a fixed offered rate, for one, the
@@ -87,45 +87,75 @@ fn rounded(value: f64) -> String {
     format!("{value:.decimals$}")
 }
 
-/// What a binary is called: A, B and so on.
-pub(crate) fn letter(program: usize) -> char {
-    ('A'..).nth(program).expect("there are more characters than binaries")
+/// The binaries are called A, B and so on.
+impl fmt::Display for Server {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Program(index) => {
+                write!(
+                    out,
+                    "{}",
+                    ('A'..).nth(index).expect("there are more characters than binaries")
+                )
+            }
+            Self::PostgresConnections(count) => write!(out, "PG{count}"),
+        }
+    }
 }
 
 impl Scorecard {
-    fn runs_of(&self, case: &str, program: usize) -> impl Iterator<Item = &Run> {
-        self.runs.iter().filter(move |run| run.case == case && run.program == program)
+    fn runs_of(&self, case: &str, server: Server) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(move |run| run.case == case && run.server == server)
     }
 
-    fn verified(&self, case: &str, program: usize) -> impl Iterator<Item = &Figures> {
-        self.runs_of(case, program).filter_map(|run| match &run.outcome {
+    fn verified(&self, case: &str, server: Server) -> impl Iterator<Item = &Figures> {
+        self.runs_of(case, server).filter_map(|run| match &run.outcome {
             Outcome::Verified(figures) => Some(figures),
             Outcome::Void(_) => None,
         })
     }
 
-    fn row(&self, case: &str, program: usize) -> Vec<String> {
+    fn postgres_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(|run| matches!(run.server, Server::PostgresConnections(_)))
+    }
+
+    fn rates(&self, case: &str, server: Server) -> impl Iterator<Item = f64> {
+        self.verified(case, server).map(|figures| figures.settled_per_second)
+    }
+
+    /// The rates over PostgreSQL's best median on the same ledger, in any case and with any connections.
+    fn multiples(&self, case: &str, server: Server) -> Option<Spread> {
+        let ledger = self.runs_of(case, server).next()?.ledger;
+        let rivals = self.postgres_runs().filter(|run| run.ledger == ledger);
+        let spreads = rivals.filter_map(|run| Spread::of(self.rates(run.case, run.server)));
+        let best = spreads.map(|spread| spread.median()).max_by(f64::total_cmp)?;
+        Spread::of(self.rates(case, server).map(|rate| rate / best))
+    }
+
+    fn row(&self, case: &str, server: Server) -> Vec<String> {
         let cell = |column: &Column| {
-            let spread =
-                |program| Spread::of(self.verified(case, program).filter_map(column.value));
-            let own = spread(program)?;
-            let mark = spread(0).map_or("", |first| own.mark(&first, column.more_is_better));
+            let spread = |server| Spread::of(self.verified(case, server).filter_map(column.value));
+            let own = spread(server)?;
+            let first = spread(Server::Program(0)).filter(|_| matches!(server, Server::Program(_)));
+            let mark = first.map_or("", |first| own.mark(&first, column.more_is_better));
             Some(format!("{own}{mark}"))
         };
-        let books = match self.runs_of(case, program).count() - self.verified(case, program).count()
-        {
+        let books = match self.runs_of(case, server).count() - self.verified(case, server).count() {
             0 => "verified".into(),
             void => format!("{void} VOID"),
         };
         let cells = COLUMNS.iter().map(|column| cell(column).unwrap_or_default());
-        [format!("{case} {}", letter(program))].into_iter().chain(cells).chain([books]).collect()
+        let multiples = self.multiples(case, server).map(|it| it.to_string()).unwrap_or_default();
+        let cells = cells.chain(self.postgres_runs().next().map(|_| multiples));
+        [format!("{case} {server}")].into_iter().chain(cells).chain([books]).collect()
     }
 
     fn rows(&self) -> Vec<Vec<String>> {
         let headings = COLUMNS.iter().map(|column| column.heading);
+        let headings = headings.chain(self.postgres_runs().next().map(|_| "× PostgreSQL"));
         let headings = ["case"].into_iter().chain(headings).chain(["books"]).map(String::from);
         let firsts = self.runs.iter().filter(|run| run.round == 1);
-        let rows = firsts.map(|run| self.row(run.case, run.program));
+        let rows = firsts.map(|run| self.row(run.case, run.server));
         [headings.collect()].into_iter().chain(rows).collect()
     }
 }
@@ -148,11 +178,17 @@ impl fmt::Display for Scorecard {
             self.hold_seconds
         )?;
         for (program, path) in self.programs.iter().enumerate() {
-            writeln!(out, "{} is {}.", letter(program), path.display())?;
+            writeln!(out, "{} is {}.", Server::Program(program), path.display())?;
         }
-        for Run { case, program, round, outcome } in &self.runs {
+        if self.postgres_runs().next().is_some() {
+            writeln!(
+                out,
+                "PG16 is PostgreSQL with 16 connections. Multiples are of its best median on that ledger."
+            )?;
+        }
+        for Run { case, server, round, outcome, .. } in &self.runs {
             if let Some(remark) = outcome.remark() {
-                writeln!(out, "- {case} {}, round {round}: {remark}", letter(*program))?;
+                writeln!(out, "- {case} {server}, round {round}: {remark}")?;
             }
         }
         Ok(())
@@ -198,10 +234,30 @@ mod tests {
                     true => Outcome::Void("the books are wrong".into()),
                     false => Outcome::Verified(Figures { p99_ms, ..Figures::default() }),
                 };
-                Run { case: "even", program, round, outcome }
+                Run { case: "even", ledger: None, server: Server::Program(program), round, outcome }
             }));
         }
-        Scorecard { programs: Vec::new(), hold_seconds: 60.0, runs }.row("even", 1)
+        Scorecard { programs: Vec::new(), hold_seconds: 60.0, runs }.row("even", Server::Program(1))
+    }
+
+    #[test]
+    fn a_multiple_is_of_the_best_median_that_postgresql_has_on_that_ledger() {
+        let run = |case, ledger, server, settled_per_second| {
+            let outcome = Outcome::Verified(Figures { settled_per_second, ..Figures::default() });
+            Run { case, ledger, server, round: 1, outcome }
+        };
+        let (ours, theirs) = (Server::Program(0), Server::PostgresConnections);
+        let runs = vec![
+            run("a-single", Some("a"), ours, 600.0),
+            run("a-single", Some("a"), theirs(64), 10.0),
+            run("a-pipelined", Some("a"), theirs(16), 20.0),
+            run("a-pipelined", Some("a"), theirs(16), 40.0),
+            run("b-single", Some("b"), theirs(16), 300.0),
+            run("even", None, ours, 600.0),
+        ];
+        let scorecard = Scorecard { programs: Vec::new(), hold_seconds: 60.0, runs };
+        let multiple = |case| scorecard.row(case, ours).into_iter().nth_back(1).unwrap();
+        assert_eq!([multiple("a-single"), multiple("even")], ["20.0", ""]);
     }
 
     #[test]
