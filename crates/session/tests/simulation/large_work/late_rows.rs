@@ -1,6 +1,7 @@
 //! A row that commits while a draft is open comes before all of it, whatever the draft has gone on to do.
 
-use conclave_simulator::simulate;
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug_by, simulate};
 
 use super::{fill, start};
 use crate::connect;
@@ -101,4 +102,34 @@ fn a_late_child_is_not_saved_by_a_parent_that_comes_again_in_a_rewritten_table()
     refuses_a_late_child(
         "DELETE FROM t WHERE id > 1; ALTER TABLE t ADD number serial; INSERT INTO t VALUES (5, 5)",
     );
+}
+
+/// The late row breaks a rule of the large work, which has been done but not committed.
+async fn commit_after_a_late_row(world: World, work: &str, late_row: &str) {
+    let cluster = start(&world).await;
+    let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text)").await;
+    a.run(&fill("t", "g, g", 1, 100)).await;
+    a.run(&format!("BEGIN; {work}")).await;
+    b.run(&format!("INSERT INTO t VALUES ({late_row})")).await;
+    assert!(a.query("COMMIT").await.is_err(), "both have committed: {work}");
+    assert_eq!(b.run("SELECT count(*) FROM t").await, "101");
+}
+
+#[test]
+fn a_new_constraint_is_checked_against_a_late_row() {
+    for work in ["ALTER TABLE t ADD CHECK (n IS NOT NULL)", "ALTER TABLE t ALTER n SET NOT NULL"] {
+        let test = move |world| commit_after_a_late_row(world, work, "0, NULL");
+        simulate(0..2, test);
+        catch_bug_by(Bug("ConstraintIgnoresLateRows"), &["both have committed"], 0..2, test);
+    }
+}
+
+#[test]
+fn a_load_does_not_replace_a_late_row_with_one_of_its_keys() {
+    const LOAD: &str =
+        "INSERT INTO t SELECT g, g, repeat('x', 200) FROM generate_series(101, 3000) g";
+    let test = |world| commit_after_a_late_row(world, LOAD, "2000, 0");
+    simulate(0..2, test);
+    catch_bug_by(Bug("PatchIgnoresLateKeys"), &["both have committed"], 0..2, test);
 }
