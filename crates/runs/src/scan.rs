@@ -51,6 +51,7 @@ struct Reader {
     caches: bool,
     /// How many blocks to read next. It doubles, so that short scans read little.
     read_ahead: usize,
+    blocks_max: usize,
 }
 
 /// Entries in ascending order, in one allocation.
@@ -102,6 +103,7 @@ impl Scan {
                     priority,
                     caches: false,
                     read_ahead,
+                    blocks_max: usize::MAX,
                 };
                 sources.push(Source { reader, entries: Entries::default(), passed: 0, next: None });
             }
@@ -111,6 +113,11 @@ impl Scan {
         scan.sort_queue();
         scan.note_progress();
         scan
+    }
+
+    /// Has it read no more than so many blocks of a layer at a time.
+    pub fn limit_reads(&mut self, blocks: usize) {
+        self.sources.iter_mut().for_each(|source| source.reader.blocks_max = blocks);
     }
 
     /// The keys that have not been passed. No run has one between the last passed and these.
@@ -340,7 +347,8 @@ impl Reader {
         let (below, is_equal) = index.rank(&self.rest.low)?;
         let (start, end) = (below + usize::from(is_equal), index.rank(&self.rest.high)?.0 + 1);
         // The first two reads are of one block each, as a short scan may just straddle two.
-        let count = (self.read_ahead / 2).clamp(1, self.store().settings().read_ahead_blocks);
+        let most = self.blocks_max.min(self.store().settings().read_ahead_blocks);
+        let count = (self.read_ahead / 2).clamp(1, most);
         (start < end).then_some(()).ok_or(Malformed)?;
         Ok(match self.direction {
             Direction::Forward => start..end.min(start + count),

@@ -351,6 +351,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// No row of a portal reaches its client in any other way.
     async fn read_on(&mut self, portal: &mut Portal, limit: u64, mut sink: Sink<'_>) -> Flow<u64> {
         self.prepare_to_read(portal).await?;
+        portal.frame.may_pause = limit < u64::from(u32::MAX);
         let present = self.executor.work.enter_snapshot_of(portal).await?;
         let is_new = self.executor.replay_patience.is_none();
         let mut fetch = self.executor.begin_fetch(portal, is_new);

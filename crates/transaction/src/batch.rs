@@ -108,7 +108,7 @@ impl Transaction {
         let read = Vec::from_iter(self.attempt.proposal.reads.as_assumptions());
         let all = Vec::from_iter(read.iter().chain(&self.attempt.proposal.assumptions));
         codec::encode_into(&all, output);
-        for write in self.attempt.proposal.writes.iter().filter(|_| with_writes) {
+        for write in self.attempt.proposal.writes.to_repeat().filter(|_| with_writes) {
             codec::encode_into::<Write>(&(write.tree, write.key, write.value), output);
         }
         // The change log passes for a write to the manifests, of which a batch has none.

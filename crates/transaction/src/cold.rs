@@ -66,11 +66,13 @@ pub(crate) struct Portion {
     pub direction: Direction,
     pub rows: usize,
     pub bytes: usize,
+    /// Little is to be read beyond it.
+    pub is_frugal: bool,
 }
 
 impl Portion {
     pub fn rows(direction: Direction, rows: usize) -> Self {
-        Self { direction, rows, bytes: BATCH_BYTES }
+        Self { direction, rows, bytes: BATCH_BYTES, is_frugal: false }
     }
 
     fn is_met_by(self, rows: &Rows) -> bool {
@@ -172,7 +174,10 @@ impl Database {
                 Some(open) => open,
                 None => {
                     let manifest = self.manifest_for(tree, trimmed, deleted).await?;
-                    let scan = manifest.levels.scan_and_cache(rest.clone(), direction);
+                    let mut scan = manifest.levels.scan_and_cache(rest.clone(), direction);
+                    if portion.is_frugal {
+                        scan.limit_reads(crate::scan::READ_AHEAD_OF_FRUGAL_SCAN / 2);
+                    }
                     Box::new(ColdCursor { manifest, scan, position: KeyBuffer::new() })
                 }
             };

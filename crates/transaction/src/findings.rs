@@ -302,7 +302,7 @@ impl Touch {
         };
         let (tree, trimmed) = (self.tree, Generation::NONE);
         let beneath = Beneath { tree, range: &range, rest: &range, trimmed };
-        let portion = Portion { direction, rows, bytes: BYTES_OF_ONE_MAX };
+        let portion = Portion { direction, rows, bytes: BYTES_OF_ONE_MAX, is_frugal: false };
         let (Cold { generation, rows }, covered) =
             database.cold_rows(&mut None, beneath, portion).await.ok()?;
         (!covered.is_empty()).then(|| (Cold { generation, rows: rows.ordered(direction) }, covered))

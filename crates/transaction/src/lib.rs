@@ -132,7 +132,7 @@ pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
-pub use snapshot::{Bequest, Cut, ExportedSnapshot, StoredCut, era_of};
+pub use snapshot::{Bequest, Cut, Departure, ExportedSnapshot, StoredCut, era_of};
 pub use stream::{Attachment, LoggedCommit, commits_of};
 pub use transaction::{Aside, KeptSnapshot, Premise, Transaction};
 pub use writes::Savepoint;

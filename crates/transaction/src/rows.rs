@@ -90,7 +90,7 @@ impl Rows {
         self.bytes.reserve(bytes);
     }
 
-    pub(crate) fn capacity_bytes(&self) -> usize {
+    pub fn capacity_bytes(&self) -> usize {
         self.bytes.capacity()
     }
 
@@ -191,6 +191,8 @@ pub struct Cursor {
     /// How many leaves to fetch next time. It doubles, so that short scans fetch little.
     pub(crate) read_ahead: usize,
     pub(crate) max_read_ahead: usize,
+    /// It fetches no batch before that is asked for.
+    pub(crate) is_frugal: bool,
     pub(crate) fetch: Fetch,
     pub(crate) next_batch: Option<Task<Result<Batch>>>,
     pub(crate) runs: Option<Box<ColdCursor>>,
@@ -224,6 +226,19 @@ impl Cursor {
         Self { read_ahead: self.max_read_ahead, ..self }
     }
 
+    /// For a scan that may be left standing, or has little memory. Its batches start small and stay moderate.
+    pub fn frugal(self) -> Self {
+        let max_read_ahead = crate::scan::READ_AHEAD_OF_FRUGAL_SCAN;
+        Self { read_ahead: 1, max_read_ahead, is_frugal: true, ..self }
+    }
+
+    /// About the most that it holds between two calls, at its present pace.
+    pub fn memory_bytes(&self) -> usize {
+        let batches = usize::from(self.next_batch.is_some()) + usize::from(self.runs.is_some());
+        let blocks = self.copies.len() + batches * self.read_ahead;
+        self.ready.capacity_bytes() + blocks * conclave_types::BLOCK_SIZE
+    }
+
     /// Hides the transaction's writes since the savepoint, if one is given.
     pub fn as_of(self, as_of: Option<Savepoint>) -> Self {
         Self { as_of, ..self }
@@ -241,6 +256,7 @@ impl Cursor {
             copies,
             read_ahead: 1,
             max_read_ahead: crate::scan::READ_AHEAD_MAX,
+            is_frugal: false,
             fetch: Fetch::Borrow,
             next_batch,
             runs: None,

@@ -70,7 +70,7 @@ impl Database {
             let range = KeyRange::new(&low, &[RESERVED]);
             let beneath = Beneath { tree, range: &range, rest: &range, trimmed: Generation::NONE };
             let portion =
-                Portion { direction: Direction::Forward, rows: usize::MAX, bytes: BLOCK_SIZE };
+                Portion { bytes: BLOCK_SIZE, ..Portion::rows(Direction::Forward, usize::MAX) };
             let (cold, _) = self.cold_rows(&mut None, beneath, portion).await?;
             Ok(cold.rows)
         };

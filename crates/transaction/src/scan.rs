@@ -18,6 +18,9 @@ use crate::{Database, Error, Intent, KeyBuffer, Result, RowAge, Savepoint, Trans
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const READ_AHEAD_MAX: usize = 256;
 
+/// The same for one that is frugal: 128 KiB.
+pub(crate) const READ_AHEAD_OF_FRUGAL_SCAN: usize = 32;
+
 /// Each batch doubles what a scan fetches at once, so one that has come to this has read several.
 const READ_AHEAD_OF_LONG_SCAN: usize = 16;
 
@@ -157,7 +160,7 @@ impl Transaction {
             let _waiting = self.stopwatch.wait(Wait::DiskRead);
             // As with leaves, a long scan is noticed before it has read much.
             let bytes = self.attempt.leaves_scanned.saturating_mul(BLOCK_SIZE);
-            let portion = Portion { direction, rows: limit, bytes };
+            let portion = Portion { direction, rows: limit, bytes, is_frugal: cursor.is_frugal };
             let read = slice.read_beneath(&self.database, &self.findings, cursor, portion);
             (cold, range) = Box::pin(read).await?;
             self.attempt.leaves_scanned += cold.rows.memory_bytes() / BLOCK_SIZE;
@@ -281,6 +284,7 @@ impl Cursor {
         Self {
             read_ahead: self.read_ahead,
             max_read_ahead: self.max_read_ahead,
+            is_frugal: self.is_frugal,
             fetch: self.fetch,
             copies,
             runs,
@@ -409,7 +413,7 @@ pub(crate) async fn next_batch(
     let covered = cursor.rest.before(&after.rest, cursor.direction);
     let Cursor { rest, read_ahead, copies, runs, .. } = *after;
     (cursor.rest, cursor.read_ahead, cursor.copies, cursor.runs) = (rest, read_ahead, copies, runs);
-    if read_ahead == cursor.max_read_ahead && !cursor.rest.is_empty() {
+    if read_ahead == cursor.max_read_ahead && !cursor.rest.is_empty() && !cursor.is_frugal {
         let fetching = copy_batch(database.clone(), cursor.fork());
         cursor.next_batch = Some(database.0.runtime.spawn_owned(fetching));
     }
@@ -438,8 +442,8 @@ fn copy_batch(database: Database, mut cursor: Cursor) -> BoxFuture<'static, Resu
             let slice = Slice::of(&leaf, &cursor, usize::MAX);
             let (mut cold, mut range) = (Cold::default(), slice.range.clone());
             if slice.marks.trimmed > Generation::NONE {
-                let portion =
-                    Portion { direction: cursor.direction, rows: usize::MAX, bytes: room };
+                let Cursor { direction, is_frugal, .. } = cursor;
+                let portion = Portion { direction, rows: usize::MAX, bytes: room, is_frugal };
                 let findings = Findings::default();
                 (cold, range) =
                     slice.read_beneath(&database, &findings, &mut cursor, portion).await?;

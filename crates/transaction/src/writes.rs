@@ -47,6 +47,8 @@ pub(crate) struct Pending<'a> {
     pub value: Option<&'a [u8]>,
     /// Where the key was looked up.
     pub spot: Option<Spot>,
+    /// The write of the same key before it.
+    replaced: Option<u32>,
 }
 
 impl<'a> Pending<'a> {
@@ -239,7 +241,22 @@ impl WriteSet {
         self.index.iter().flatten().map(|latest| self.pending(latest))
     }
 
-    /// The same as plain loops, which cost a commit less.
+    /// Whether the write gives its key a row after an earlier one has deleted that.
+    pub fn is_reinsertion(&self, write: &Pending) -> bool {
+        let at = |change: u32| &self.changes[change as usize];
+        let mut earlier = std::iter::successors(write.replaced.map(at), |it| it.replaced.map(at));
+        write.value.is_some() && earlier.any(|it| it.value_length.is_none())
+    }
+
+    /// For another transaction to repeat: each key's latest write, after the delete that a reinsertion follows.
+    pub fn to_repeat(&self) -> impl Iterator<Item = Pending<'_>> {
+        self.iter().flat_map(|write| {
+            let delete = self.is_reinsertion(&write).then_some(Pending { value: None, ..write });
+            delete.into_iter().chain([write])
+        })
+    }
+
+    /// The same as `iter` in plain loops, which cost a commit less.
     #[inline(always)]
     pub fn for_each<'a>(&'a self, mut visit: impl FnMut(Pending<'a>)) {
         for chunk in &self.index {
@@ -271,8 +288,8 @@ impl WriteSet {
     #[inline(always)]
     fn pending(&self, &Latest { tree, change, .. }: &Latest) -> Pending<'_> {
         let (key, value) = self.row(change);
-        let (tree, spot) = (self.trees[tree as usize].0, self.changes[change as usize].spot);
-        Pending { tree, key, value, spot }
+        let Change { spot, replaced, .. } = self.changes[change as usize];
+        Pending { tree: self.trees[tree as usize].0, key, value, spot, replaced }
     }
 
     #[inline(always)]

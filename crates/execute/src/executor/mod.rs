@@ -151,6 +151,8 @@ pub struct Frame {
     pub(crate) escort: Option<Box<crate::replay::cursors::Escort>>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
+    /// Its client may leave it standing between two rows, so it reads little ahead.
+    pub may_pause: bool,
     /// For the large values in it.
     charge: Charge,
 }
@@ -220,6 +222,7 @@ impl Frame {
             as_of: self.as_of,
             described: self.described.clone(),
             is_twin: true,
+            may_pause: true,
             ..Self::new(&self.slots[..parameters], self.slots.len())
         }
     }

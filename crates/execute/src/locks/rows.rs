@@ -293,7 +293,10 @@ impl Locking<'_, '_> {
     }
 
     /// They are locked, so a conflict means that their table has changed as a whole.
-    async fn latest_rows(&mut self, rows: &[Lock]) -> Result<Vec<Option<Vec<u8>>>, Error> {
+    pub(crate) async fn latest_rows(
+        &mut self,
+        rows: &[Lock],
+    ) -> Result<Vec<Option<Vec<u8>>>, Error> {
         let (mut transaction, mut values) = (self.executor.engine.database().begin(), Vec::new());
         transaction.heed_horizons(self.executor.catalog().horizons());
         for Lock { tree, key, .. } in rows {

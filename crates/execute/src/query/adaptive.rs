@@ -7,7 +7,7 @@ use conclave_plan::stop::Flow;
 use conclave_types::HashMap;
 
 use super::Cursor;
-use super::parallel::gather;
+use super::parallel::gather_for_client;
 use super::rows::state;
 use crate::executor::{Executor, Frame};
 
@@ -83,7 +83,7 @@ async fn open(
         }
     };
     executor.counting.note_plan(node, &plan);
-    let cursor = gather(executor, &plan, &query.needed, frame).await?;
+    let cursor = gather_for_client(executor, &plan, &query.needed, frame).await?;
     Ok(AdaptiveState { cursor, by_cost: Some(plan) })
 }
 

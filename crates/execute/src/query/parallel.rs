@@ -37,6 +37,8 @@ use crate::work::Work;
 /// A worker passes rows on so many bytes at a time, and so many of those may wait for each part.
 const MESSAGE_BYTES: usize = 48 << 10;
 const MESSAGES_MAX: usize = 4;
+/// For a query that may pause, each part's messages start at this size and double. Only one of them may wait.
+const FIRST_MESSAGE_BYTES: usize = 4 << 10;
 
 /// Before each turn. The timer rounds it up to a millisecond, which leaves the workers about a quarter of one thread.
 const REST_IN_OVERLOAD: Duration = Duration::from_micros(100);
@@ -163,8 +165,10 @@ pub(super) async fn consume<S: Sink>(
     };
     if let [only] = &mut parts[..] {
         let mut sink = new_sink();
-        sink.drain(plan, only, executor, frame).await?;
-        return Ok(vec![sink]);
+        let may_pause = std::mem::take(&mut frame.may_pause);
+        let outcome = sink.drain(plan, only, executor, frame).await;
+        frame.may_pause = may_pause;
+        return outcome.map(|()| vec![sink]);
     }
     let count = executor.engine.worker_count().min(parts.len());
     let (shared, mut parts) = (Arc::new(plan.clone()), parts.into_iter());
@@ -281,6 +285,26 @@ pub(super) async fn gather(
     slots: &[Slot],
     frame: &mut Frame,
 ) -> Flow<Cursor> {
+    start_gathering(executor, node, slots, false, frame).await
+}
+
+/// The same for rows that go to the client as they come, who may stop taking them.
+pub(super) async fn gather_for_client(
+    executor: &mut Executor<'_>,
+    node: &Node,
+    slots: &[Slot],
+    frame: &mut Frame,
+) -> Flow<Cursor> {
+    start_gathering(executor, node, slots, frame.may_pause, frame).await
+}
+
+async fn start_gathering(
+    executor: &mut Executor<'_>,
+    node: &Node,
+    slots: &[Slot],
+    may_pause: bool,
+    frame: &mut Frame,
+) -> Flow<Cursor> {
     let mut parts = divide(executor, node, None, frame).await?;
     if parts.len() == 1 {
         return Ok(parts.remove(0));
@@ -288,24 +312,34 @@ pub(super) async fn gather(
     let (shared, slots, pool) =
         (Arc::new(node.clone()), Arc::<[Slot]>::from(slots), executor.pool());
     let count = executor.engine.worker_count().min(parts.len());
+    let (first_bytes, messages_max) =
+        if may_pause { (FIRST_MESSAGE_BYTES, 1) } else { (MESSAGE_BYTES, MESSAGES_MAX) };
     let (senders, receivers): (Vec<_>, _) =
-        parts.iter().map(|_| mpsc::channel(MESSAGES_MAX)).unzip();
+        parts.iter().map(|_| mpsc::channel(messages_max)).unzip();
     let parts = Arc::new(Mutex::new(VecDeque::from_iter(parts.into_iter().zip(senders))));
     let (_copy, query) = (executor.counting.note_copy(&shared, node), Arc::new(()));
     let start = |_| {
         let (node, slots, parts, pool) =
             (shared.clone(), slots.clone(), parts.clone(), pool.clone());
         let mut worker = Worker::new(executor, frame, &query);
+        worker.frame.may_pause = may_pause;
         spawn(
             executor.engine,
             Box::pin(async move {
                 while let Some((mut part, sender)) = take(&parts) {
+                    let mut bytes = first_bytes;
                     loop {
                         let (mut executor, frame) = worker.executor();
-                        let rows =
-                            some_rows(&mut executor, (&node, &mut part), &slots, &pool, frame)
-                                .await;
+                        let rows = some_rows(
+                            &mut executor,
+                            (&node, &mut part),
+                            &slots,
+                            (&pool, bytes),
+                            frame,
+                        )
+                        .await;
                         drop(executor);
+                        bytes = MESSAGE_BYTES.min(2 * bytes);
                         let (has_failed, is_last) =
                             (rows.is_err(), rows.as_ref().is_ok_and(Spool::is_empty));
                         if sender.send(rows).await.is_err() || has_failed {
@@ -333,11 +367,11 @@ async fn some_rows(
     executor: &mut Executor<'_>,
     (node, cursor): (&Node, &mut Cursor),
     slots: &[Slot],
-    pool: &Pool,
+    (pool, bytes): (&Pool, usize),
     frame: &mut Frame,
 ) -> Flow<Spool> {
     let (mut rows, mut payload) = (Spool::default(), Vec::new());
-    let bytes_max = MESSAGE_BYTES.min(pool.limit() / 1024);
+    let bytes_max = bytes.min(pool.limit() / 1024);
     while rows.bytes() <= bytes_max && cursor.next(node, executor, frame).await? {
         payload.clear();
         pack(slots, &frame.slots, &mut payload);

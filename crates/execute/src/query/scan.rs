@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Index, Path, Table};
+use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Choices, Expression, Scan, Slot};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::Task;
@@ -29,6 +30,8 @@ const FEW_ROWS: usize = 16;
 const WAVE: usize = 256;
 /// Parts are not equal, so each worker should get several.
 const PARTS_PER_WORKER: usize = 8;
+/// What a part holds at full pace: its batch, the next, the one that is being fetched, and what that is made from.
+const FULL_PACE_BYTES: usize = 4 << 20;
 
 enum Stretch {
     Key(Vec<u8>),
@@ -38,9 +41,13 @@ enum Stretch {
     Sweep(Box<Sweep>),
     /// One worker's part of a long scan.
     Part(Box<PartReader>),
+    /// The same, which reads each batch only when that is needed.
+    Frugal(Box<PartReader>),
     /// The same, whose next batch is being read while the worker is busy with the last.
-    Ahead(Task<transaction::Result<(Box<PartReader>, Rows)>>),
+    Ahead(Reading),
 }
+
+type Reading = Task<transaction::Result<(Box<PartReader>, Rows)>>;
 
 struct PartReader {
     snapshot: Transaction,
@@ -90,9 +97,57 @@ pub struct ScanState {
     is_plain: bool,
     /// Once it has proved long.
     decoder: Option<Decoder>,
+    /// For its batches, if it is a worker's or may pause.
+    charge: Charge,
 }
 
 impl ScanState {
+    /// A part goes at full pace only while half of its role's share stays free, so that no query is refused for that.
+    fn begin_part(&mut self, mut reader: Box<PartReader>, executor: &Executor, frame: &Frame) {
+        let engine = executor.engine;
+        if !frame.may_pause
+            && self.charge.resize(FULL_PACE_BYTES, engine).is_ok()
+            && self.charge.room() >= engine.settings().client_memory_bytes / 4
+        {
+            return self.stretches.push(reader.read_ahead(executor));
+        }
+        (reader.cursor, self.charge) = (reader.cursor.frugal(), Charge::default());
+        self.stretches.push(Stretch::Frugal(reader));
+    }
+
+    /// For what it would keep if it paused now.
+    fn pay(&mut self, bytes: impl Fn() -> usize, executor: &Executor, frame: &Frame) -> Flow<()> {
+        if frame.may_pause {
+            self.charge.resize(bytes(), executor.engine)?;
+        }
+        Ok(())
+    }
+
+    async fn take_batch(&mut self, reading: Reading, executor: &mut Executor<'_>) -> Flow<()> {
+        let outcome = executor.await_workers(reading).await?;
+        let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
+        executor.count_read(rows.len());
+        self.stretches.extend((!rows.is_empty()).then(|| reader.read_ahead(executor)));
+        (self.batch, self.position) = (Batch::Rows(rows), 0);
+        Ok(())
+    }
+
+    async fn read_frugally(
+        &mut self,
+        mut reader: Box<PartReader>,
+        executor: &mut Executor<'_>,
+    ) -> Flow<()> {
+        self.batch = Batch::default();
+        let reading = reader.snapshot.scan(&mut reader.cursor, usize::MAX);
+        let rows = executor.await_workers(reading).await??;
+        executor.count_read(rows.len());
+        self.charge
+            .resize(rows.capacity_bytes() + reader.cursor.memory_bytes(), executor.engine)?;
+        self.stretches.extend((!rows.is_empty()).then_some(Stretch::Frugal(reader)));
+        (self.batch, self.position) = (Batch::Rows(rows), 0);
+        Ok(())
+    }
+
     #[inline]
     pub(super) fn try_next(
         &mut self,
@@ -498,11 +553,12 @@ async fn stretches(
     let Some(bounds) = bounds(executor, scan, frame).await? else { return Ok(Vec::new()) };
     let (is_forward, transaction) =
         (scan.access.direction == Direction::Forward, &executor.work.transaction);
+    let may_pause = frame.may_pause;
     if is_forward && prefixes.len() > 1 && scan.intent == Intent::Read {
         let snapshot = transaction.can_fork().then_some(transaction);
         if snapshot.is_some() || executor.is_still(&scan.table) {
             let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds)).collect();
-            let sweep = Sweep::new(snapshot, scan, ranges);
+            let sweep = Sweep::new(snapshot, scan, ranges, may_pause);
             return Ok(vec![Stretch::Sweep(Box::new(sweep))]);
         }
     }
@@ -514,7 +570,8 @@ async fn stretches(
     }
     let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds));
     Ok(ranges
-        .map(|range| Stretch::Range(Box::new(cursor_over(scan, &range).as_of(frame.as_of))))
+        .map(|range| cursor_over(scan, &range).as_of(frame.as_of))
+        .map(|cursor| Stretch::Range(Box::new(if may_pause { cursor.frugal() } else { cursor })))
         .collect())
 }
 
@@ -609,21 +666,20 @@ async fn read_on(
             Some(Stretch::Range(mut cursor)) => {
                 let rows = read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
                 executor.count_read(rows.len());
+                state.pay(|| rows.capacity_bytes() + cursor.memory_bytes(), executor, frame)?;
                 state.stretches.extend((!rows.is_empty()).then_some(Stretch::Range(cursor)));
                 (state.batch, state.position) = (Batch::Rows(rows), 0);
                 state.batch_size = LAST_BATCH.min(state.batch_size * 4);
             }
-            Some(Stretch::Part(reader)) => state.stretches.push(reader.read_ahead(executor)),
-            Some(Stretch::Ahead(reading)) => {
-                let outcome = executor.await_workers(reading).await?;
-                let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
-                executor.count_read(rows.len());
-                state.stretches.extend((!rows.is_empty()).then(|| reader.read_ahead(executor)));
-                (state.batch, state.position) = (Batch::Rows(rows), 0);
+            Some(Stretch::Part(reader)) => state.begin_part(reader, executor, frame),
+            Some(Stretch::Frugal(reader)) => {
+                Box::pin(state.read_frugally(reader, executor)).await?
             }
+            Some(Stretch::Ahead(reading)) => state.take_batch(reading, executor).await?,
             Some(Stretch::Sweep(mut sweep)) => {
                 let Some(entries) = Box::pin(sweep.next(executor)).await? else { return Ok(false) };
                 executor.count_read(entries.len());
+                state.pay(|| entries.memory_bytes() + sweep.memory_bytes(), executor, frame)?;
                 state.stretches.push(Stretch::Sweep(sweep));
                 let all = (0..entries.len()).filter_map(|position| entries.get(position));
                 if !executor.is_still(&scan.table) {

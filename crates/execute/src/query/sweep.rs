@@ -52,6 +52,7 @@ struct Lane {
     cursor: Option<Cursor>,
     /// Its ranges are single keys that lie far apart, and one question to the members serves many.
     looks_up: bool,
+    may_pause: bool,
     found: VecDeque<Entries>,
 }
 
@@ -66,6 +67,10 @@ impl Entries {
         Some((&self.bytes[key..value], &self.bytes[value..end]))
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.places.capacity() * size_of::<[u32; 3]>()
+    }
+
     fn push(&mut self, key: &[u8], value: &[u8]) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
@@ -76,7 +81,12 @@ impl Entries {
 
 impl Sweep {
     /// The ranges ascend, and do not overlap.
-    pub fn new(snapshot: Option<&Transaction>, scan: &Scan, ranges: Vec<KeyRange>) -> Self {
+    pub fn new(
+        snapshot: Option<&Transaction>,
+        scan: &Scan,
+        ranges: Vec<KeyRange>,
+        may_pause: bool,
+    ) -> Self {
         let tree = scan.table.tree_of(scan.access.path);
         let is_dense = ranges.len() > scan.dense_from.max(LANES_MAX);
         let is_whole_key = scan.has_whole_keys();
@@ -92,12 +102,25 @@ impl Sweep {
             let (reader, ranges) =
                 (snapshot.map(Transaction::fork), ranges.by_ref().take(size).collect());
             let horizon = scan.table.horizon();
-            let mut lane =
-                Lane { reader, horizon, ranges, cursor: None, looks_up, found: VecDeque::new() };
-            lane.cursor = is_dense.then(|| lane.seek(tree).long());
+            let mut lane = Lane {
+                reader,
+                horizon,
+                ranges,
+                cursor: None,
+                looks_up,
+                may_pause,
+                found: VecDeque::new(),
+            };
+            lane.cursor = (is_dense && !may_pause).then(|| lane.seek(tree).long());
             lanes.push_back(lane);
         }
         Self { tree, are_points: is_whole_key, lanes }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let found = self.lanes.iter().flat_map(|it| &it.found).map(Entries::memory_bytes);
+        let cursors = self.lanes.iter().flat_map(|it| &it.cursor).map(Cursor::memory_bytes);
+        found.chain(cursors).sum()
     }
 
     pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<Entries>> {
@@ -133,7 +156,8 @@ impl Lane {
 
     fn seek(&self, tree: TreeId) -> Cursor {
         let (low, high) = (&self.ranges[0].low, self.ranges[self.ranges.len() - 1].high.as_deref());
-        Cursor::new(tree, low, high, Direction::Forward, Intent::Read)
+        let cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
+        if self.may_pause { cursor.frugal() } else { cursor }
     }
 
     /// Reads one batch. Returns whether that was amid a long scan, and had only rows that are newer than the snapshot.

@@ -400,6 +400,9 @@ impl Executor<'_> {
     /// Must follow a fetch, and precede the end of its answer.
     pub async fn end_fetch(&mut self, portal: &mut Portal, fetch: Fetch) -> Flow<()> {
         self.work.end_reading(portal, &fetch);
+        if let Some(Escort::Candidates(candidates)) = portal.frame.escort.as_deref_mut() {
+            Box::pin(self.require_same_rows(candidates, &portal.plan, fetch.has_ended)).await?;
+        }
         let Some(hasher) = fetch.hasher.filter(|_| portal.fidelity.may_differ) else {
             return Ok(());
         };

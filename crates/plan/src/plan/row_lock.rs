@@ -40,8 +40,9 @@ impl Serialize for RowLock {
     }
 }
 
-fn is_check(value: &Expression) -> bool {
-    matches!(&value.operation, Operation::Task(task) if matches!(**task, Task::IsUnchanged(_)))
+fn checked_table(value: &Expression) -> Option<&Arc<Table>> {
+    let Operation::Task(task) = &value.operation else { return None };
+    if let Task::IsUnchanged(table) = &**task { Some(table) } else { None }
 }
 
 impl Query {
@@ -52,7 +53,9 @@ impl Query {
 
     /// Whether a row that it passes over may have had an effect.
     pub fn acts_for_rows(&self) -> bool {
-        let acts = |it: &Expression| !it.is_steady() && !is_check(it) && it.as_row_lock().is_none();
+        let acts = |it: &Expression| {
+            !it.is_steady() && checked_table(it).is_none() && it.as_row_lock().is_none()
+        };
         let has_effects = |node: &Node| {
             matches!(node, Node::Routine { .. } | Node::Spooled { .. })
                 || node.expressions().into_iter().any(acts)
@@ -61,8 +64,8 @@ impl Query {
     }
 
     /// For a cursor's, if all its rows are locked in one place above its joins: a query for the keys of all that could
-    /// come there. It locks nothing.
-    pub fn keys_to_lock(&self) -> Option<Self> {
+    /// come there. It locks nothing. Its outputs are the keys of the tables that come with it, in their order.
+    pub fn keys_to_lock(&self) -> Option<(Self, Vec<Arc<Table>>)> {
         // A subquery may lock too.
         let may_lock =
             |it: &Expression| it.any(&|it| it.as_subquery().is_some_and(|it| !it.is_steady));
@@ -71,12 +74,16 @@ impl Query {
         {
             return None;
         }
-        let (mut node, mut outputs) = (&self.node, Vec::new());
+        let (mut node, mut outputs, mut tables) = (&self.node, Vec::new(), Vec::new());
         while outputs.is_empty() {
             node = match node {
                 Node::Project { input, assignments, .. } => {
-                    let checks = assignments.iter().map(|it| &it.1).filter(|it| is_check(it));
-                    outputs.extend(checks.flat_map(|it| it.operands.iter().cloned()));
+                    for (_, value) in assignments {
+                        if let Some(table) = checked_table(value) {
+                            outputs.extend(value.operands.iter().cloned());
+                            tables.push(table.clone());
+                        }
+                    }
                     input
                 }
                 Node::Filter { .. } | Node::Limit { .. } | Node::Sort(_) | Node::Adaptive(_) => {
@@ -87,7 +94,7 @@ impl Query {
         }
         let mut node = node.clone();
         node.forgo_locks();
-        Some(Self { node, outputs })
+        Some((Self { node, outputs }, tables))
     }
 }
 

@@ -608,3 +608,60 @@ fn a_cursor_that_locks_misses_no_row_whose_new_key_is_beyond_its_limit() {
         }
     });
 }
+
+/// In each, a key comes to name another row, or a row gets a key that the cursor has passed or never comes to.
+const CHANGES_OF_IDENTITY: [&str; 8] = [
+    "UPDATE t SET id = 21 WHERE id = 20; INSERT INTO t VALUES (20, 7)",
+    "DELETE FROM t WHERE id = 19; INSERT INTO t VALUES (19, 7)",
+    "BEGIN; DELETE FROM t WHERE id = 19; COMMIT; INSERT INTO t VALUES (19, 7)",
+    "DELETE FROM t WHERE id = 19; INSERT INTO t VALUES (19, 0, 0, repeat('x', 500))",
+    "LOCK log; DELETE FROM t WHERE id = 19; INSERT INTO t VALUES (19, 7)",
+    "UPDATE t SET id = 0 WHERE id = 19; UPDATE t SET id = 19 WHERE id = 18;
+     UPDATE t SET id = 18 WHERE id = 0",
+    "UPDATE t SET id = 0 WHERE id = 19",
+    "UPDATE t SET id = 0 WHERE id = 20",
+];
+
+#[test]
+fn a_cursor_that_locks_takes_no_row_for_another_that_had_its_key() {
+    let queries = [
+        "SELECT n FROM t ORDER BY id FOR UPDATE",
+        "SELECT n FROM t WHERE random() < 2 FOR SHARE",
+        "SELECT n FROM t JOIN jobs ON jobs.job = 1 ORDER BY id FOR UPDATE",
+    ];
+    simulate(0..6, move |world| async move {
+        let (cluster, serializable, mut other) = pair(&world).await;
+        let jobs = "CREATE TABLE jobs (job int PRIMARY KEY); INSERT INTO jobs VALUES (1)";
+        other.run(&format!("{SCHEMA}; {jobs}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let cursor = (kind, queries[world.seed() as usize / 2 % queries.len()]);
+        for mut client in [serializable, log_in(&cluster, 1).await] {
+            for change in CHANGES_OF_IDENTITY.into_iter().chain([""]) {
+                let reading = read_beside((&mut client, &mut other), cursor, ["BEGIN", change, ""]);
+                assert_eq!(reading.await, change.is_empty(), "{cursor:?}: {change}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_cursor_that_locks_follows_its_rows_beside_keys_that_others_leave() {
+    simulate(0..2, async |world| {
+        let (cluster, _, mut other) = pair(&world).await;
+        let rows = "INSERT INTO log SELECT generate_series(1, 4)";
+        other.run(&format!("{SCHEMA}; {FILL}; {rows}; {GRANT}")).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let mut client = log_in(&cluster, 1).await;
+        client.run("BEGIN").await;
+        kind.open(&mut client, "SELECT id, n FROM t WHERE id > 16 FOR UPDATE").await;
+        other.run(&format!("UPDATE t SET id = 0 WHERE id = 3; {CREDIT}")).await;
+        client.run("DELETE FROM t WHERE id = 18; INSERT INTO t VALUES (18, 7)").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["19|0", "20|1"]);
+
+        // A row of a table without a key keeps its place, and no other takes that.
+        client.run("COMMIT; BEGIN").await;
+        kind.open(&mut client, "SELECT n FROM log FOR UPDATE").await;
+        other.run("DELETE FROM log WHERE n = 3; UPDATE log SET n = 9 WHERE n = 4").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["2", "9"]);
+    });
+}

@@ -523,6 +523,38 @@ pub async fn with_budget(world: &World, client_memory_bytes: usize) -> (Cluster<
     (cluster, engine)
 }
 
+/// Each holds little, so many can be open, and all of that is charged.
+#[test]
+fn a_role_pays_for_the_batches_of_its_open_cursors() {
+    let queries = [
+        "SELECT id FROM t",
+        "SELECT id FROM t WHERE random() < 2",
+        "SELECT id FROM t, LATERAL (SELECT 1 FROM one WHERE one.id <= t.id LIMIT 1) o",
+    ];
+    simulate(0..3, move |world| async move {
+        let (cluster, engine) = with_budget(&world, 16 << 20).await;
+        let setup = "CREATE TABLE t (id int PRIMARY KEY, pad text);
+            CREATE TABLE one (id int PRIMARY KEY); INSERT INTO one VALUES (0);
+            GRANT SELECT ON t, one TO bank";
+        let mut administrator = connect(&cluster, 1).await;
+        administrator.run(setup).await;
+        for first in (0..40_000).step_by(4000) {
+            let ids = format!("generate_series({first}, {first} + 3999)");
+            administrator.run(&format!("INSERT INTO t SELECT {ids}, repeat('x', 100)")).await;
+        }
+        let query = queries[world.seed() as usize % queries.len()];
+        let (mut bank, mut open) = (Connection::new(engine, "bank", false), 0);
+        bank.run("BEGIN").await;
+        let declare = |n| format!("DECLARE c{n} CURSOR FOR {query}; MOVE 1500 c{n}");
+        let mut outcome = Ok(Vec::new());
+        while outcome.is_ok() && open < 100 {
+            (outcome, open) = (bank.query(&declare(open)).await, open + 1);
+        }
+        assert_eq!(outcome.unwrap_err(), "53200", "{query}");
+        assert!(open > 12, "{query}: only {open} cursors fit");
+    });
+}
+
 #[test]
 fn a_role_pays_for_the_values_that_the_steps_of_its_query_keep() {
     simulate(0..1, |world| async move {

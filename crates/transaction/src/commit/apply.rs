@@ -6,10 +6,11 @@ use conclave_tree::{Edit, Generation, Latched, Leaf, Logging, Supplies, TreeId};
 
 use super::rows::RowsOf;
 use super::{Committer, LARGE_COMMIT_BYTES, Obstacle, Proposal};
+use crate::RESERVED;
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
 use crate::patch::Mark;
-use crate::snapshot::Timestamp;
+use crate::snapshot::{Departures, Timestamp};
 use crate::writes::Pending;
 
 impl Committer<'_> {
@@ -108,6 +109,7 @@ impl Committer<'_> {
             return Err(Obstacle::Crowded);
         }
         let (read, mut unread) = (proposal.reads.lookup(), Vec::new());
+        let mut departures = Departures::default();
         for (want, write) in proposal.placed_writes() {
             if !before_images.covers(write.tree) {
                 continue;
@@ -119,14 +121,25 @@ impl Committer<'_> {
                 }
                 Entry::InRuns(_) => read.value(write.tree, write.key),
             };
-            match old {
-                Some(value) => before_images.keep(write.tree, write.key, value),
-                None => unread.push((write.tree, write.key.into())),
+            let Some(old) = old else {
+                unread.push((write.tree, write.key.into()));
+                continue;
+            };
+            before_images.keep(write.tree, write.key, old);
+            if !write.key.starts_with(&[RESERVED]) {
+                let is_reinsertion = proposal.writes.is_reinsertion(&write);
+                if old.is_some() && (is_reinsertion || write.value.is_none()) {
+                    departures.add(write.tree, write.key);
+                }
+                if is_reinsertion || (old.is_none() && write.value.is_some()) {
+                    departures.note_new_row(write.tree);
+                }
             }
         }
         if !unread.is_empty() {
             return Err(Obstacle::Unread(unread));
         }
+        departures.keep_in(&mut before_images);
         for (tree, patch) in &proposal.patched {
             patch.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
         }

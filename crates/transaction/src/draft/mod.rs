@@ -286,7 +286,7 @@ impl Transaction {
             self.write(TreeId::ROOT, PATCHED_KEY, Some(&codec::encode(&count)))?;
             self.attempt.proposal.patched = patches;
         }
-        for write in draft.attempt.proposal.writes.iter() {
+        for write in draft.attempt.proposal.writes.to_repeat() {
             let is_reference = write.key.starts_with(&[RESERVED, b't']);
             if write.tree != TreeId::ROOT || is_reference || write.key.starts_with(&HORIZON_PREFIX)
             {

@@ -25,6 +25,7 @@
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
+mod departures;
 mod export;
 mod gather;
 mod horizon;
@@ -49,6 +50,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
+pub use self::departures::Departure;
+pub(crate) use self::departures::Departures;
 use self::export::Loan;
 pub use self::export::{Cut, ExportedSnapshot, StoredCut, era_of};
 pub(crate) use self::gather::ReadAhead;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::Anchor;
 use crate::draft::Footprint;
-use crate::snapshot::{Coverage, Snapshot};
+use crate::snapshot::{Coverage, Departure, Snapshot};
 use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
 
 /// Keeps a snapshot for a reader that its transaction has left behind there.
@@ -25,6 +25,25 @@ impl KeptSnapshot {
     /// The same, for a reader that no later one would do for. It is lost only if it asks for what a dead member has written.
     pub fn outlasting_deaths(&self) -> Self {
         Self(self.0.outlasting_deaths())
+    }
+
+    /// Those of the keys that a row has left since its cut, whether or not another has come there.
+    pub async fn departures_among(
+        &self,
+        tree: TreeId,
+        mut keys: Vec<Vec<u8>>,
+    ) -> Result<Vec<(Vec<u8>, Departure)>> {
+        keys.sort_unstable();
+        keys.dedup();
+        match self.0.covers(tree) {
+            true => self.0.departures_among(tree, keys).await,
+            false => Ok(keys.into_iter().map(|key| (key, Departure::MayHaveMoved)).collect()),
+        }
+    }
+
+    /// False only if no row of the tree has been given another key since its cut.
+    pub async fn may_any_have_moved(&self, tree: TreeId) -> Result<bool> {
+        Ok(!self.0.covers(tree) || self.0.may_any_have_moved(tree).await?)
     }
 
     /// False only if nobody has committed to any of the trees since its cut.
