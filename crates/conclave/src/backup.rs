@@ -240,7 +240,7 @@ pub fn verify(choice: &Choice) -> Result<()> {
 }
 
 pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
-    let place = &choice.place;
+    let (place, mut needs_finalizing) = (&choice.place, false);
     place.run(("restore", "Restored"), async |runtime, progress| {
         let deployment = crate::secrets::load_and_follow(runtime, directory)?;
         let config = &deployment.config;
@@ -261,12 +261,20 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
         }
         let _disks = local::borrow_disks(runtime, directory, &deployment, |_| true).await?;
         let contents = Contents { route: route.as_ref(), ..backup.contents() };
+        needs_finalizing = contents.level().await? < conclave_types::Level::CURRENT;
         conclave_instance::backup::restore(runtime, &deployment, &settings, contents, progress)
             .await?;
         Ok((backup.manifest, route.map(|it| it.time)))
     })?;
     if !place.json {
         print("Start it with `conclave up`, or with `conclave instance ID` on each machine.\n")?;
+    }
+    let advice =
+        "It has an earlier release's level. Once it serves, run `conclave upgrade finalize`.";
+    match (needs_finalizing, place.json) {
+        (true, true) => eprintln!("conclave: {advice}"),
+        (true, false) => print(format_args!("{advice}\n"))?,
+        (false, _) => {}
     }
     Ok(())
 }

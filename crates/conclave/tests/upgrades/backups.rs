@@ -50,48 +50,63 @@ fn an_encrypted_incremental_backup_of_0_2_restores_whole() {
 
 #[test]
 fn an_encrypted_incremental_backup_of_0_3_restores_whole() {
-    assert_restores("0.3.0", "backup", &[]);
+    assert_restores("0.3.0", "backup", &["--number=2"]);
     assert_restores("0.3.0", "backup-1", &["--number=1"]);
 }
 
 #[test]
 fn the_archive_of_0_3_leads_to_its_end_and_to_a_moment_on_the_way() {
-    assert_restores("0.3.0", "clean", &["--to-time=latest"]);
+    assert_restores("0.3.0", "clean", &[]);
     assert_restores("0.3.0", "midway", &["--to-time", &Fixture::midway("0.3.0")]);
 }
 
 #[test]
 fn an_encrypted_incremental_backup_of_0_4_restores_whole() {
-    assert_restores("0.4.0", "backup", &[]);
+    assert_restores("0.4.0", "backup", &["--number=2"]);
     assert_restores("0.4.0", "backup-1", &["--number=1"]);
 }
 
 #[test]
 fn the_archive_of_0_4_leads_to_its_end_and_to_a_moment_on_the_way() {
-    assert_restores("0.4.0", "clean", &["--to-time=latest"]);
+    assert_restores("0.4.0", "clean", &[]);
     assert_restores("0.4.0", "midway", &["--to-time", &Fixture::midway("0.4.0")]);
 }
 
 #[test]
 fn an_encrypted_incremental_backup_of_0_4_1_restores_whole() {
-    assert_restores("0.4.1", "backup", &[]);
+    assert_restores("0.4.1", "backup", &["--number=2"]);
     assert_restores("0.4.1", "backup-1", &["--number=1"]);
 }
 
 #[test]
 fn the_archive_of_0_4_1_leads_to_its_end_and_to_a_moment_on_the_way() {
-    assert_restores("0.4.1", "clean", &["--to-time=latest"]);
+    assert_restores("0.4.1", "clean", &[]);
     assert_restores("0.4.1", "midway", &["--to-time", &Fixture::midway("0.4.1")]);
 }
 
 #[test]
 fn an_encrypted_incremental_backup_of_0_5_restores_whole() {
-    assert_restores("0.5.0", "backup", &[]);
+    assert_restores("0.5.0", "backup", &["--number=2"]);
     assert_restores("0.5.0", "backup-1", &["--number=1"]);
 }
 
 #[test]
 fn the_archive_of_0_5_leads_to_its_end_and_to_a_moment_on_the_way() {
+    assert_restores("0.5.0", "clean", &[]);
     assert_restores("0.5.0", "clean", &["--to-time=latest"]);
     assert_restores("0.5.0", "midway", &["--to-time", &Fixture::midway("0.5.0")]);
+}
+
+#[test]
+fn a_restore_says_so_if_its_cluster_has_to_be_finalized() {
+    let (fixture, options) = (Fixture::unpack("bd4fd95", "backup"), Options::default);
+    let [old, new] = [(); 2].map(|()| Testbed::new(PROGRAM, Options { instances: 1, ..options() }));
+    let [first, second] = ["backup", "later"].map(|it| fixture.path(it).display().to_string());
+    let said = old.succeed(["restore", &first]);
+    assert!(said.contains("conclave upgrade finalize"), "{said}");
+    launch_all(&old);
+    old.succeed(["upgrade", "finalize"]);
+    old.succeed(["backup", &second]);
+    let said = new.succeed(["restore", &second]);
+    assert!(said.contains("conclave up") && !said.contains("finalize"), "{said}");
 }
