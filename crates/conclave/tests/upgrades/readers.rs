@@ -65,6 +65,12 @@ fn a_function_from_level_3_keeps_its_calls_also_in_a_backup() {
     cluster.back_up(&path);
     assert_eq!(run_script(&restore(&[path.to_str().unwrap()]), CALLS), "t|t\n");
 
+    let replace =
+        "CREATE OR REPLACE FUNCTION hashtext(text) RETURNS int LANGUAGE sql AS 'SELECT 7';
+        CREATE OR REPLACE FUNCTION bucket() RETURNS int LANGUAGE plpgsql
+            AS $$ BEGIN RETURN hashtext('a'); END $$";
+    assert_eq!(run_script(&cluster, &format!("{replace}; {CALLS}")), "t|t\n");
+
     let later = "CREATE FUNCTION hashint4(int) RETURNS int LANGUAGE sql AS 'SELECT 7';
         SELECT hashint4(1) = pg_catalog.hashint4(1)";
     assert_eq!(run_script(&cluster, later), "t\n");
@@ -108,4 +114,17 @@ fn a_slot_and_a_standby_of_level_4_go_on_without_a_gap() {
     assert!(first.standby_command("compare", second).unwrap().contains("Differences: 0"));
     second.succeed(["check"]);
     second.succeed(["bench", "--quiet", "--accounts=200", "--steps=verify"]);
+}
+
+/// It was just the key in hexadecimal, and would find no row.
+#[test]
+fn a_ctid_that_a_client_has_kept_from_level_4_is_refused() {
+    let cluster = upgrade(&Fixture::unpack("0.5.0", "level-4"), "cluster");
+    let find = |ctid: &str| {
+        run_script(&cluster, &format!("SELECT name FROM vouchers WHERE ctid = '{ctid}'"))
+    };
+    let ctid = run_script(&cluster, "SELECT ctid FROM vouchers WHERE name = 'first'");
+    assert_eq!(find(ctid.trim()), "first\n");
+    let (key, _) = ctid.split_once('.').expect("a digest follows the key");
+    assert_eq!(find(key), "ERROR:  0A000\n");
 }
