@@ -14,6 +14,7 @@ Every new definition must pass the strict binding: also a copy by `LIKE`, and a 
 A restore or an offline upgrade of older data ends at level 5, so a cluster at level 6 has no former meaning. A release that no longer serves level 5 can delete them.
 
 **The cost.** The refusal goes by the construct, and not by the values. `nullif(rate, 0)` of a `real` is refused in a formula even where both meanings would give the same result. The hint names the cast that settles it.
-A routine's body and a trigger's condition are no stored definitions in this sense. No row rests on them, and they get each mend as a query does.
+A routine's body is no stored definition in this sense. No row rests on it, and it gets each mend as a query does.
+A trigger's condition was treated so at first. But a new refusal then failed every write to its table after the upgrade, so it is spared those, and `finalize` names it.
 
 **Tests.** compatibility `stored_texts`; upgrades `former_meanings`, on a backup that 0.5.0 wrote, with the answers of 0.5.0.

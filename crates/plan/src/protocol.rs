@@ -112,12 +112,20 @@ pub struct Field {
     pub name: String,
     pub declared: DeclaredType,
     pub source: ColumnSource,
+    /// In PostgreSQL it may have a domain that `declared` lacks. Only a routine's record heeds that.
+    #[serde(skip)]
+    pub(crate) hides_domain: bool,
 }
 
 impl Field {
     /// A column that comes from no table.
     pub fn new(name: impl Into<String>, declared: impl Into<DeclaredType>) -> Self {
-        Self { name: name.into(), declared: declared.into(), source: ColumnSource::default() }
+        Self {
+            name: name.into(),
+            declared: declared.into(),
+            source: ColumnSource::default(),
+            hides_domain: false,
+        }
     }
 }
 

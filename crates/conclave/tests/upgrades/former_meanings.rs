@@ -6,7 +6,8 @@ use conclave_testbed::{Options, Testbed};
 use crate::{PROGRAM, launch_all, run_script};
 
 /// What the refusal must name, and what then takes that definition's place.
-const REMEDIES: [(&str, &str); 11] = [
+const REMEDIES: [(&str, &str); 12] = [
+    ("condition of trigger mixed of table tolls", "DROP TRIGGER mixed ON tolls"),
     ("view whole", "DROP VIEW whole"),
     ("view mixed", "DROP VIEW mixed"),
     ("view octal", "CREATE OR REPLACE VIEW octal AS SELECT 10::bigint AS id"),

@@ -1,6 +1,6 @@
 //! Triggers, and when constraints are checked.
 
-use conclave_plan::bind::{Literal, Use, trace_condition};
+use conclave_plan::bind::{Literal, Use, require_plain_condition, trace_condition};
 use conclave_plan::catalog::*;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::{Referent, ast};
@@ -60,6 +60,7 @@ fn condition_of(
 ) -> Result<Option<String>> {
     let Some(condition) = &create.condition else { return Ok(None) };
     let trace = trace_condition(catalog, table, &condition.text)?;
+    require_plain_condition(catalog, table, &condition.text)?;
     for (row, event) in [("old", "INSERT"), ("new", "DELETE")] {
         let reads_it = |it: &Use| matches!(it, Use::Column { owner, name, .. } if owner.as_ref().map_or(name, |it| &it.1) == row);
         if (!create.is_for_each_row || create.events.contains(&event))

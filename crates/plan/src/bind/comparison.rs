@@ -184,6 +184,9 @@ impl Binder<'_> {
         values: impl IntoIterator<Item = &'e Expression> + Clone,
     ) {
         self.domains.extend(self.domain_within(values.clone()).map(|it| (slot, it)));
+        if values.clone().into_iter().any(|it| self.hides_domain(it)) {
+            self.hidden_domains.insert(slot);
+        }
         match self.shape_of(values) {
             Shape::Plain(base) if !base.is_row() => {}
             shape => _ = self.shapes.insert(slot, shape),

@@ -1,13 +1,16 @@
 //! A string that shares a polymorphic type with a domain's value is read as of that domain.
 //!
 //! An array's type has no domain, so that of its elements is followed through the slots.
+//!
+//! Where it is not followed, it is *hidden*: in an element, a result of `lag`, or a field of a record or of a view's row.
+//! A string, or another array, that would have taken a hidden domain is refused.
 
 use conclave_value::{Coercion, DeclaredType, Result, SqlError, Type, fuel};
 
 use super::Binder;
 use super::former::Construct;
 use crate::catalog::{Object, Routine};
-use crate::plan::{Expression, Operation, Task};
+use crate::plan::{Expression, Operation, Slot, Task};
 
 const ARRAY_HINT: &str = "Cast the array of the domain to an array of its base type.";
 
@@ -75,6 +78,54 @@ impl Binder<'_> {
         domain.filter(|it| it.base == element)
     }
 
+    /// Whether PostgreSQL may give the value, or its elements, a domain that is not followed here.
+    pub(super) fn hides_domain(&self, value: &Expression) -> bool {
+        let any = |values: &[Expression]| values.iter().any(|it| self.hides_domain(it));
+        let operands = &value.operands[..];
+        match &value.operation {
+            _ if value.declared.domain().is_some() || !fuel::note(1) => false,
+            Operation::Slot(slot) => {
+                self.hidden_domains.contains(slot)
+                    || self.variables.is_some_and(|it| it.hides_domain(*slot))
+            }
+            Operation::Field(position) if value.base().element().is_some() => {
+                self.has_array_of_domain(operands[0].base(), &[*position]).unwrap_or(true)
+            }
+            Operation::Function(it) if it.name() == "[]" => {
+                self.own_domain(&operands[0]).is_some() || any(&operands[..1])
+            }
+            Operation::Function(it) if ["[:]", "unnest"].contains(&it.name()) => {
+                any(&operands[..1])
+            }
+            Operation::Function(it) if makes_an_array(it.name()) => any(operands),
+            Operation::Array | Operation::Case | Operation::Coalesce => any(operands),
+            Operation::Greatest | Operation::Least => any(operands),
+            Operation::Task(task) if matches!(**task, Task::Inlined { .. }) => {
+                operands.last().is_some_and(|it| self.hides_domain(it))
+            }
+            _ => value.as_subquery().is_some_and(|it| any(&it.query.outputs)),
+        }
+    }
+
+    /// The slot has one of the values that were noted for it, or of their elements, but with this type.
+    pub(super) fn note_one_of_them(&mut self, slot: Slot, declared: DeclaredType) {
+        if self.domains.get(&slot).is_some_and(|it| it.base == declared.base && *it != declared) {
+            self.hidden_domains.insert(slot);
+        }
+    }
+
+    pub(super) fn refuse_string_beside_hidden_domain(&self, values: &[&Expression]) -> Result<()> {
+        if self.refuses_mixed_domains()
+            && values.iter().any(|it| it.base() == Type::Unknown && !is_empty(it))
+            && values.iter().any(|it| self.hides_domain(it))
+        {
+            let what = "a string beside a domain's value that comes from a subscript, unnest, \
+                        a window function or a row";
+            return Err(SqlError::unsupported(what).with_hint("Cast the string."));
+        }
+        Ok(())
+    }
+
     /// That of an array's elements. A formula has none, unless it is to be refused for it.
     pub(super) fn domain_of_elements(&self, array: &Expression) -> Option<DeclaredType> {
         let is_followed = !self.is_in_formula || self.is_strict();
@@ -83,7 +134,8 @@ impl Binder<'_> {
 
     /// Whether the text is a client's or a routine's, or is to be stored from now on.
     fn refuses_mixed_domains(&self) -> bool {
-        self.is_strict() || !(self.is_in_view || self.trace.is_some())
+        let is_stored = self.is_in_view || self.variables.is_some_and(|it| it.are_of_condition);
+        self.is_strict() || !(is_stored || self.trace.is_some())
     }
 
     /// The first of the arrays that has their common type gives the others its domain in PostgreSQL.
@@ -96,10 +148,14 @@ impl Binder<'_> {
         let first = arrays.iter().find(|it| it.base() == common);
         let domain = first.and_then(|it| self.domain_of_elements(it));
         let mut others = arrays.iter().filter(|it| it.base() != Type::Unknown && !is_empty(it));
-        if domain.is_some()
-            && self.refuses_mixed_domains()
-            && others.any(|it| self.domain_of_elements(it) != domain)
-        {
+        let is_mixed = match domain {
+            Some(_) => others.any(|it| self.domain_of_elements(it) != domain),
+            None => {
+                first.is_some_and(|it| self.hides_domain(it))
+                    && others.any(|it| !self.hides_domain(it))
+            }
+        };
+        if is_mixed && self.refuses_mixed_domains() {
             let what = format!("an array of a domain beside another array in {construct}");
             return Err(SqlError::unsupported(what).with_hint(ARRAY_HINT));
         }
@@ -118,19 +174,25 @@ impl Binder<'_> {
         let arrays = Vec::from_iter(
             fields.filter(|(at, it)| it.1.base.element().is_some() && is_given(*at)).map(|it| it.0),
         );
-        if arrays.is_empty() || !self.refuses_mixed_domains() {
-            return Ok(());
-        }
-        let Ok(Object::View(view)) = self.catalog.relation(row.internal_name()) else {
-            return Ok(());
-        };
-        let mut binder = Binder::new(self.catalog, Vec::new());
-        let columns = binder.view(view)?.1.columns;
-        if arrays.iter().any(|&at| binder.domains.contains_key(&columns[at].slot)) {
+        if !arrays.is_empty()
+            && self.refuses_mixed_domains()
+            && self.has_array_of_domain(row, &arrays)?
+        {
             let what = format!("making a value for an array of a domain in a row of {row}");
             return Err(SqlError::unsupported(what).with_hint(ARRAY_HINT));
         }
         Ok(())
+    }
+
+    /// Whether one of the arrays at these positions in the row is of a domain, which only a view's can be.
+    fn has_array_of_domain(&self, row: Type, positions: &[usize]) -> Result<bool> {
+        let Ok(Object::View(view)) = self.catalog.relation(row.internal_name()) else {
+            return Ok(false);
+        };
+        let mut binder = Binder::new(self.catalog, Vec::new());
+        let columns = binder.view(view)?.1.columns;
+        let mut slots = positions.iter().map(|&at| columns[at].slot);
+        Ok(slots.any(|it| binder.domains.contains_key(&it) || binder.hidden_domains.contains(&it)))
     }
 
     /// Reads a string, or a parameter without a type, as of the domain.
@@ -262,7 +324,8 @@ impl Binder<'_> {
             return Ok(());
         }
         let Some(domain) = self.shared_domain(values.iter().map(|it| &**it), sharing) else {
-            return Ok(());
+            let values = Vec::from_iter(values.iter().map(|it| &**it));
+            return self.refuse_string_beside_hidden_domain(&values);
         };
         for (value, &base) in values.iter_mut().zip(types).filter(|it| it.0.base() == Type::Unknown)
         {

@@ -1,6 +1,6 @@
 //! The few constructs that mean something else in a stored definition than in a query.
 //!
-//! A check, an index, a generated column, a default or a view is kept as text, and rows rest on what that text meant
+//! A check, an index, a generated column, a default, a view or a trigger's condition is kept as text, and rows rest on what that text meant
 //! when it was stored. So the binder always gives stored text its *former meaning*, that of the release which could
 //! first store it. In a *strict* binding each construct whose former meaning is not PostgreSQL's is an error instead.
 //! Every new definition must pass a strict binding, and every stored one before the upgrade to level 6 is finalized.
@@ -8,7 +8,7 @@
 use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::Binder;
-use super::trace::Trace;
+use super::trace::{Trace, bind_condition};
 use crate::catalog::{Catalog, Column, ColumnDefault, Formula, Object, Table, View};
 
 /// What stored text reads otherwise than PostgreSQL does.
@@ -109,6 +109,11 @@ pub fn require_plain_view(catalog: &Catalog, view: &View) -> Result<()> {
     Trace::strict().of_view_text(catalog, view)?.require_same_xid8()
 }
 
+/// Fails unless the trigger's `WHEN` means what its text does in a query.
+pub fn require_plain_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<()> {
+    bind_condition(Trace::strict(), catalog, table, text).map(drop)
+}
+
 impl Table {
     /// Those of its checks, indexes and generated columns, each with what it belongs to.
     pub fn formulas(&self) -> impl Iterator<Item = (String, &Formula)> {
@@ -150,6 +155,11 @@ impl Catalog {
             Object::Table(table) => {
                 let judge = |(part, it)| (part, require_plain_formula(&table.columns, it));
                 all.extend(table.formulas().map(judge));
+                for it in &table.triggers {
+                    let part = || format!("the condition of trigger {}", it.name);
+                    let judge = |text| (part(), require_plain_condition(self, table, text));
+                    all.extend(it.condition.as_deref().map(judge));
+                }
                 for (_, it) in table.live_columns() {
                     if let Some(ColumnDefault::Text(text)) = &it.default {
                         all.push(default(

@@ -170,6 +170,12 @@ impl Binder<'_> {
         let value = Expression::slot(bound.call.slot, result).collated(collation);
         // The second is a distance or a separator.
         self.note_shape(bound.call.slot, bound.call.arguments.iter().step_by(2));
+        if matches!(
+            bound.call.function,
+            WindowFunction::Shift { .. } | WindowFunction::FirstValue | WindowFunction::LastValue
+        ) {
+            self.note_one_of_them(bound.call.slot, result);
+        }
         self.scope().windows.push(bound);
         Ok(value)
     }

@@ -23,7 +23,7 @@ mod sources;
 mod spool;
 mod trace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -36,7 +36,9 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fu
 #[cfg(test)]
 pub(crate) use self::call::BUILTINS;
 pub use self::call::is_built_in;
-pub use self::former::{require_plain_default, require_plain_formula, require_plain_view};
+pub use self::former::{
+    require_plain_condition, require_plain_default, require_plain_formula, require_plain_view,
+};
 use self::locks::Locks;
 pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
@@ -83,6 +85,8 @@ pub struct Binder<'a> {
     compared_row_count: std::cell::Cell<usize>,
     /// Of the slots that hold a domain's values, or an array of them.
     domains: BTreeMap<Slot, DeclaredType>,
+    /// The slots whose values may have a domain in PostgreSQL, which is not followed here.
+    hidden_domains: BTreeSet<Slot>,
     /// The tables and views of whole rows. The copies of such a row share its list of names, whose address is the key.
     whole_rows: BTreeMap<usize, (Arc<[conclave_value::Text]>, Object)>,
     /// How many expressions bound so far are volatile.
@@ -268,6 +272,7 @@ impl<'a> Binder<'a> {
             shapes: BTreeMap::new(),
             compared_row_count: 0.into(),
             domains: BTreeMap::new(),
+            hidden_domains: BTreeSet::new(),
             whole_rows: BTreeMap::new(),
             volatile_count: 0,
             preludes: Vec::new(),
@@ -474,8 +479,10 @@ impl<'a> Binder<'a> {
     /// A client is told the types of whole rows, and `RETURN QUERY` compares them.
     fn described(&mut self, mut fields: Vec<Field>, outputs: &[Expression]) -> Vec<Field> {
         let names_rows = self.variables.is_none() || self.is_returned;
-        for (field, output) in fields.iter_mut().zip(outputs).filter(|_| names_rows) {
-            if let Some(named) = self.named_type(output) {
+        for (field, output) in fields.iter_mut().zip(outputs) {
+            field.hides_domain =
+                self.domain_of_elements(output).is_some() || self.hides_domain(output);
+            if let Some(named) = names_rows.then(|| self.named_type(output)).flatten() {
                 field.declared = named.into();
             }
         }
@@ -623,6 +630,7 @@ fn analyzed(inner: Plan) -> Result<Plan> {
 
 fn fields_of(names: Vec<String>, sources: &Sources, outputs: &[Expression]) -> Vec<Field> {
     let field = |(at, (name, output)): (_, (_, &Expression))| Field {
+        hides_domain: false,
         name,
         declared: output.kept_type(),
         source: sources.at(at),

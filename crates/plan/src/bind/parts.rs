@@ -471,6 +471,8 @@ impl Binder<'_> {
             self.note_shape(slots.start, [array]);
             if matches!(array.operation, Operation::Function(it) if it.name() == "unnest") {
                 columns[0].1 = self.type_of_one(columns[0].1, &array.operands);
+                self.note_shape(slots.start, &array.operands);
+                self.note_one_of_them(slots.start, columns[0].1);
             }
         }
         let list = List { source, slots: slots.clone(), is_spread: columns.len() > 1 };

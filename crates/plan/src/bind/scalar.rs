@@ -614,6 +614,9 @@ impl Binder<'_> {
         for expr in list {
             let (before, item) = (self.references.len(), self.expression(expr)?);
             let mut item = self.compared_with(&sought, item)?;
+            if sought.base().element().is_some() {
+                self.refuse_string_beside_hidden_domain(&[&sought, &item])?;
+            }
             if let (Type::Unknown, Some(domain)) = (item.base(), self.domain_of_elements(&sought)) {
                 self.fit_string(&mut item, sought.base(), domain)?;
             }

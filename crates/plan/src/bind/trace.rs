@@ -312,11 +312,20 @@ pub fn trace_query(catalog: &Catalog, text: &str) -> Result<Trace> {
     Binder::new(catalog, Vec::new()).traced(Trace::default(), |binder| binder.query(query))
 }
 
-/// A trigger's `WHEN`. Both `NEW` and `OLD` are a relation and a row.
 pub fn trace_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<Trace> {
+    bind_condition(Trace::default(), catalog, table, text)
+}
+
+/// A trigger's `WHEN`. Both `NEW` and `OLD` are a relation and a row.
+pub(super) fn bind_condition(
+    trace: Trace,
+    catalog: &Catalog,
+    table: &Table,
+    text: &str,
+) -> Result<Trace> {
     let expr = conclave_syntax::parse_expression(text)?;
     let row = Object::Table(table.clone().into()).own_type().expect("a table has a type");
-    Binder::new(catalog, Vec::new()).traced(Trace::default(), |binder| {
+    Binder::new(catalog, Vec::new()).traced(trace, |binder| {
         let mut names = Names::default();
         for alias in ["new", "old"] {
             let slots = binder.allocate(table.width() + 1);

@@ -50,6 +50,7 @@ pub(super) fn compile(
     let routine = &*source.routine;
     let mut variables = Variables::default();
     variables.yield_to_columns = routine.is_sql;
+    variables.are_of_condition = source.is_condition;
     let mut outputs = Vec::new();
     for (parameter, declared) in routine.declared_parameters() {
         let scalar = variables.allocate(declared);

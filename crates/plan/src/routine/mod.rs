@@ -38,6 +38,8 @@ pub struct Source {
     body: Result<Body>,
     pub owner: Option<Arc<str>>,
     pub shapes: variables::Shapes,
+    /// It is a trigger's `WHEN`.
+    is_condition: bool,
 }
 
 enum Body {
@@ -216,7 +218,7 @@ impl Raise {
 impl Source {
     fn new(routine: Arc<Routine>, body: Result<Body>) -> Self {
         let owner = routine.grants.owner().map(Arc::from);
-        Self { routine, body, owner, shapes: Default::default() }
+        Self { routine, body, owner, shapes: Default::default(), is_condition: false }
     }
 
     pub fn parse(routine: Arc<Routine>) -> Self {

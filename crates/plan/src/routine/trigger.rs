@@ -44,7 +44,8 @@ impl Program {
             let body = vec![Step::Return(Some(condition))];
             Body::Procedural(ast::Block { label: None, declarations, body, handlers })
         });
-        Self::of_source(catalog, &Arc::new(Source::new(Arc::new(routine), body)))
+        let source = Source { is_condition: true, ..Source::new(Arc::new(routine), body) };
+        Self::of_source(catalog, &Arc::new(source))
     }
 }
 

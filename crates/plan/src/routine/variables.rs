@@ -24,6 +24,8 @@ pub struct Variables {
     pub(super) numbered: Vec<Slot>,
     /// A name that is also a column's means the column, as in a routine written in SQL.
     pub yield_to_columns: bool,
+    /// They are those of a trigger's `WHEN`, which an earlier release may have stored.
+    pub(crate) are_of_condition: bool,
     /// The records that the next instruction has been found to get with other fields than the text gives.
     pub(super) found: Vec<Record>,
     /// The records that the next instruction reads: their slots, and the shapes that it expects.
@@ -72,14 +74,19 @@ pub struct Shapes(Mutex<HashMap<Vec<ShapeField>, Numbered>>);
 
 type Numbered = (i64, Vec<Field>);
 
-/// A name and a type. A row's type has versions that differ in their fields, so also its address.
-type ShapeField = (String, DeclaredType, Option<usize>);
+/// A name, a type, and last whether that hides a domain. A row's type has versions that differ in their fields, so also its address.
+type ShapeField = (String, DeclaredType, Option<usize>, bool);
 
 impl Shapes {
     pub fn number(&self, fields: &[Field]) -> i64 {
-        let describe = |Field { name, declared, .. }: &Field| {
+        let describe = |Field { name, declared, hides_domain, .. }: &Field| {
             let row = declared.base.user().filter(|user| Type::User(user).is_row());
-            (name.clone(), *declared, row.map(|user| std::ptr::from_ref(user).addr()))
+            (
+                name.clone(),
+                *declared,
+                row.map(|user| std::ptr::from_ref(user).addr()),
+                *hides_domain,
+            )
         };
         let mut numbers = self.0.lock();
         let next = numbers.len() as i64 + 1;
@@ -239,6 +246,18 @@ impl Variables {
                 entry.kind = Kind::Record(record.clone());
             }
         }
+    }
+
+    /// Whether the slot is that of a record's field which may have a domain that its type lacks.
+    pub(crate) fn hides_domain(&self, slot: Slot) -> bool {
+        fuel::note(self.entries.len());
+        let declared = self.entries.iter().filter_map(|entry| match &entry.kind {
+            Kind::Record(record) => Some(record),
+            _ => None,
+        });
+        let has_it = |it: &&Record| (it.slot + 1..=it.slot + RECORD_WIDTH).contains(&slot);
+        let record = self.found.iter().chain(declared).find(has_it);
+        record.and_then(|it| it.fields.get(slot - it.slot - 1)).is_some_and(|it| it.hides_domain)
     }
 
     /// The record as the next instruction reads it.

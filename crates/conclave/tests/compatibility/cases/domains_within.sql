@@ -136,3 +136,23 @@ refused: select '({-1},1)'::arrays::text
 refused: select row(array[1.005], 1)::arrays::text
 do 'declare r arrays; begin select * into r from arrays; r.n := 2; end'
 refused: do 'declare x arrays.a%type := array[1.005]; begin end'
+-- The domain is not followed through these, so a string that would take it is refused.
+create function in_record(how int) returns text language plpgsql as $$ declare r record; begin select array[p] a, array[1.5] b into r from d where id = 1; if how = 1 then return r.a || '{1.005}'; elsif how = 2 then return coalesce(r.a[2:1] || '{-1}'); elsif how = 3 then return case when how = 3 then array[1.005] else r.a end; end if; return (r.b || '{1.005}')::text || (r.a || '{1.005}'::numeric[])::text || coalesce(r.a, '{}')::text; end $$
+refused: select in_record(1)
+refused: select in_record(2)
+refused: select in_record(3)
+select in_record(4)
+refused: do $$ declare r record; begin for r in select array_agg(p) a from z loop assert r.a = '{1.001}'; end loop; end $$
+refused: do $$ declare r record; begin execute 'select array[1::pos] a' into r; assert r.a = '{1.001}'; end $$
+refused: do $$ declare r arrays; begin select * into r from arrays; assert r.a in ('{1.001}'); end $$
+refused: select (array[(array[p])[1]] || '{1.005}')::text from d
+refused: select (array[a[1]] || '{1.005}')::text from v
+refused: select (array[e] || '{1.005}')::text from v
+refused: select array_append('{1.005}', a[1])::text from v
+refused: select (array[u] || '{1.005}')::text from v, unnest(a) u
+refused: select (array[u] || '{1.005}')::text from (select unnest(a) u from v) s
+refused: select (array_agg(a[1]) || '{1.005}')::text from v
+refused: select lag(a[1], 1, '1.005') over ()::text from v
+select (array[a[1]] || '{1.005}'::numeric[])::text, a[1] = '1.001', a[1] in ('1.001', '2'), coalesce(a[1], '1.005') from v
+create function pass() returns trigger language plpgsql as 'begin return new; end'
+refused: create trigger mixed before insert on z for each row when (coalesce(array[new.p], array[1.005]) = array[1.0]) execute function pass()
