@@ -9,134 +9,119 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use conclave_runs::{Compaction, Edit, Levels, Pace, Purpose, RunId};
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Task};
 use conclave_transaction::{Error, Result, TreeId};
 use conclave_types::Member;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Compactor;
-use crate::pacing::{Arrivals, Pressure};
-use crate::room::Room;
+use crate::policy::{FreeSpace, MergeLoad};
 
 /// One of this member's compactions under way.
-struct Job {
-    tree: TreeId,
+pub(crate) struct Job {
     inputs: Vec<RunId>,
-    bytes: u64,
-    takes_flushed_runs: bool,
-    pace: Pace,
+    pub load: MergeLoad,
+    pub pace: Pace,
+    task: Task<()>,
 }
 
-/// By their first inputs.
-type Jobs = BTreeMap<RunId, Job>;
+impl Job {
+    pub fn has_ended(&mut self) -> bool {
+        (&mut self.task).now_or_never().is_some()
+    }
+}
+
+/// Each tree's runs, of which the due compactions spare those that keep a copy on absent disks.
+pub(crate) type Survey = Vec<(TreeId, Arc<Levels>)>;
 
 impl Compactor {
-    pub(crate) async fn keep_compacting(self) {
-        let (jobs, mut arrivals) = (Arc::new(Mutex::new(Jobs::new())), Arrivals::default());
-        loop {
-            self.runtime().sleep(self.settings.tick).await;
-            let (mut members, me, room) =
-                (self.compacting_members(), self.database().me(), self.room.get());
-            let manifests = self.database().known_manifests();
-            arrivals.note(
-                manifests.iter().map(|(&tree, it)| (tree, it.levels.bytes())),
-                &self.settings,
-            );
-            if room.is_tight {
-                // Several at once could each take a part of the headroom, and all fail.
-                members.truncate(1);
-            }
-            let sharers = members.len().max(1);
-            let mut trees = Vec::from_iter(manifests.into_iter().enumerate());
-            trees.sort_by_key(|(_, (_, manifest))| std::cmp::Reverse(manifest.levels.depth()));
-            let mut spared_depths = BTreeMap::new();
-            for (turn, (tree, manifest)) in trees {
-                let share =
-                    members.iter().cycle().skip(turn).take(sharers).position(|&it| it == me);
-                let is_rival = self.runtime().buggify("compaction: a rival");
-                let is_mine = |it: &Compaction| {
-                    is_rival || share == Some((it.lot() % sharers as u64) as usize)
-                };
-                let levels = manifest.levels.sparing().await;
-                if levels.spares_any() {
-                    spared_depths.insert(tree, levels.depth() - levels.unspared_depth());
-                }
-                if is_rival || share.is_some() {
-                    self.retirement.lock().note_dealt(tree);
-                    self.start_next((tree, &levels), &jobs, room, is_mine);
-                }
-                for job in jobs.lock().values().filter(|job| job.tree == tree) {
-                    let pressure = Pressure {
-                        growth: arrivals.per_second(tree, &self.settings),
-                        depth: levels.unspared_depth(),
-                        merges: levels.due_compactions().len().clamp(1, sharers),
-                        owed_bytes: self.owed_bytes((tree, &levels), room) / sharers as u64,
-                        are_clients_waiting: self.router.pressure().is_some() && !room.is_tight,
-                    };
-                    job.pace
-                        .set(pressure.pace((job.bytes, job.takes_flushed_runs), &self.settings));
-                }
-            }
-            self.spared_depths.set(spared_depths);
+    /// This waits only while no pair of disks is whole.
+    pub(crate) async fn survey_runs(self) -> Survey {
+        let mut trees = Vec::new();
+        for (tree, manifest) in self.database().known_manifests() {
+            trees.push((tree, manifest.levels.sparing().await));
         }
+        trees
     }
 
-    /// What must be merged for the sake of space.
-    fn owed_bytes(&self, (tree, levels): (TreeId, &Levels), room: Room) -> u64 {
-        match room.is_tight {
-            _ if levels.spares_any() => 0,
-            true => levels.bytes(),
-            false => self.retirement.lock().debt_bytes(tree, levels),
+    /// Starts at most one job for each tree, the deepest first.
+    pub(crate) fn deal_compactions(&self, survey: Survey, jobs: &mut Vec<Job>) {
+        let (members, me) = (self.merging_members(), self.database().me());
+        let sharers = members.len().max(1);
+        let mut trees = Vec::from_iter(survey.into_iter().enumerate());
+        trees.sort_by_key(|(_, (_, levels))| std::cmp::Reverse(levels.depth()));
+        let mut spared_depths = BTreeMap::new();
+        for (turn, (tree, levels)) in trees {
+            let share = members.iter().cycle().skip(turn).take(sharers).position(|&it| it == me);
+            let is_rival = self.runtime().buggify("compaction: a rival");
+            let is_mine =
+                |it: &Compaction| is_rival || share == Some((it.lot() % sharers as u64) as usize);
+            if levels.spares_any() {
+                spared_depths.insert(tree, levels.depth() - levels.unspared_depth());
+            }
+            if is_rival || share.is_some() {
+                self.retirement.lock().note_dealt(tree);
+                self.start_next((tree, &levels), jobs, is_mine);
+            }
+            for Job { load, .. } in jobs.iter_mut().filter(|job| job.load.tree == tree) {
+                load.due_merges = levels.due_compactions().len();
+                load.expiry_debt_bytes = self.retirement.lock().debt_bytes(tree, &levels);
+            }
         }
+        self.spared_depths.set(spared_depths);
+    }
+
+    /// Those among whom the compactions are dealt out now.
+    pub(crate) fn merging_members(&self) -> Vec<Member> {
+        let mut members = self.compacting_members();
+        if self.space.get().is_tight {
+            // Several at once could each take a part of the headroom, and all fail.
+            members.truncate(1);
+        }
+        members
     }
 
     fn start_next(
         &self,
         (tree, levels): (TreeId, &Arc<Levels>),
-        shared: &Arc<Mutex<Jobs>>,
-        room: Room,
+        jobs: &mut Vec<Job>,
         is_mine: impl Fn(&Compaction) -> bool,
     ) {
-        let mut jobs = shared.lock();
+        let space = self.space.get();
         // Flushed runs have places of their own, or they would pile up behind long merges.
-        let has_place = |for_flushed: bool| match room.is_tight {
+        let has_place = |for_flushed: bool| match space.is_tight {
             true => jobs.is_empty(),
             false => {
-                let alike = jobs.values().filter(|job| job.takes_flushed_runs == for_flushed);
+                let alike = jobs.iter().filter(|job| job.load.takes_flushed_runs == for_flushed);
                 alike.count() < self.settings.compactions_max
             }
         };
-        let busy = BTreeSet::from_iter(jobs.values().flat_map(|job| &job.inputs).copied());
+        let busy = BTreeSet::from_iter(jobs.iter().flat_map(|job| &job.inputs).copied());
         let may = |it: &Compaction| {
             is_mine(it)
                 && has_place(it.takes_flushed_runs())
                 && it.avoids(&busy)
                 && !it.rewrites_a_spared_run()
         };
-        let Some(compaction) = self.choose((tree, levels), room, may) else { return };
+        let Some(compaction) = self.choose((tree, levels), space, may) else { return };
         let (inputs, pace) =
             (Vec::from_iter(compaction.input_ids()), Pace::new(self.settings.least_pace));
-        let (first, takes_flushed_runs) = (inputs[0], compaction.takes_flushed_runs());
-        jobs.insert(
-            first,
-            Job {
-                tree,
-                inputs,
-                bytes: compaction.input_bytes(),
-                takes_flushed_runs,
-                pace: pace.clone(),
-            },
-        );
-        let (work, shared) = (self.clone().work_on(tree, compaction, pace), shared.clone());
-        self.runtime().spawn(work.map(move |()| drop(shared.lock().remove(&first))));
+        let load = MergeLoad {
+            tree,
+            bytes: compaction.input_bytes(),
+            takes_flushed_runs: compaction.takes_flushed_runs(),
+            due_merges: 0,
+            expiry_debt_bytes: 0,
+        };
+        let task = self.runtime().spawn_owned(self.clone().work_on(tree, compaction, pace.clone()));
+        jobs.push(Job { inputs, load, pace, task });
     }
 
     fn choose(
         &self,
         (tree, levels): (TreeId, &Arc<Levels>),
-        room: Room,
+        space: FreeSpace,
         may: impl Fn(&Compaction) -> bool,
     ) -> Option<Compaction> {
         let planned = std::cell::LazyCell::new(|| {
@@ -144,16 +129,16 @@ impl Compactor {
             BTreeSet::from_iter(inputs)
         });
         let is_free = |it: &Compaction| may(it) && it.avoids(&planned);
-        let purge = || room.is_full.then(|| levels.purges().find(is_free))?;
+        let purge = || space.is_full.then(|| levels.purges().find(is_free))?;
         let gather =
             || levels.gatherings(self.extent_size()).find(is_free).filter(|_| self.is_padded());
         let bytes = match self.runtime().buggify("compaction: there is little room") {
             true => levels.bytes() / 4,
-            false => room.compaction_bytes,
+            false => space.compaction_bytes,
         };
         let retirement = self.retirement.lock();
         // On full disks it comes first, as it needs the least room and frees the most.
-        let urgent = room.is_full.then(|| retirement.next_compaction((tree, levels), &may, true));
+        let urgent = space.is_full.then(|| retirement.next_compaction((tree, levels), &may, true));
         let compaction = (urgent.flatten())
             .or_else(|| levels.due_compactions().find(&may))
             .or_else(|| levels.burials().find(is_free))
@@ -228,7 +213,7 @@ impl Compactor {
     /// Only on tight disks, and on one member.
     async fn take_headroom_turn(&self) -> Option<OwnedMutexGuard<()>> {
         let is_first = self.compacting_members().first() == Some(&self.database().me());
-        if !is_first || !self.room.get().is_tight {
+        if !is_first || !self.space.get().is_tight {
             return None;
         }
         Some(self.headroom_turn.clone().lock_owned().await)

@@ -1,45 +1,32 @@
 //! Moving a tree's rows into runs, a slice of its leaves at a time.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use conclave_cluster::{Awaited, Job, JobKind};
 use conclave_pages::Mode;
-use conclave_runs::{Levels, NewRun, Pace, Purpose};
+use conclave_runs::{NewRun, Pace, Purpose};
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::{
-    Coverage, Direction, Error, FlushRequest, Growth, KeyRange, Result, RowAge, Rows, TreeId,
+    Coverage, Direction, Error, FlushRequest, KeyRange, Result, RowAge, Rows, TreeId,
     unless_tombstone,
 };
 use conclave_tree::{Generation, Key, Leaf, Side, Step, Want};
-use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
+use futures::TryFutureExt;
 use tokio::sync::mpsc;
 
 use crate::Compactor;
-use crate::admission::Admission;
-use crate::readers::Lineup;
-use crate::report::{Advice, Agenda, Outlook, Reporter};
+use crate::policy::{Flush, FlushCause, LEAF_BYTES, Outcome};
 
 /// About a tenth of a millisecond of work, after which payments get a turn.
 const ROWS_PER_TURN: usize = 1024;
 const LEAVES_PER_TURN: usize = 8;
-/// What a leaf of a delta typically holds.
-pub(crate) const LEAF_BYTES: usize = 2048;
 
 /// How often in a row a flush that was asked for may lose a slice to a rival.
 const DEFEATS_MAX: usize = 32;
-/// Its bytes a second.
+/// Bytes a second for a flush that a bulk transaction waits for.
 const DRAFT_PACE: u64 = 128 << 20;
 
 const TICKS_PER_LOOK_AT_THE_MAP: u32 = 2;
-
-/// Each has up to three slices in memory.
-const FLUSHES_MAX: usize = 2;
-
-/// The least bytes a second. Until its flush ends, an oversized tree costs more than that.
-const OVERSIZED_PACE: u64 = 48 << 20;
 
 /// With its wait for the slices before it to be published.
 type Writing = Task<Result<(Slice, NewRun, Box<dyn Send>)>>;
@@ -58,6 +45,15 @@ enum Take {
 }
 
 impl Take {
+    fn of(flush: &Flush) -> Self {
+        match (flush.horizon, flush.cause) {
+            (Some(horizon), _) => Self::Retired(horizon),
+            (None, FlushCause::FullDisks | FlushCause::TightDisks) => Self::Tombstones,
+            (None, cause) if cause.frees_leaves() => Self::AllAndLeaves,
+            (None, _) => Self::All,
+        }
+    }
+
     fn purpose(self) -> Purpose {
         match self {
             Self::All | Self::AllAndLeaves => Purpose::Tidying,
@@ -77,20 +73,6 @@ impl Take {
     }
 }
 
-/// Those of the flushes of trees that have grown, and of oversized ones.
-struct Paces([Pace; 2]);
-
-impl Paces {
-    fn of(&self, take: Take) -> Pace {
-        self.0[usize::from(take == Take::AllAndLeaves)].clone()
-    }
-
-    fn set(&self, bytes_per_second: u64) {
-        self.0[0].set(bytes_per_second);
-        self.0[1].set(bytes_per_second.max(OVERSIZED_PACE));
-    }
-}
-
 /// Neighbouring leaves' entries, each as it was when its leaf was marked.
 struct Slice {
     tree: TreeId,
@@ -105,137 +87,10 @@ struct Slice {
 
 impl Compactor {
     /// Each range of a tree is flushed by its home, which has most of its leaves. Rivals would undo each other's work.
-    pub(crate) async fn keep_flushing(self) {
-        let (database, agenda) = (self.database(), Arc::new(Mutex::new(Agenda::default())));
-        self.serve_reports(&agenda);
-        self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
-        self.runtime().spawn(self.clone().keep_watching_scatter(agenda.clone()));
-        self.runtime().spawn(self.clone().keep_watching_crowding(agenda.clone()));
-        let paces = Paces([Pace::UNLIMITED; 2].map(Pace::new));
-        let (mut admission, mut reporter) = (Admission::default(), Reporter::default());
-        let mut lineup = Lineup::default();
-        let (mut busy, mut watcher) = (BTreeMap::<TreeId, Task<()>>::new(), None);
-        loop {
-            self.runtime().sleep(self.settings.tick).await;
-            busy.retain(|_, task| task.now_or_never().is_none());
-            agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
-            self.watch_remains_if_any(&mut watcher, &agenda);
-            let is_rival = self.runtime().buggify("flush: a rival");
-            // Each home of a divided tree goes by what it sees itself.
-            let is_elsewhere = |tree| !is_rival && self.router.own_ranges(tree).is_empty();
-            let home_of = |tree| self.router.other_owner(tree, &[]).filter(|_| is_elsewhere(tree));
-            let hub = home_of(TreeId::MANIFESTS);
-            let is_home = hub.is_none() || self.router.owners().contains(&database.me());
-            let reports = {
-                let agenda = &mut *agenda.lock();
-                reporter.next(
-                    &self.router,
-                    agenda,
-                    &self.settings,
-                    home_of,
-                    hub.filter(|_| !is_home),
-                )
-            };
-            let mut outlook = Outlook::default();
-            if is_home {
-                self.start_what_is_due(&agenda, &mut busy, &paces, |tree| home_of(tree).is_none());
-                outlook = agenda.lock().close_tick(database, &self.settings);
-            }
-            let room = self.room_in_cache(&agenda.lock(), |tree| busy.contains_key(&tree));
-            if self.review_admission(&mut admission, room) {
-                outlook.is_behind = true;
-                paces.set(Pace::UNLIMITED);
-            }
-            let advice = self.exchange(reports, outlook, hub, &agenda).await;
-            advice.as_ref().inspect(|it| reporter.note_bequest(&it.of_all.bequest, home_of));
-            let Advice { of_all, memories } = advice.unwrap_or_default();
-            self.choose_proxies(&memories);
-            self.choose_readers(&mut lineup, &memories);
-            database.meters().growth.set_too_fast(of_all.is_behind);
-            database.meters().lookups.set_warm_trees(of_all.warm_trees);
-        }
-    }
-
-    fn start_what_is_due(
-        &self,
-        shared: &Arc<Mutex<Agenda>>,
-        busy: &mut BTreeMap<TreeId, Task<()>>,
-        paces: &Paces,
-        is_own: impl Fn(TreeId) -> bool,
-    ) {
-        let (manifests, mut agenda) = (self.database().known_manifests(), shared.lock());
-        let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
-        // No merge would make room above spared runs, however long the flush waited.
-        let depth_max = |tree| {
-            let spared = self.spared_depths.read(|it| it.get(&tree).copied().unwrap_or(0));
-            self.settings.depth_max + spared.min(self.settings.depth_max)
-        };
-        let may = |tree| is_own(tree) && depth(tree) < depth_max(tree) && !busy.contains_key(&tree);
-        if busy.len() < FLUSHES_MAX
-            && let Some((tree, take)) = self.next_flush(&mut agenda, may, busy.is_empty())
-        {
-            let flush = self.clone().flush_or_rest(tree, take, paces.of(take), shared.clone());
-            busy.insert(tree, self.runtime().spawn_owned(flush));
-        }
-        let has_room = busy.len() <= FLUSHES_MAX && !self.room.get().is_full;
-        let may = |tree| has_room && is_own(tree) && !busy.contains_key(&tree);
-        if let Some((tree, retrieval)) = agenda.retrievals.take_due(&self.settings, may) {
-            let retrieval = self.clone().retrieve_or_rest(tree, retrieval, shared.clone());
-            busy.insert(tree, self.runtime().spawn_owned(retrieval));
-        }
-        paces.set(agenda.budget.pace(&self.settings));
-    }
-
-    fn next_flush(
-        &self,
-        Agenda { budget, usage, remains, .. }: &mut Agenda,
-        may: impl Fn(TreeId) -> bool,
-        is_idle: bool,
-    ) -> Option<(TreeId, Take)> {
-        let with_runs = || self.database().known_manifests().into_keys().filter(|&it| may(it));
-        if self.room.get().is_full
-            && let Some(tree) =
-                budget.take_deleting(&may).or_else(|| budget.take_unsearched(with_runs()))
-        {
-            return Some((tree, Take::Tombstones));
-        }
-        // Tight disks put off all other flushes, so deletes would free nothing until they were full. These runs
-        // take space that the database may still grow into, so each waits until the last has been buried.
-        let is_buried = |levels: &Arc<Levels>| levels.burials().next().is_none();
-        let room = self.room.get();
-        let is_their_turn = room.is_tight
-            && is_idle
-            && self.database().known_manifests().values().all(|it| is_buried(&it.levels));
-        if is_their_turn
-            && let Some(tree) =
-                budget.take_deleting(|it| may(it) && self.database().has_runs_of(it))
-        {
-            self.runtime().probe("flush: tombstones were taken before the disks were full");
-            return Some((tree, Take::Tombstones));
-        }
-        let least_bytes = if room.is_tight { 1 } else { self.settings.delta_bytes / 2 };
-        // The marks of a flush that fails would have later deletes leave tombstones.
-        if (is_their_turn || room.is_full || !room.is_tight)
-            && room.tombstone_bytes >= 2 * self.extent_size()
-            && let Some((tree, horizon)) = remains.take_due(least_bytes, &may)
-        {
-            self.runtime().probe("flush: retired rows were taken from the leaves");
-            return Some((tree, Take::Retired(horizon)));
-        }
-        let is_wanted = !self.room.get().is_full && self.settings.promoted_bytes < u64::MAX;
-        let oversized = usage.take_oversized(|tree| is_wanted && may(tree));
-        oversized.inspect(|&tree| budget.note_oversized(tree));
-        let grown = || Some((budget.take_due(&self.settings, may)?, Take::All));
-        oversized.map(|tree| (tree, Take::AllAndLeaves)).or_else(grown)
-    }
-
-    async fn flush_or_rest(self, tree: TreeId, take: Take, pace: Pace, agenda: Arc<Mutex<Agenda>>) {
-        let began = self.runtime().now();
-        let start = if take == Take::All {
-            agenda.lock().retrievals.start_of_flush(tree)
-        } else {
-            Vec::new()
-        };
+    pub(crate) async fn flush_or_rest(self, flush: Flush, pace: Pace) -> Outcome {
+        let (began, take) = (self.runtime().now(), Take::of(&flush));
+        let Flush { tree, cause, start, .. } = flush;
+        self.note_start(cause);
         let mut own = self.router.own_ranges(tree);
         let outcome = loop {
             // Tests have it be a rival.
@@ -248,27 +103,35 @@ impl Compactor {
             };
             self.runtime().probe("flush: its keys went to another home");
             if own.is_empty() {
-                return;
+                return Outcome::Abandoned;
             }
         };
         match outcome {
-            Ok(()) if take == Take::AllAndLeaves => {
-                tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed an oversized tree");
-                agenda.lock().usage.note_flushed(tree);
-            }
             Ok(()) => {
-                tracing::info!(%tree, elapsed = ?self.runtime().now() - began, "flushed a tree")
-            }
-            Err(error) if matches!(take, Take::Retired(_)) => {
-                self.rest_after(&error, "a flush of retired rows", tree).await;
-                agenda.lock().remains.forget(tree);
+                let elapsed = self.runtime().now() - began;
+                tracing::info!(%tree, cause = %cause.name(), ?elapsed, "flushed a tree");
+                Outcome::Flushed
             }
             Err(error) => {
-                self.rest_after(&error, "a flush", tree).await;
-                // It may have tombstones, which full disks must not forget.
-                let growth = Growth { tombstones: 1, ..Growth::default() };
-                agenda.lock().budget.add([(tree, growth)], &self.settings);
+                self.rest_after(&error, &format!("a flush for {}", cause.name()), tree).await;
+                Outcome::Failed
             }
+        }
+    }
+
+    fn note_start(&self, cause: FlushCause) {
+        self.counters.flushes_started[cause as usize].fetch_add(1, Relaxed);
+        let runtime = self.runtime();
+        match cause {
+            FlushCause::Cache => runtime.probe("flush: the trees were about to outgrow the cache"),
+            FlushCause::Checkpoints => runtime.probe("flush: a tree's writes were scattered"),
+            FlushCause::TightDisks => {
+                runtime.probe("flush: tombstones were taken before the disks were full")
+            }
+            FlushCause::ExpiredRows => {
+                runtime.probe("flush: retired rows were taken from the leaves")
+            }
+            _ => {}
         }
     }
 
@@ -279,7 +142,7 @@ impl Compactor {
         loop {
             self.runtime().sleep(self.settings.tick * TICKS_PER_LOOK_AT_THE_MAP).await;
             let own = self.router.own_ranges(tree);
-            if !ranges.iter().all(|keys| is_within(keys, &own)) && !self.room.get().is_tight {
+            if !ranges.iter().all(|keys| is_within(keys, &own)) && !self.space.get().is_tight {
                 return own;
             }
         }
@@ -315,6 +178,7 @@ impl Compactor {
 
     /// The same for some of its keys. Other members may flush others meanwhile.
     pub async fn flush_range(&self, tree: TreeId, keys: KeyRange) -> Result<()> {
+        self.note_start(FlushCause::Request);
         self.flush_at((tree, vec![keys]), Take::All, Pace::new(Pace::UNLIMITED)).await
     }
 
@@ -388,6 +252,7 @@ impl Compactor {
     /// One request at a time, since two might be rivals.
     pub(crate) async fn serve_drafts(self, mut requests: mpsc::UnboundedReceiver<FlushRequest>) {
         while let Some(FlushRequest { tree, range, purpose, mut done }) = requests.recv().await {
+            self.note_start(FlushCause::BulkTransaction);
             tokio::select! {
                 biased;
                 () = done.closed() => {}
@@ -447,7 +312,7 @@ impl Compactor {
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
         // The tombstones of an index are as large as its entries, and must fit the headroom.
         let is_retiring = matches!(take, Take::Retired(_));
-        let most = if is_retiring { self.room.get().compaction_bytes } else { u64::MAX };
+        let most = if is_retiring { self.space.get().compaction_bytes } else { u64::MAX };
         let slice_bytes = (self.settings.slice_bytes.max(least) as u64).min(most).max(1) as usize;
         let (mut entries, mut walk) = (Rows::default(), Walk::over(tree, wanted, &pace));
         let mut keys = within.clone();

@@ -3,22 +3,18 @@
 //!
 //! | module | runs on | idea |
 //! |---|---|---|
-//! | `budget` | each home, for its trees | which tree has grown enough, and is of a kind that gains from runs |
-//! | `flush` | the same, for its ranges of them, as it has the leaves | mark and copy, write, publish, trim |
+//! | `policy` | every member | what to flush and why, how fast flushes and merges go, and how much new work to let in; no I/O and no clock |
+//! | `control` | the same | the task that gives the policy its load at each tick, and carries out its plan |
+//! | `sample` | the same | the task that takes the policy's measurements which may wait for the disks |
+//! | `report` | the same | the task that tells each home what was done to its trees, and hears from the hub how all homes fare |
+//! | `flush` | each home, for its ranges of the trees, as it has the leaves | mark and copy, write, publish, trim |
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
-//! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
-//! | `crowding` | the same | which tree gives up its leaves before all of them outgrow the cache |
-//! | `admission` | the same | how much new work to let in, so that the flushes keep up |
-//! | `scatter` | the same | which trees cost checkpoints a leaf for every few writes |
-//! | `remains` | the same | which trees have retired rows in leaves that no ordinary flush comes to |
-//! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
 //! | `compact` | the members that are no homes, or else all | merge runs; each tree's merges are dealt out among them |
-//! | `pacing` | the same | merges follow the growth of their tree, and hurry when it is deep |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `shed` | one of those | while old runs may not be written anew, which have no row left |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `readers` | every member | who reads each range of keys of the trees that do not fit one memory |
-//! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
+//! | `space` | every member | how much space is left for compacting, and whether deletes are urgent |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
 //! | `check` | whoever is asked | verify the listed runs, and the leaves' marks |
 //!
@@ -34,30 +30,26 @@
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
 //!    While flushes are behind, large commits are slowed. Where the cache is about to overflow, all new work is held to their pace, and
-//!    they go first in a full one.
+//!    they go first in a full one. The debt of merges holds no work back: see docs/known-issues.md.
 //! 6. **Full disks can be emptied.** Tombstones and retired rows alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
 #![recursion_limit = "256"] // Proving that a flush is `Send` goes through every layer below.
 
-mod admission;
-mod budget;
 mod check;
 mod compact;
-mod crowding;
+mod control;
 mod flush;
 mod memory;
-mod pacing;
+mod policy;
 mod readers;
-mod remains;
 mod report;
 mod retire;
 mod retrieve;
-mod room;
-mod scatter;
+mod sample;
 mod shed;
+mod space;
 mod sweep;
-mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,6 +65,7 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 pub use check::{Problem, RunsReport};
+pub use policy::{FlushCause, ThrottleLimit};
 
 /// Says how a tree's keys fall into groups, if they do.
 pub type Prefixers = Arc<dyn Fn(TreeId) -> BoxFuture<'static, Option<Prefixer>> + Send + Sync>;
@@ -185,6 +178,10 @@ pub struct Statistics {
 
 #[derive(Default)]
 struct Counters {
+    /// By `FlushCause`.
+    flushes_started: [AtomicU64; FlushCause::ALL.len()],
+    /// By `ThrottleLimit`.
+    throttled_microseconds: [AtomicU64; ThrottleLimit::ALL.len()],
     flushes: AtomicU64,
     flushed_bytes: AtomicU64,
     /// A flush passes each twice.
@@ -205,7 +202,7 @@ pub struct Compactor {
     gate: Gate,
     settings: Arc<Settings>,
     counters: Arc<Counters>,
-    room: Watched<room::Room>,
+    space: Watched<policy::FreeSpace>,
     retirement: Arc<parking_lot::Mutex<retire::Retirement>>,
     /// How much of each tree's depth is due to runs that keep a copy on absent disks.
     spared_depths: Watched<BTreeMap<TreeId, usize>>,
@@ -216,7 +213,7 @@ pub struct Compactor {
 impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
     pub fn start(router: &Router, prefixers: Prefixers, gate: Gate, settings: Settings) -> Self {
-        let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
+        let (settings, counters, space) = (settings.into(), Arc::default(), Watched::default());
         let (router, (retirement, spared_depths, headroom_turn)) =
             (router.clone(), Default::default());
         let compactor = Self {
@@ -225,21 +222,20 @@ impl Compactor {
             gate,
             settings,
             counters,
-            room,
+            space,
             retirement,
             spared_depths,
             headroom_turn,
         };
-        compactor.runtime().spawn(compactor.clone().keep_flushing());
+        control::Controller::start(&compactor);
         compactor
             .runtime()
             .spawn(compactor.clone().serve_drafts(compactor.database().flush_requests()));
-        compactor.runtime().spawn(compactor.clone().keep_compacting());
         compactor.runtime().spawn(compactor.clone().keep_following_horizons());
         compactor.runtime().spawn(compactor.clone().keep_shedding());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());
-        compactor.runtime().spawn(compactor.clone().keep_measuring_room());
+        compactor.runtime().spawn(compactor.clone().keep_measuring_space());
         compactor
     }
 
@@ -261,6 +257,18 @@ impl Compactor {
         }
     }
 
+    /// How many flushes this incarnation has begun for each cause. A flush may make many runs, or none.
+    pub fn flushes_started(&self) -> [(FlushCause, u64); FlushCause::ALL.len()] {
+        FlushCause::ALL.map(|it| (it, self.counters.flushes_started[it as usize].load(Relaxed)))
+    }
+
+    /// For how long each limit has held back new work on this incarnation.
+    pub fn throttled_time(&self) -> [(ThrottleLimit, Duration); ThrottleLimit::ALL.len()] {
+        let counters = &self.counters.throttled_microseconds;
+        ThrottleLimit::ALL
+            .map(|it| (it, Duration::from_micros(counters[it as usize].load(Relaxed))))
+    }
+
     fn database(&self) -> &Database {
         self.router.database()
     }
@@ -280,7 +288,7 @@ impl Compactor {
             tracing::warn!(%tree, %error, "{work} failed, and will be tried again");
         }
         if *error == conclave_transaction::Error::NoSpace {
-            self.measure_room().await;
+            self.measure_space().await;
         }
         self.runtime().sleep(self.settings.retry_pause).await;
     }

@@ -1,22 +1,19 @@
 //! What the members tell each home of its trees, and what the hub tells them of all homes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use conclave_mesh::Channel;
 use conclave_routing::Router;
-use conclave_transaction::{Clutter, Database, Growth, Lookups, TreeId};
+use conclave_transaction::{Growth, TreeId};
 use conclave_types::{Member, codec};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
 
-use crate::budget::Budget;
-use crate::crowding::Census;
+use crate::Compactor;
+use crate::control::Event;
 use crate::memory::Memories;
-use crate::remains::Remains;
-use crate::retrieve::Retrievals;
-use crate::usage::Usage;
-use crate::{Compactor, Settings};
+use crate::policy::{Activity, Outlook, Policy};
+use crate::readers::Lineup;
 
 /// A silent home's last outlook counts for so many ticks. By then it has an heir.
 const TICKS_OF_AN_OUTLOOK: u32 = 40;
@@ -24,26 +21,9 @@ const TICKS_OF_AN_OUTLOOK: u32 = 40;
 /// What one member has seen of one home's trees in one tick.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    growth: Vec<(TreeId, Growth)>,
-    /// What earlier homes had counted.
-    handed_over: Vec<(TreeId, Growth)>,
-    clutter: Vec<(TreeId, Clutter)>,
-    lookups: Vec<(TreeId, Lookups)>,
-    /// Pages that were read into a full cache.
-    misses: u64,
+    pub activity: Activity,
     /// For the hub: the bytes that the member's runs may use, and how its own trees fare.
-    own: Option<(u64, Outlook)>,
-}
-
-/// How the trees of one home fare, or those of all.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Outlook {
-    /// Whether flushes are.
-    pub is_behind: bool,
-    /// In order.
-    pub warm_trees: Vec<TreeId>,
-    /// For whoever is their next home.
-    pub bequest: Vec<(TreeId, Growth)>,
+    pub own: Option<(u64, Outlook)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,15 +33,23 @@ pub(crate) struct Advice {
     pub memories: Vec<(Member, u64)>,
 }
 
-/// What a home decides by. Only the hub has use for the last three.
+/// What one tick has for the other members.
+pub(crate) struct Mail {
+    /// By the homes of the trees.
+    pub activities: BTreeMap<Member, Activity>,
+    pub hub: Hub,
+}
+
+pub(crate) enum Hub {
+    /// This member is the hub, and has made the advice itself.
+    Here(Advice),
+    /// Another member is, and is to hear this member's outlook.
+    Elsewhere(Member, Outlook),
+}
+
+/// What the hub knows of the other members.
 #[derive(Default)]
-pub(crate) struct Agenda {
-    pub budget: Budget,
-    pub retrievals: Retrievals,
-    pub usage: Usage,
-    pub remains: Remains,
-    /// There is none while the cache is far from full.
-    pub census: Option<Census>,
+pub(crate) struct Advisor {
     memories: Memories,
     /// Those of the other members, and how many ticks ago they came.
     outlooks: BTreeMap<Member, (Outlook, u32)>,
@@ -77,21 +65,20 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    /// Puts what this member has seen of its own trees on its agenda, and returns the rest by their
+    /// Puts what this member has seen of its own trees before the `policy`, and returns the rest by their
     /// homes. One that is no home has its misses go to the `hub`.
     pub fn next(
         &mut self,
         router: &Router,
-        agenda: &mut Agenda,
-        settings: &Settings,
+        policy: &mut Policy,
         home_of: impl Fn(TreeId) -> Option<Member>,
         hub: Option<Member>,
-    ) -> BTreeMap<Member, Report> {
+    ) -> BTreeMap<Member, Activity> {
         let database = router.database();
         let (pages, meters) = (database.forest().pages().statistics(), database.meters());
         let read = pages.pages_read - std::mem::replace(&mut self.pages_read, pages.pages_read);
         let misses = if pages.evicted_pages > 0 { read } else { 0 };
-        let (mut reports, mut sampled) = (BTreeMap::<Option<Member>, Report>::new(), 0);
+        let (mut reports, mut sampled) = (BTreeMap::<Option<Member>, Activity>::new(), 0);
         for it in meters.lookups.take() {
             sampled += it.1.all;
             reports.entry(home_of(it.0)).or_default().lookups.push(it);
@@ -107,10 +94,10 @@ impl Reporter {
             reports.entry(home).or_default().clutter.push(it);
         }
         let inherited = self.bequest.extract_if(.., |it| home_of(it.0).is_none());
-        for it in inherited.chain(agenda.budget.take_gone(|tree| home_of(tree).is_some())) {
+        for it in inherited.chain(policy.hand_over(|tree| home_of(tree).is_some())) {
             reports.entry(home_of(it.0)).or_default().handed_over.push(it);
         }
-        agenda.hear(reports.remove(&None).unwrap_or_default(), settings);
+        policy.hear(reports.remove(&None).unwrap_or_default());
         reports.into_iter().filter_map(|(home, report)| Some((home?, report))).collect()
     }
 
@@ -125,34 +112,35 @@ impl Reporter {
     }
 }
 
-impl Report {
+impl Activity {
     fn has_news(&self) -> bool {
         let has_growth = !self.growth.is_empty() || !self.handed_over.is_empty();
         has_growth || !self.clutter.is_empty() || self.misses > 0
     }
+
+    fn append(&mut self, later: Self) {
+        self.growth.extend(later.growth);
+        self.handed_over.extend(later.handed_over);
+        self.clutter.extend(later.clutter);
+        self.lookups.extend(later.lookups);
+        self.misses += later.misses;
+    }
 }
 
-impl Agenda {
-    fn hear(&mut self, mut report: Report, settings: &Settings) {
-        self.retrievals.hear(&mut report.growth, report.clutter);
-        self.usage.hear(report.lookups, report.misses);
-        self.budget.inherit(report.handed_over);
-        self.budget.add(report.growth, settings);
-        self.advice.of_all.is_behind |= self.budget.is_overdrawn(settings);
-    }
-
-    pub fn close_tick(&mut self, database: &Database, settings: &Settings) -> Outlook {
-        let mut warm_trees = self.usage.close_tick();
-        warm_trees.retain(|&tree| database.has_runs_of(tree));
-        Outlook {
-            is_behind: self.budget.is_overdrawn(settings),
-            warm_trees,
-            bequest: self.budget.bequest(),
+impl Advisor {
+    /// Takes another member's report, and returns the answer to it.
+    pub fn hear(&mut self, from: Member, report: Report, policy: &mut Policy) -> Vec<u8> {
+        if let Some((memory, outlook)) = report.own {
+            self.memories.hear(from, memory);
+            self.outlooks.insert(from, (outlook, 0));
         }
+        policy.hear(report.activity);
+        self.advice.of_all.is_behind |= policy.is_behind();
+        codec::encode(&self.advice)
     }
 
     /// On the hub, once for each tick.
-    fn advise(&mut self, mut of_all: Outlook) -> Advice {
+    pub fn advise(&mut self, mut of_all: Outlook) -> Advice {
         self.outlooks.retain(|_, (_, ticks)| *ticks < TICKS_OF_AN_OUTLOOK);
         for (other, ticks) in self.outlooks.values_mut() {
             *ticks += 1;
@@ -167,41 +155,89 @@ impl Agenda {
 }
 
 impl Compactor {
-    /// Sends the reports, and returns the hub's advice. One that is lost only puts a flush or a retrieval off.
-    pub(crate) async fn exchange(
-        &self,
-        mut reports: BTreeMap<Member, Report>,
-        outlook: Outlook,
-        hub: Option<Member>,
-        agenda: &Mutex<Agenda>,
-    ) -> Option<Advice> {
-        let (database, mesh) = (self.database(), self.membership().mesh());
-        let mut for_hub = hub.and_then(|hub| reports.remove(&hub)).unwrap_or_default();
-        for (&home, report) in reports.iter().filter(|(_, report)| report.has_news()) {
-            drop(mesh.call(home, Channel::Growth, &codec::encode(report)));
+    /// The task that talks to the hub, so that no flush waits for its answer.
+    pub(crate) async fn keep_reporting(
+        self,
+        mut outbox: mpsc::Receiver<Mail>,
+        events: mpsc::Sender<Event>,
+    ) {
+        let (meters, mut lineup) = (self.database().meters(), Lineup::default());
+        while let Some(mut mail) = outbox.recv().await {
+            // The ticks that have passed while the hub was slow are sent as one.
+            while let Ok(later) = outbox.try_recv() {
+                for (home, activity) in later.activities {
+                    mail.activities.entry(home).or_default().append(activity);
+                }
+                mail.hub = later.hub;
+            }
+            let advice = self.exchange(mail).await;
+            let bequest = advice.as_ref().map(|it| it.of_all.bequest.clone());
+            let Advice { of_all, memories } = advice.unwrap_or_default();
+            self.choose_proxies(&memories);
+            self.choose_readers(&mut lineup, &memories);
+            meters.growth.set_too_fast(of_all.is_behind);
+            meters.lookups.set_warm_trees(of_all.warm_trees);
+            if let Some(bequest) = bequest {
+                _ = events.send(Event::Bequest(bequest)).await;
+            }
         }
-        let Some(hub) = hub else { return Some(agenda.lock().advise(outlook)) };
-        let has_news = for_hub.has_news() || !outlook.bequest.is_empty();
+    }
+
+    /// Sends the reports, and returns the hub's advice. A report that is lost only puts a flush or a retrieval off.
+    async fn exchange(&self, Mail { mut activities, hub }: Mail) -> Option<Advice> {
+        let (database, mesh) = (self.database(), self.membership().mesh());
+        let for_hub = match &hub {
+            Hub::Here(_) => None,
+            Hub::Elsewhere(hub, _) => activities.remove(hub),
+        };
+        for (home, activity) in activities.into_iter().filter(|it| it.1.has_news()) {
+            drop(mesh.call(home, Channel::Growth, &codec::encode(&Report { activity, own: None })));
+        }
+        let (hub, outlook) = match hub {
+            Hub::Here(advice) => return Some(advice),
+            Hub::Elsewhere(hub, outlook) => (hub, outlook),
+        };
+        let activity = for_hub.unwrap_or_default();
+        let has_news = activity.has_news() || !outlook.bequest.is_empty();
         if !has_news && !database.meters().growth.is_too_fast() && !database.has_runs() {
             return None;
         }
-        for_hub.own = Some((database.runs().memory(), outlook));
-        let call = mesh.call(hub, Channel::Growth, &codec::encode(&for_hub));
+        let report = Report { activity, own: Some((database.runs().memory(), outlook)) };
+        let call = mesh.call(hub, Channel::Growth, &codec::encode(&report));
         let reply = self.runtime().timeout(self.settings.retry_pause, call).await.ok()?.ok()?;
         Some(codec::decode(&reply).expect("a member answers only with advice"))
     }
 
-    pub(crate) fn serve_reports(&self, agenda: &Arc<Mutex<Agenda>>) {
-        let (agenda, settings) = (agenda.clone(), self.settings.clone());
+    pub(crate) fn serve_reports(&self, events: mpsc::Sender<Event>) {
         self.membership().mesh().serve_calls(Channel::Growth, move |from, message| {
-            let mut report: Report = codec::decode(&message).expect("a member sends only reports");
-            let mut agenda = agenda.lock();
-            if let Some((memory, outlook)) = report.own.take() {
-                agenda.memories.hear(from, memory);
-                agenda.outlooks.insert(from, (outlook, 0));
+            let report = codec::decode(&message).expect("a member sends only reports");
+            let (events, (reply, answer)) = (events.clone(), oneshot::channel());
+            async move {
+                _ = events.send(Event::Report { from, report, reply }).await;
+                // Only an incarnation that is ending has no answer.
+                answer.await.unwrap_or_else(|_| codec::encode(&Advice::default()))
             }
-            agenda.hear(report, &settings);
-            std::future::ready(codec::encode(&agenda.advice))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_transaction::{Clutter, Lookups};
+
+    use super::*;
+
+    /// Release 0.5.0 has the activity's five fields in the report itself.
+    #[test]
+    fn a_report_has_the_bytes_of_release_0_5() {
+        let growth = |added| vec![(TreeId::ROOT, Growth { added, ..Growth::default() })];
+        let lookups = vec![(TreeId::ROOT, Lookups { all: 3, cold: 4 })];
+        let own = Some((6_u64, (true, vec![TreeId::ROOT], growth(7))));
+        let clutter = Vec::<(TreeId, Clutter)>::new();
+        let old = codec::encode(&(growth(1), growth(2), clutter, lookups, 5_u64, own));
+        let report: Report = codec::decode(&old).unwrap();
+        let Activity { growth, handed_over, lookups, misses, .. } = &report.activity;
+        let numbers = [growth[0].1.added, handed_over[0].1.added, lookups[0].1.all, *misses];
+        assert_eq!((numbers, codec::encode(&report)), ([1, 2, 3, 5], old));
     }
 }

@@ -40,6 +40,7 @@ impl Subject for Vitals {
         attempts(&mut page, &stack);
         pages(&mut page, &stack.pages.statistics());
         runs(&mut page, &stack.compactor.statistics());
+        flush_policy(&mut page, &stack);
         page.one(
             "conclave_instance_disk_ios_total",
             "Its reads and writes of the disks, counting each copy.",
@@ -168,6 +169,15 @@ fn runs(page: &mut Exposition, runs: &conclave_compaction::Statistics) {
 }
 
 #[rustfmt::skip]
+fn flush_policy(page: &mut Exposition, Stack { compactor, database, .. }: &Stack) {
+    let causes = compactor.flushes_started().map(|(cause, count)| (label("cause", cause.name()), count));
+    let limits = compactor.throttled_time().map(|(limit, time)| (label("limit", limit.name()), time.as_secs_f64()));
+    page.each("conclave_flushes_started_total", "Flushes that it has begun. Each may make many runs.", causes);
+    page.each("conclave_throttled_seconds_total", "For how long it has held back new transactions, so that flushes keep up.", limits);
+    page.one("conclave_large_commits_throttled", "Whether large commits wait, as flushes are behind on some home.", u8::from(database.meters().growth.is_too_fast()));
+}
+
+#[rustfmt::skip]
 fn cluster(page: &mut Exposition, view: &View) {
     let states = view.disks.iter().flat_map(|(id, disk)| {
         [DiskState::Online, DiskState::Resyncing, DiskState::Offline].map(|state| {
@@ -242,6 +252,7 @@ fn space(page: &mut Exposition, usage: &conclave_storage::Status) {
 
 #[cfg(test)]
 mod tests {
+    use conclave_compaction::{FlushCause, ThrottleLimit};
     use conclave_session::RetryCounts;
 
     use super::*;
@@ -257,6 +268,16 @@ mod tests {
             causes.chain(counts.declines().map(|(it, _)| (snake_case(it), reasons)))
         {
             assert!(table.contains(&format!("`{label}`")), "{label}");
+        }
+    }
+
+    #[test]
+    fn the_manual_explains_why_tables_are_flushed_and_work_is_throttled() {
+        let manual = include_str!("../../../../docs/monitoring.md");
+        let (causes, limits) =
+            (FlushCause::ALL.map(FlushCause::name), ThrottleLimit::ALL.map(ThrottleLimit::name));
+        for label in causes.iter().chain(&limits) {
+            assert!(manual.contains(&format!("| `{label}` |")), "{label}");
         }
     }
 }

@@ -6,6 +6,7 @@ use conclave_storage::Status;
 use futures::future::try_join;
 
 use crate::Compactor;
+use crate::policy::FreeSpace;
 
 /// Each run has two copies, and others may be compacting too.
 const FREE_BYTES_PER_INPUT_BYTE: u64 = 2 * 4;
@@ -20,34 +21,7 @@ const CAPACITY_PER_WASTED_BYTE: u64 = 2 * 16;
 /// Runs that are being written, or wait to be deleted, are seldom so many for each that is listed.
 const FILES_PER_LISTED_RUN: u64 = 4;
 
-/// As it was a moment ago.
-#[derive(Clone, Copy)]
-pub(crate) struct Room {
-    /// The most that one compaction should take in.
-    pub compaction_bytes: u64,
-    /// The most that the runs' files may hold beyond the listed rows.
-    waste_bytes: u64,
-    /// What a run of tombstones may take, with both copies.
-    pub tombstone_bytes: u64,
-    /// Whether little more than the headroom is free, so that the database can hardly grow.
-    pub is_full: bool,
-    /// Whether only one compaction at a time can be sure of space.
-    pub is_tight: bool,
-}
-
-impl Default for Room {
-    fn default() -> Self {
-        Self {
-            compaction_bytes: u64::MAX,
-            waste_bytes: 0,
-            tombstone_bytes: u64::MAX,
-            is_full: false,
-            is_tight: false,
-        }
-    }
-}
-
-impl Room {
+impl FreeSpace {
     fn of(status: &Status) -> Self {
         let (free, headroom) = (status.free_bytes(), status.headroom_bytes());
         let affordable = free.saturating_sub(headroom) / FREE_BYTES_PER_WASTED_BYTE;
@@ -66,7 +40,7 @@ impl Compactor {
     /// Flushes and retrievals that nobody needs must not fill the disks with that waste, so the trees
     /// stay as they are while it is large, or the disks are tight anyway.
     pub(crate) async fn is_crowded_by_waste(&self) -> bool {
-        if !self.may_be_crowded() && !self.room.get().is_tight {
+        if !self.may_be_crowded() && !self.space.get().is_tight {
             return false;
         }
         let group = self.database().forest().pages().group();
@@ -78,13 +52,13 @@ impl Compactor {
         let (count, bytes) = runs.fold((0, 0), |(count, sum), file| (count + 1, sum + file.size));
         // The rows of a load, or of a large compaction, are not listed yet and are no padding.
         let waste = bytes.saturating_sub(self.statistics().run_bytes).min(count * extent);
-        status.is_tight || waste + extent > Room::of(&status).waste_bytes
+        status.is_tight || waste + extent > FreeSpace::of(&status).waste_bytes
     }
 
     /// Far from the limit, the last measurement will do.
     pub(crate) fn may_be_crowded(&self) -> bool {
         let files = (self.statistics().runs + 1) * FILES_PER_LISTED_RUN;
-        files * self.extent_size() > self.room.get().waste_bytes
+        files * self.extent_size() > self.space.get().waste_bytes
     }
 
     /// Whether the listed runs alone have half the padding that is allowed. A draft's cannot be put off,
@@ -92,26 +66,26 @@ impl Compactor {
     pub(crate) fn is_padded(&self) -> bool {
         let listed = self.statistics();
         let padding = (listed.runs * self.extent_size()).saturating_sub(listed.run_bytes);
-        padding > self.room.get().waste_bytes / 2
+        padding > self.space.get().waste_bytes / 2
     }
 
     pub(crate) fn extent_size(&self) -> u64 {
         self.database().forest().pages().group().extent_size()
     }
 
-    pub(crate) async fn keep_measuring_room(self) {
-        self.measure_room().await;
+    pub(crate) async fn keep_measuring_space(self) {
+        self.measure_space().await;
         loop {
             self.runtime().sleep(self.settings.retry_pause).await;
-            if self.room.get().is_tight || !self.database().known_manifests().is_empty() {
-                self.measure_room().await;
+            if self.space.get().is_tight || !self.database().known_manifests().is_empty() {
+                self.measure_space().await;
             }
         }
     }
 
-    pub(crate) async fn measure_room(&self) {
+    pub(crate) async fn measure_space(&self) {
         if let Ok(status) = self.database().forest().pages().group().status().await {
-            self.room.set(Room::of(&status));
+            self.space.set(FreeSpace::of(&status));
         }
     }
 }

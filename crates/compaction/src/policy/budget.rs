@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use conclave_runs::Pace;
 use conclave_transaction::{Growth, TreeId};
 
+use super::FlushCause;
+use super::average::Average;
 use crate::Settings;
 
 /// A tree that deletes one byte for so many that it adds is taken for a queue.
@@ -15,19 +17,20 @@ const ADDED_PER_REMOVED: u64 = 4;
 
 /// A flush is this much quicker than the trees grow, and no quicker: the hub has payments to make.
 const PACE_PER_GROWTH: f64 = 4.0;
-const TICKS_REMEMBERED: f64 = 20.0;
+const TICKS_REMEMBERED: u32 = 20;
 
 /// The next hub hears of so many trees.
 const BEQUEATHED_MAX: usize = 16;
 
 /// How each tree has grown since its last flush.
 #[derive(Default)]
-pub(crate) struct Budget {
+pub(super) struct Budget {
     trees: BTreeMap<TreeId, Growth>,
     /// The growth that the flushes under way are to take away.
     flushing: BTreeMap<TreeId, Growth>,
-    /// What has been added to all of them lately, fading.
-    recent_bytes: f64,
+    /// What has been added to all trees but queues since the last tick, and its rate.
+    new_bytes: u64,
+    growth: Average,
     /// The trees with runs whose leaves this hub has searched for tombstones that nobody had counted.
     searched: BTreeSet<TreeId>,
 }
@@ -37,7 +40,7 @@ impl Budget {
         for (tree, more) in growth.into_iter().filter(|(tree, _)| !TreeId::FIXED.contains(tree)) {
             let sum = self.trees.entry(tree).or_default();
             *sum += more;
-            self.recent_bytes += if is_queue(sum) { 0.0 } else { more.added as f64 };
+            self.new_bytes += if is_queue(sum) { 0 } else { more.added };
             // What a queue did long ago must not decide for ever.
             if is_queue(sum) && sum.added.max(sum.removed) / 4 > settings.delta_bytes {
                 (sum.added, sum.removed) = (sum.added / 2, sum.removed / 2);
@@ -81,17 +84,17 @@ impl Budget {
         }
     }
 
-    pub fn note_flushes_under_way(&mut self, is_under_way: impl Fn(TreeId) -> bool) {
-        self.flushing.retain(|&tree, _| is_under_way(tree));
+    pub fn note_end_of_flush(&mut self, tree: TreeId) {
+        self.flushing.remove(&tree);
     }
 
     /// How many bytes a second flushes are to move now. To be asked once for each tick.
     pub fn pace(&mut self, settings: &Settings) -> u64 {
-        let growth = self.recent_bytes / (TICKS_REMEMBERED * settings.tick.as_secs_f64());
-        self.recent_bytes -= self.recent_bytes / TICKS_REMEMBERED;
+        let new_bytes = std::mem::take(&mut self.new_bytes) as f64;
+        self.growth.follow(new_bytes, settings.tick, settings.tick * TICKS_REMEMBERED);
         match self.is_overdrawn(settings) {
             true => Pace::UNLIMITED,
-            false => ((growth * PACE_PER_GROWTH) as u64).max(settings.least_pace),
+            false => ((self.growth.per_second * PACE_PER_GROWTH) as u64).max(settings.least_pace),
         }
     }
 
@@ -119,7 +122,7 @@ impl Budget {
         &mut self,
         settings: &Settings,
         may: impl Fn(TreeId) -> bool,
-    ) -> Option<TreeId> {
+    ) -> Option<(TreeId, FlushCause)> {
         let largest = |bytes: fn(&Growth) -> u64, limit: u64| {
             let trees = || self.trees.iter().filter(|(_, growth)| !is_queue(growth));
             let total: u64 = trees().map(|(_, growth)| bytes(growth)).sum();
@@ -128,10 +131,14 @@ impl Budget {
             let is_worth_it = bytes(growth) * trees().count() as u64 >= total;
             (total >= limit && is_worth_it).then_some(tree)
         };
-        let tree = largest(|growth| growth.added, settings.delta_bytes)
-            .or_else(|| largest(|growth| growth.promoted, settings.promoted_bytes))?;
+        let (tree, cause) = match largest(|growth| growth.added, settings.delta_bytes) {
+            Some(tree) => (tree, FlushCause::Growth),
+            None => {
+                (largest(|growth| growth.promoted, settings.promoted_bytes)?, FlushCause::Updates)
+            }
+        };
         self.flushing.extend(self.trees.remove_entry(&tree));
-        Some(tree)
+        Some((tree, cause))
     }
 
     /// Those that have changed since their last flush.
@@ -181,7 +188,9 @@ mod tests {
             let added = settings.delta_bytes / 2;
             budget.add([(tree, Growth { added, ..Growth::default() })], &settings);
             let due = budget.take_due(&settings, |_| true);
-            budget.note_flushes_under_way(|_| !ends_its_flush);
+            if ends_its_flush {
+                budget.note_end_of_flush(tree);
+            }
             due.is_some()
         };
         let flushed = [false, false, true, true].map(&mut live_a_while);

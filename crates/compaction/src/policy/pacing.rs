@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use conclave_transaction::TreeId;
 
+use super::average::Average;
+use super::{Load, MergeLoad};
 use crate::Settings;
 
 /// The merges of a tree's flushed runs take turns, and write each byte two or three times.
@@ -15,43 +17,66 @@ const BYTES_WITHIN_HORIZON: u64 = 1 << 30;
 /// Each layer beyond so many doubles the pace.
 const DEPTH_OF_HASTE: usize = 9;
 
-/// The size of each tree's runs, and what has been added to them within about `Settings::debt_horizon`.
+/// The size of each tree's runs, and how fast they have grown within about `Settings::debt_horizon`.
 #[derive(Default)]
-pub(crate) struct Arrivals(BTreeMap<TreeId, (u64, u64)>);
+pub(super) struct Arrivals(BTreeMap<TreeId, (u64, Average)>);
 
 /// What one tree asks of its merges.
 #[derive(Clone, Copy)]
-pub(crate) struct Pressure {
+struct Pressure {
     /// Bytes a second.
-    pub growth: u64,
-    pub depth: usize,
+    growth: u64,
+    depth: usize,
     /// About how many are under way on all members.
-    pub merges: usize,
+    merges: usize,
     /// What this member is to merge within `Settings::debt_horizon`, whatever arrives.
-    pub owed_bytes: u64,
+    owed_bytes: u64,
     /// And the disks have room. What is owed can be most of a ledger, and is then paid off slowly.
-    pub are_clients_waiting: bool,
+    are_clients_waiting: bool,
 }
 
 impl Arrivals {
-    /// To be called once for each tick.
-    pub fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
-        let kept = 1.0 - settings.tick.div_duration_f64(settings.debt_horizon);
+    /// Bytes a second for each of the merges. To be called once for each tick.
+    pub fn merge_rates(&mut self, load: &Load, settings: &Settings) -> Vec<u64> {
+        self.note(load.trees.iter().map(|(&tree, it)| (tree, it.run_bytes)), settings);
+        let rate = |merge: &MergeLoad| {
+            let tree = load.trees[&merge.tree];
+            // What must be merged for the sake of space.
+            let owed_bytes = match load.space.is_tight {
+                _ if tree.spared_depth.is_some() => 0,
+                true => tree.run_bytes,
+                false => merge.expiry_debt_bytes,
+            };
+            let pressure = Pressure {
+                growth: self.per_second(merge.tree),
+                depth: tree.depth.saturating_sub(tree.spared_depth.unwrap_or(0)),
+                merges: merge.due_merges.clamp(1, load.merging_members),
+                owed_bytes: owed_bytes / load.merging_members as u64,
+                are_clients_waiting: load.are_clients_waiting && !load.space.is_tight,
+            };
+            pressure.pace((merge.bytes, merge.takes_flushed_runs), settings)
+        };
+        load.merges.iter().map(rate).collect()
+    }
+
+    fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
         let update = |(tree, size): (TreeId, u64)| {
-            let (before, recent) = self.0.get(&tree).copied().unwrap_or((size, 0));
-            (tree, (size, (recent as f64 * kept) as u64 + size.saturating_sub(before)))
+            let (before, mut growth) =
+                self.0.get(&tree).copied().unwrap_or((size, Average::default()));
+            growth.follow(size.saturating_sub(before) as f64, settings.tick, settings.debt_horizon);
+            (tree, (size, growth))
         };
         self.0 = sizes.map(update).collect();
     }
 
-    pub fn per_second(&self, tree: TreeId, settings: &Settings) -> u64 {
-        within_horizon(self.0[&tree].1, settings)
+    fn per_second(&self, tree: TreeId) -> u64 {
+        self.0[&tree].1.per_second as u64
     }
 }
 
 impl Pressure {
     /// Bytes a second for one merge of so many bytes.
-    pub fn pace(self, (bytes, takes_flushed_runs): (u64, bool), settings: &Settings) -> u64 {
+    fn pace(self, (bytes, takes_flushed_runs): (u64, bool), settings: &Settings) -> u64 {
         let keeping_up = match takes_flushed_runs {
             true => self.growth * FLUSH_PACE_PER_GROWTH,
             false => {
@@ -96,7 +121,7 @@ mod tests {
                 size += bytes_per_tick;
                 arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
             }
-            let growth = arrivals.per_second(TreeId::ROOT, &settings);
+            let growth = arrivals.per_second(TreeId::ROOT);
             Pressure { growth, depth, merges: 2, owed_bytes: 0, are_clients_waiting: false }
                 .pace((0, false), &settings)
                 / 1_000_000

@@ -1,0 +1,335 @@
+//! The real policy, with default settings, for an hour of payments against a model of the disks.
+//!
+//! Payments add rows to two tables and look into a third, which only takes its part of the cache. The log, each flush and
+//! each merge share the disks' bandwidth equally, unless they ask for less. A tree is a stack of layers, and one is
+//! merged into the next when it is half as large. The model has no faults and no full disks, and nothing gets slower when the
+//! cache overflows: its numbers are the best case. Sizes are those of the benchmark's ledger.
+
+use conclave_transaction::Lookups;
+use conclave_types::codec;
+
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const TERABYTE: f64 = 1e12;
+/// Eight times `Settings::delta_bytes`.
+const CACHE_PAGES: f64 = 262_144.0;
+const LEAVES_OF_ACCOUNTS: f64 = CACHE_PAGES * 0.4;
+
+/// What a payment adds to the leaves of its two tables.
+const PAYMENT_BYTES: [f64; 2] = [90.0, 160.0];
+/// What it has the log and checkpoints write, with all copies.
+const LOGGED_BYTES: f64 = 2400.0;
+const RUN_BYTES_PER_LEAF_BYTE: f64 = 0.35;
+const COPIES: f64 = 2.0;
+
+const MERGING_MEMBERS: usize = 6;
+/// A larger merge is done in columns, which the members share.
+const COLUMN_BYTES: f64 = 512e6;
+
+/// Bytes a second.
+#[derive(Clone, Copy, Debug)]
+struct Machine {
+    disks: f64,
+    /// Of leaves, for one flush.
+    flush: f64,
+    /// Of runs, for one merge.
+    merge: f64,
+}
+
+const FAST: Machine = Machine { disks: 1400e6, flush: 160e6, merge: 75e6 };
+
+struct Tree {
+    id: TreeId,
+    leaf_bytes: f64,
+    flush: Option<Flushing>,
+    /// The oldest first.
+    layers: Vec<Layer>,
+}
+
+struct Flushing {
+    cause: FlushCause,
+    bytes: f64,
+    left_bytes: f64,
+}
+
+struct Layer {
+    bytes: f64,
+    is_flushed: bool,
+    /// The layers of a merge under way count as one, with the depth that they had.
+    depth: usize,
+    /// What that merge has yet to read.
+    left_bytes: f64,
+}
+
+impl Layer {
+    fn columns(&self) -> usize {
+        let columns = if self.is_flushed { 1 } else { (self.bytes / COLUMN_BYTES) as usize };
+        columns.clamp(1, MERGING_MEMBERS)
+    }
+}
+
+impl Tree {
+    fn merges(&self) -> impl Iterator<Item = &Layer> {
+        self.layers.iter().filter(|it| it.depth > 1)
+    }
+
+    fn start_merges(&mut self) {
+        let flushed = self.layers.iter().rev().take_while(|it| it.is_flushed).count();
+        let first = self.layers.len() - flushed;
+        if flushed >= 2 && self.layers[first].depth == 1 {
+            self.merge(first..self.layers.len());
+        }
+        let is_due = |pair: &[Layer]| {
+            pair.iter().all(|it| it.depth == 1 && !it.is_flushed)
+                && pair[1].bytes * 2.0 >= pair[0].bytes
+        };
+        let running: usize = self.merges().filter(|it| !it.is_flushed).map(Layer::columns).sum();
+        if let Some(at) = self.layers.windows(2).rposition(is_due)
+            && running < MERGING_MEMBERS * Settings::default().compactions_max
+        {
+            self.merge(at..at + 2);
+        }
+    }
+
+    fn merge(&mut self, layers: std::ops::Range<usize>) {
+        let (depth, is_flushed) = (layers.len(), self.layers[layers.start].is_flushed);
+        let bytes = self.layers[layers.clone()].iter().map(|it| it.bytes).sum();
+        self.layers.splice(layers, [Layer { bytes, is_flushed, depth, left_bytes: bytes }]);
+    }
+
+    fn load(&self) -> TreeLoad {
+        TreeLoad {
+            run_bytes: self.layers.iter().map(|it| it.bytes).sum::<f64>() as u64,
+            depth: self.layers.iter().map(|it| it.depth).sum(),
+            spared_depth: None,
+            debt_bytes: self.merges().map(|it| it.left_bytes).sum::<f64>() as u64,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    payments_per_second: f64,
+    greatest_depth: usize,
+    /// All leaves, as a part of the cache.
+    most_leaves: f64,
+    /// Parts of the hour.
+    throttled: f64,
+    overflowing_unthrottled: f64,
+}
+
+struct Model {
+    machine: Machine,
+    offered: f64,
+    settings: Arc<Settings>,
+    policy: Policy,
+    trees: [Tree; 2],
+    done: Work,
+    samples: Vec<Sample>,
+}
+
+fn tree_id(number: u8) -> TreeId {
+    codec::decode(&[number, 1]).unwrap()
+}
+
+/// The most that anybody gets of `capacity`, if those who want less get what they want.
+fn fair_share(mut capacity: f64, mut wants: Vec<f64>) -> f64 {
+    wants.sort_by(|one, other| other.total_cmp(one));
+    while let Some(least) = wants.pop() {
+        if least * (wants.len() + 1) as f64 > capacity {
+            return capacity / (wants.len() + 1) as f64;
+        }
+        capacity -= least;
+    }
+    f64::INFINITY
+}
+
+impl Model {
+    fn leaves(&self) -> f64 {
+        let bytes: f64 = self.trees.iter().map(|it| it.leaf_bytes).sum();
+        LEAVES_OF_ACCOUNTS + bytes / LEAF_BYTES as f64
+    }
+
+    fn load(&mut self, now: Instant) -> Load<'static> {
+        let with_runs = self.trees.iter().filter(|it| !it.layers.is_empty());
+        let merges = self.trees.iter().flat_map(|tree| {
+            tree.merges().map(|layer| MergeLoad {
+                tree: tree.id,
+                bytes: (layer.bytes as u64).min(COLUMN_BYTES as u64),
+                takes_flushed_runs: layer.is_flushed,
+                due_merges: tree.merges().map(Layer::columns).sum(),
+                expiry_debt_bytes: 0,
+            })
+        });
+        Load {
+            now,
+            is_home: true,
+            is_own: &|_| true,
+            trees: with_runs.map(|it| (it.id, it.load())).collect(),
+            merges: merges.collect(),
+            merging_members: MERGING_MEMBERS,
+            cache: CacheLoad {
+                capacity_pages: CACHE_PAGES as u64,
+                used_pages: self.leaves().min(CACHE_PAGES) as u64,
+                lookup_sampling: 1,
+            },
+            log: LogLoad::default(),
+            space: FreeSpace::default(),
+            extent_bytes: 4 << 20,
+            are_burials_due: false,
+            is_flushing: self.trees.iter().any(|it| it.flush.is_some()),
+            are_clients_waiting: true,
+            done: self.done,
+            samples: std::mem::take(&mut self.samples),
+        }
+    }
+
+    fn start(&mut self, plan: &Plan) {
+        if let Some(Flush { tree, cause, .. }) = plan.flush {
+            let tree = self.trees.iter_mut().find(|it| it.id == tree).expect("only those grow");
+            let bytes = tree.leaf_bytes;
+            tree.flush = Some(Flushing { cause, bytes, left_bytes: bytes });
+        }
+        for request in &plan.samples {
+            let SampleRequest::Census(request) = request else { panic!("nothing calls for it") };
+            let leaves_of = |id| match self.trees.iter().find(|it| it.id == id) {
+                Some(tree) => tree.leaf_bytes / LEAF_BYTES as f64,
+                None => LEAVES_OF_ACCOUNTS,
+            };
+            let mut census =
+                request.census(request.trees.iter().map(|&it| (it, leaves_of(it))).collect());
+            census.leaves_with_space = census.is_crowded.then_some(f64::INFINITY);
+            self.samples.push(Sample::Census(Some(census)));
+        }
+    }
+
+    /// Lets a tick pass under the `plan`.
+    fn work(&mut self, plan: &Plan) {
+        let (machine, tick) = (self.machine, self.settings.tick.as_secs_f64());
+        let (flush_cost, merge_cost) = (RUN_BYTES_PER_LEAF_BYTE * COPIES, 1.0 + COPIES);
+        let flush_rate = |it: &Flushing| (plan.flush_rate(it.cause) as f64).min(machine.flush);
+        let merge_rates = || plan.merge_rates.iter().map(|&it| (it as f64).min(machine.merge));
+        let admitted =
+            plan.throttle.map_or(self.offered, |it| it.calls_per_second.min(self.offered));
+        let mut wants = vec![admitted * LOGGED_BYTES];
+        wants.extend(
+            self.trees.iter().flat_map(|it| &it.flush).map(|it| flush_rate(it) * flush_cost),
+        );
+        for (layer, rate) in self.trees.iter().flat_map(Tree::merges).zip(merge_rates()) {
+            wants.extend(std::iter::repeat_n(rate * merge_cost, layer.columns()));
+        }
+        let share = fair_share(machine.disks, wants);
+
+        let layers = self.trees.iter_mut().flat_map(|it| &mut it.layers);
+        for (layer, rate) in layers.filter(|it| it.depth > 1).zip(merge_rates()) {
+            layer.left_bytes -= rate.min(share / merge_cost) * layer.columns() as f64 * tick;
+            if layer.left_bytes <= 0.0 {
+                (layer.depth, layer.is_flushed) = (1, false);
+            }
+        }
+        for tree in &mut self.trees {
+            let Some(flush) = &mut tree.flush else { continue };
+            let moved = (flush_rate(flush).min(share / flush_cost) * tick).min(flush.left_bytes);
+            flush.left_bytes -= moved;
+            tree.leaf_bytes -= moved;
+            self.done.flushed_bytes += moved;
+            if let Some(flush) = tree.flush.take_if(|it| it.left_bytes <= 0.0) {
+                let bytes = flush.bytes * RUN_BYTES_PER_LEAF_BYTE;
+                tree.layers.push(Layer { bytes, is_flushed: true, depth: 1, left_bytes: 0.0 });
+                self.policy.note_end(tree.id, Outcome::Flushed);
+            }
+        }
+        self.pay(admitted.min(share / LOGGED_BYTES) * tick);
+    }
+
+    fn pay(&mut self, payments: f64) {
+        let lookups = vec![(tree_id(100), Lookups { all: 2 * payments as u64, cold: 0 })];
+        let mut activity = Activity { lookups, ..Activity::default() };
+        self.done.commits += payments;
+        for (tree, bytes) in self.trees.iter_mut().zip(PAYMENT_BYTES.map(|it| it * payments)) {
+            tree.leaf_bytes += bytes;
+            self.done.added_bytes += bytes;
+            activity.growth.push((tree.id, Growth { added: bytes as u64, ..Growth::default() }));
+        }
+        self.policy.hear(activity);
+    }
+}
+
+/// Offers so many payments a second, on a history of `history_bytes` in each table.
+fn run_for_an_hour(machine: Machine, offered: f64, history_bytes: f64) -> Record {
+    let settings = Arc::new(Settings::default());
+    let trees = [101, 102].map(|number| {
+        let sizes = std::iter::successors(Some(history_bytes * 0.75), |bytes| Some(bytes / 4.0));
+        let layer = |bytes| Layer { bytes, is_flushed: false, depth: 1, left_bytes: 0.0 };
+        let layers = sizes.take_while(|&bytes| bytes > 100e6).map(layer).collect();
+        Tree { id: tree_id(number), leaf_bytes: 0.0, flush: None, layers }
+    });
+    let (policy, tick) = (Policy::new(settings.clone()), settings.tick);
+    let (done, samples) = Default::default();
+    let mut model = Model { machine, offered, settings, policy, trees, done, samples };
+    let (mut record, ticks) = (Record::default(), HOUR.div_duration_f64(tick));
+    for now in (1..=ticks as u32).map(|it| Instant::default() + tick * it) {
+        model.trees.iter_mut().for_each(Tree::start_merges);
+        let load = model.load(now);
+        let plan = model.policy.plan(&load);
+        model.start(&plan);
+        model.work(&plan);
+        let leaves = model.leaves() / CACHE_PAGES;
+        record.greatest_depth = record.greatest_depth.max(load.depth());
+        record.most_leaves = record.most_leaves.max(leaves);
+        record.throttled += f64::from(plan.throttle.is_some()) / ticks;
+        record.overflowing_unthrottled +=
+            f64::from(leaves > 1.0 && plan.throttle.is_none()) / ticks;
+    }
+    record.payments_per_second = model.done.commits / HOUR.as_secs_f64();
+    println!("{offered} offered on {history_bytes:e} bytes, {machine:?}: {record:.2?}");
+    record
+}
+
+impl Record {
+    fn assert_bounded(&self) {
+        assert!(self.most_leaves <= 1.0, "the leaves have outgrown the cache: {self:?}");
+        // At the limit itself flushes stop, so that reaching it would prove nothing.
+        assert!(self.greatest_depth < Settings::default().depth_max, "too deep: {self:?}");
+    }
+}
+
+#[test]
+fn depth_and_leaves_stay_bounded_at_any_offered_rate() {
+    for history_bytes in [0.0, TERABYTE] {
+        for offered in [20e3, 100e3, 200e3, 1000e3] {
+            let record = run_for_an_hour(FAST, offered, history_bytes);
+            record.assert_bounded();
+            assert!(record.payments_per_second > offered.min(170e3) * 0.98, "{record:?}");
+            assert_eq!(record.throttled, 0.0, "the flushes keep up with the log");
+        }
+    }
+}
+
+#[test]
+fn depth_and_leaves_stay_bounded_on_slow_disks() {
+    for disks in [100e6, 400e6] {
+        let record = run_for_an_hour(Machine { disks, ..FAST }, 200e3, TERABYTE);
+        record.assert_bounded();
+        assert!(record.payments_per_second * LOGGED_BYTES > disks / 3.0, "{record:?}");
+    }
+}
+
+/// The flushes of the larger table can carry 93,750 payments a second.
+#[test]
+fn the_throttle_holds_payments_to_the_pace_of_slow_flushes() {
+    for offered in [100e3, 200e3, 1000e3] {
+        let record = run_for_an_hour(Machine { flush: 15e6, ..FAST }, offered, TERABYTE);
+        record.assert_bounded();
+        assert!((90e3..94e3).contains(&record.payments_per_second), "{record:?}");
+    }
+}
+
+/// A tree that is too deep is not flushed, and the throttle is open while no flush runs.
+#[test]
+#[should_panic(expected = "the leaves have outgrown the cache")]
+fn known_issue_the_throttle_holds_payments_to_the_pace_of_slow_merges() {
+    let record = run_for_an_hour(Machine { merge: 10e6, ..FAST }, 200e3, TERABYTE);
+    record.assert_bounded();
+}
