@@ -3,6 +3,9 @@
 //! As with TCP, a lost packet shows only as a delay, and what is sent over a cut link arrives after
 //! the repair unless the connection has been closed. A cut in one direction stops new connections
 //! both ways, but leaves the other direction of old ones working, which is the harder case.
+//!
+//! A machine's link has no limit of speed unless a test sets one. Its connections then take turns, as
+//! under TCP or a fair queue: bulk data delays what follows it on the same connection, and the rest little.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -21,6 +24,9 @@ use crate::{Process, World};
 /// How long a sender may take to notice a lost packet and send it again.
 pub(crate) const RETRANSMISSION: Range<Duration> =
     Duration::from_millis(1)..Duration::from_millis(200);
+
+/// The most that one connection sends in its turn on a link of limited speed.
+const TURN_BYTES: usize = 16 << 10;
 
 /// How packets fare in one direction between two machines.
 #[derive(Clone, Debug)]
@@ -63,6 +69,8 @@ impl End {
 
 pub(crate) enum Segment {
     Data(Bytes),
+    /// Data that has been given its turn on links of limited speed.
+    Metered(Bytes),
     Finish,
     Reset,
 }
@@ -93,6 +101,43 @@ impl Socket {
         wake(self.reader.take());
         wake(self.writer.take());
     }
+
+    /// Takes up to one turn's worth of the data that would have arrived by `now` over unlimited links.
+    fn take_turn(&mut self, now: Instant) -> Vec<u8> {
+        let mut turn = Vec::new();
+        while let Some((time, Segment::Data(bytes))) = self.approaching.front_mut()
+            && *time <= now
+            && turn.len() < TURN_BYTES
+        {
+            turn.extend_from_slice(&bytes.split_to(bytes.len().min(TURN_BYTES - turn.len())));
+            if bytes.is_empty() {
+                self.approaching.pop_front();
+            }
+        }
+        turn
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Direction {
+    Out,
+    In,
+}
+
+/// One direction of the link of a machine whose speed is limited.
+struct Wire {
+    bytes_per_second: u64,
+    /// When the turns that have been given out end.
+    free_at: Instant,
+}
+
+impl Wire {
+    /// Queues `bytes`, and returns when they will have passed.
+    fn carry(&mut self, bytes: usize, now: Instant) -> Instant {
+        let length = Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_second);
+        self.free_at = self.free_at.max(now) + length;
+        self.free_at
+    }
 }
 
 pub(crate) struct Port {
@@ -114,6 +159,8 @@ pub(crate) struct Network {
     harmed_lanes: HashMap<(usize, usize, u8), Option<Range<Duration>>>,
     /// By lane: the packets of data so far, and their bytes.
     carried: HashMap<u8, (u64, u64)>,
+    /// By process.
+    wires: HashMap<(usize, Direction), Wire>,
 }
 
 impl Network {
@@ -132,6 +179,26 @@ impl Network {
         let sockets = self.connections.get(&end.connection)?;
         let (from, to) = (sockets[end.peer().side].process, sockets[end.side].process);
         self.harmed_lanes.get(&(from, to, *sockets[0].greeting.get(LANE_AT)?)).cloned()
+    }
+
+    /// Takes the next segment for `end`, if it has arrived. Data that must cross a link of limited speed first
+    /// queues for that. A connection has one turn queued at a time, which makes the queue fair.
+    fn take_arrived(&mut self, end: End, now: Instant) -> Option<Segment> {
+        let sockets = self.connections.get_mut(&end.connection)?;
+        let (from, to) = (sockets[end.peer().side].process, sockets[end.side].process);
+        let (path, socket) =
+            ([(from, Direction::Out), (to, Direction::In)], &mut sockets[end.side]);
+        if let Some((time, Segment::Data(_))) = socket.approaching.front()
+            && *time <= now
+            && from != to
+            && path.iter().any(|wire| self.wires.contains_key(wire))
+        {
+            let turn = socket.take_turn(now);
+            let passed = path.map(|it| Some(self.wires.get_mut(&it)?.carry(turn.len(), now)));
+            let time = passed.into_iter().flatten().fold(now, Instant::max);
+            socket.approaching.push_front((time, Segment::Metered(turn.into())));
+        }
+        socket.approaching.pop_front_if(|(time, _)| *time <= now).map(|(_, segment)| segment)
     }
 
     /// The ends for which `test(socket, peer)` holds.
@@ -199,10 +266,13 @@ impl State {
             return;
         }
         let mut refused = false;
-        while let Some((_, segment)) = socket.approaching.pop_front_if(|(time, _)| *time <= now) {
+        while let Some(segment) = self.network.take_arrived(end, now) {
+            let socket = self.network.socket(end).expect("the connection exists");
             match segment {
-                Segment::Data(_) if socket.closed || socket.reset => refused = true,
-                Segment::Data(bytes) => socket.received.push_back(bytes),
+                Segment::Data(_) | Segment::Metered(_) if socket.closed || socket.reset => {
+                    refused = true
+                }
+                Segment::Data(bytes) | Segment::Metered(bytes) => socket.received.push_back(bytes),
                 Segment::Finish => socket.peer_finished = true,
                 Segment::Reset => {
                     socket.reset = true;
@@ -210,6 +280,7 @@ impl State {
                 }
             }
         }
+        let socket = self.network.socket(end).expect("the connection exists");
         wake(socket.reader.take());
         if let Some(&(time, _)) = socket.approaching.front() {
             self.schedule(time, Event::Arrival(end));
@@ -311,6 +382,17 @@ impl World {
     pub fn set_link_quality(&self, from: &Process, to: &Process, quality: LinkQuality) {
         tracing::info!("the link from {from:?} to {to:?} now has {quality:?}");
         self.lock().network.qualities.insert((from.index, to.index), quality);
+    }
+
+    /// Limits what `process` sends to all others together, and likewise what it receives. This is no fault,
+    /// so it outlasts repairs and restarts.
+    pub fn limit_link_speed(&self, process: &Process, bytes_per_second: u64) {
+        assert!(bytes_per_second > 0, "a link without speed is cut");
+        tracing::info!(bytes_per_second, "the link of {process:?} is limited");
+        for direction in [Direction::Out, Direction::In] {
+            let wire = Wire { bytes_per_second, free_at: Instant::default() };
+            self.lock().network.wires.insert((process.index, direction), wire);
+        }
     }
 
     /// Makes round trips on one lane between two processes longer by `delay`, half of it each way.

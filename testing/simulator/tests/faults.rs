@@ -51,6 +51,34 @@ fn blocks(count: usize, byte: u8) -> Bytes {
 }
 
 #[test]
+fn connections_share_a_link_of_limited_speed_and_a_short_message_passes_them() {
+    simulate(0..8, |world| async move {
+        let server = start_echo(&world).await;
+        // The limit holds at either end.
+        let limited = if world.seed() % 2 == 0 { server } else { world.processes()[0].clone() };
+        world.limit_link_speed(&limited, 1_000_000);
+        let echo_a_megabyte = async || {
+            let stream = world.runtime().connect("echo:7").await.unwrap();
+            let (mut reader, mut writer) = stream.into_split();
+            let sent: Vec<u8> = (0..250_000_u32).flat_map(u32::to_le_bytes).collect();
+            let mut received = vec![0; sent.len()];
+            let (writing, reading) = (writer.write_all(&sent), reader.read_exact(&mut received));
+            tokio::try_join!(biased; writing, reading).unwrap();
+            assert!(received == sent);
+        };
+        let short_message = async {
+            let mut stream = world.runtime().connect("echo:7").await.unwrap();
+            world.sleep(SECOND).await;
+            world.within(SECOND / 10, ping(&mut stream, 1)).await.unwrap();
+        };
+        let began = world.elapsed();
+        tokio::join!(biased; echo_a_megabyte(), echo_a_megabyte(), short_message);
+        let took = world.elapsed() - began;
+        assert!((2 * SECOND..SECOND * 22 / 10).contains(&took), "{took:?}");
+    });
+}
+
+#[test]
 fn a_stream_keeps_its_order_through_a_full_window() {
     simulate(0..8, |world| async move {
         start_echo(&world).await;
