@@ -80,7 +80,8 @@
 //!
 //! `verdict`, `ballot`, `fence` and `change` make the decisions, from the `evidence` that
 //! `knowledge` collects. None of them does I/O; the model check drives the same code. `agent` holds
-//! the tasks that do, on a thread of their own.
+//! the tasks that do, on a thread of their own. `verdict::rules` lists what evicts a member, and `takeover` times
+//! the stages that follow, up to the layers above.
 
 mod agent;
 mod ballot;
@@ -105,6 +106,7 @@ mod record;
 mod report;
 mod role;
 mod seats;
+mod takeover;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod upgrade;
@@ -132,7 +134,9 @@ pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
 pub use role::{Lives, Role, RoleChange};
 pub use seats::{VOTE_GROUPS_MIN, VoteSeat, check_vote_groups};
+pub use takeover::{Stage, Takeover};
 pub use upgrade::join_to_upgrade;
+pub use verdict::Rule;
 pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};
 pub use waits::{DiskWait, Need, Waiting};
 pub use zones::{Indispensable, Zones};

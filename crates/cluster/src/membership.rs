@@ -14,6 +14,7 @@ use crate::agent::Agent;
 use crate::evidence::DiskEvidence;
 use crate::jobs::{Job, JobKind, Standstill};
 use crate::record::Record;
+use crate::takeover::{Stage, Takeover};
 use crate::waits::{DiskWait, Need, Waiting};
 use crate::{Change, Config, EpochSummary, Error, Evicted, ProposeError, Settings, Timing, View};
 
@@ -300,6 +301,31 @@ impl Membership {
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };
         self.agent().know(|knowledge| knowledge.note_timing(epoch, timing));
+    }
+
+    /// Says that this member has reached `stage` in `epoch`. That counts for the last failover, if it was no
+    /// later and still lacks the stage, so a layer may report every epoch.
+    pub fn reach(&self, epoch: Epoch, stage: Stage) {
+        self.agent().takeover.reach(epoch, stage, self.agent().runtime.now());
+    }
+
+    /// The same for a stage that is reached piece by piece, and only if `evicted` left such work. The last
+    /// piece counts, if the last failover evicted that member.
+    pub fn reach_for(&self, evicted: Member, stage: Stage) {
+        self.agent().takeover.reach_for(evicted, stage, self.agent().runtime.now());
+    }
+
+    /// Says that a client's transaction has committed here. But for [`Stage::FirstCommit`] it costs one relaxed load.
+    #[inline]
+    pub fn note_commit(&self) {
+        if self.agent().takeover.awaits_commit() {
+            self.agent().takeover.note_commit(self.agent().runtime.now());
+        }
+    }
+
+    /// The last failover that this member has lived through, as far as it has come.
+    pub fn last_takeover(&self) -> Option<Takeover> {
+        self.agent().takeover.last(self.agent().runtime.now())
     }
 
     /// The level that the disks had before `conclave upgrade` raised them, if it has.

@@ -186,6 +186,10 @@ fn top_the_metrics_and_status_show_the_load_and_the_faults() {
     {
         assert!(text.contains(expected), "{text}");
     }
+    for expected in ["was evicted by the rule ", "pages open"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_eq!(cluster.status().last_failover.unwrap().evicted[0].id.0, 2);
     let text = cluster.succeed(["top", "--once"]);
     assert!(text.starts_with("Degraded") && text.contains("evicted"), "{text}");
 

@@ -29,6 +29,7 @@ pub mod config;
 mod departure;
 mod deployment;
 mod directory;
+pub mod failover;
 mod formatting;
 pub mod homes;
 mod life;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig, Tolerance};
+use crate::failover::Failover;
 use crate::homes::{GroupStatus, HomeStatus};
 use crate::monitor::Progress;
 use crate::scrub::Scrub;
@@ -89,6 +90,9 @@ pub struct Status {
     pub certificates_expire_unix_ms: Option<u64>,
     /// The recent epochs, oldest first.
     pub history: Vec<EpochStatus>,
+    /// It takes another question to each instance, so [`Status::collect`] leaves it to [`Failover::collect`].
+    #[serde(default)]
+    pub last_failover: Option<Failover>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -310,6 +314,7 @@ impl Status {
             stream: reports.values().flatten().find_map(|report| report.stream.clone()),
             certificates_expire_unix_ms: deployment.credentials.expiry().map(unix_ms),
             history: seen.history.iter().map(epoch_status).collect(),
+            last_failover: None,
         })
     }
 
@@ -577,6 +582,6 @@ pub fn unix_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-fn milliseconds(duration: Duration) -> f64 {
+pub(crate) fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }

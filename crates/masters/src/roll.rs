@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_cluster::View;
+use conclave_cluster::{Stage, View};
 use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_types::{Epoch, Member, codec};
 use parking_lot::RwLock;
@@ -51,6 +51,8 @@ struct State<S: Service> {
 struct Call<S: Service> {
     term: Term,
     view: Arc<View>,
+    /// The master before this one, if that has been evicted.
+    evicted: Option<Member>,
     reports: BTreeMap<Member, S::Report>,
 }
 
@@ -172,6 +174,7 @@ impl<S: Service> Roll<S> {
             others.for_each(|&member| self.masters.post(member, &call));
         }
         for (domain, new @ Mastership { term, master }) in news {
+            let evicted = self.masters.of(domain).master.filter(|&it| view.has_evicted(it));
             let report = self.service.adopt(domain, new);
             self.masters.0.adopted.write().insert(domain, new);
             if state.calls.remove(&domain).is_some() {
@@ -180,7 +183,7 @@ impl<S: Service> Roll<S> {
             if master == Some(me) {
                 self.runtime().probe("masters: called the roll");
                 let reports = BTreeMap::from([(me, report)]);
-                state.calls.insert(domain, Call { term, view: view.clone(), reports });
+                state.calls.insert(domain, Call { term, view: view.clone(), evicted, reports });
             } else if let Some(master) = master {
                 self.masters.post(master, &Envelope::Here(domain, term, report));
             }
@@ -208,12 +211,16 @@ impl<S: Service> Roll<S> {
         if !is_complete && !self.runtime().planted(Bug("ServeBeforeAllAnswer")) {
             return;
         }
-        let Call { term, view, mut reports } = state.calls.remove(&domain).expect("it was there");
+        let Call { term, view, evicted, mut reports } =
+            state.calls.remove(&domain).expect("it was there");
         if view.members.iter().any(|&member| state.views.is_gone(member)) {
             self.runtime().probe("masters: a roll call outlasted a member");
         }
         reports.retain(|&member, _| !state.views.is_gone(member));
         self.service.serve(domain, term, reports.into_iter().collect());
+        if let Some(evicted) = evicted {
+            self.masters.0.membership.reach_for(evicted, Stage::MastersServe);
+        }
         self.deliver_early(state, domain);
     }
 

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use crate::jobs::Jobs;
 use crate::knowledge::Knowledge;
 use crate::record::{FORMATTER, Record, Token};
+use crate::takeover::TakeoverClock;
 use crate::waits::Waits;
 use crate::{Config, Error, Evicted, Settings, View};
 use confirm::Rounds;
@@ -64,6 +65,7 @@ pub(crate) struct Agent {
     pub rounds: Rounds,
     pub waits: Waits,
     pub jobs: Jobs,
+    pub takeover: TakeoverClock,
     pub in_contact: AtomicBool,
     pub has_answers: AtomicBool,
     /// Set before the first view is published.
@@ -128,6 +130,7 @@ impl Agent {
             rounds: Rounds::default(),
             waits: Waits::default(),
             jobs: Jobs::default(),
+            takeover: TakeoverClock::default(),
             in_contact: AtomicBool::new(true),
             has_answers: AtomicBool::new(true),
             admission: OnceLock::new(),
@@ -173,6 +176,10 @@ impl Agent {
                 drop(knowledge);
                 self.fail(outdated.into());
                 return result;
+            }
+            if let Some(record) = &knowledge.record {
+                let is_member = record.member_with(self.token).is_some();
+                self.takeover.note_history(&record.history, is_member, now);
             }
             self.record.set(knowledge.record.clone());
             self.settled.set(knowledge.settled.clone());

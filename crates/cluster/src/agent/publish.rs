@@ -9,7 +9,7 @@ use conclave_types::Epoch;
 
 use super::Agent;
 use crate::record::{Record, Seat};
-use crate::{Published, View};
+use crate::{Published, Stage, View};
 
 impl Agent {
     /// Runs among the node's ordinary tasks, and so also shows that those are still being run.
@@ -76,6 +76,7 @@ impl Agent {
         for event in record.events() {
             tracing::info!(epoch = %view.epoch, "{event}");
         }
+        self.takeover.reach(view.epoch, Stage::Fenced, self.runtime.now());
         self.workers.observe(|| Published { member: me, view: view.clone() });
         self.standing.update(|standing| {
             self.is_primary.store(record.view.demotion.is_none(), Ordering::SeqCst);

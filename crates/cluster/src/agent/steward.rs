@@ -34,6 +34,7 @@ impl Agent {
                 return self.fail(Error::NeedsUpgrade(base.view.level));
             }
             let verdict = verdict::judge(&base, &evidence, self.settings(), || self.hindsight());
+            self.takeover.note_verdict(verdict.as_ref().map_or(&[], |it| &it.rules), now);
             wanting = wanting.filter(|&(epoch, _)| epoch == base.epoch() && verdict.is_some());
             if let Some(verdict) = verdict {
                 if verdict.needs_cold_start {
@@ -45,6 +46,7 @@ impl Agent {
                 }
                 let &mut (_, since) = wanting.get_or_insert((base.epoch(), now));
                 if now - since >= self.turn(verdict.rank) {
+                    self.takeover.note_proposal(&verdict.rules);
                     self.put_to_vote(&base, &verdict.record, &evidence.disks).await;
                     continue;
                 }

@@ -6,6 +6,7 @@
 mod disks;
 mod links;
 mod nodes;
+mod rules;
 mod slow;
 #[cfg(test)]
 mod tests;
@@ -19,12 +20,15 @@ use crate::report::NODES_MAX;
 use crate::{Event, Settings};
 pub(crate) use links::Links;
 use nodes::Roll;
+pub use rules::Rule;
 pub(crate) use slow::diagnose;
 
 /// A record to propose.
 #[derive(Debug)]
 pub(crate) struct Verdict {
     pub record: Record,
+    /// The members that it evicts, and the rule for each.
+    pub rules: Vec<(Member, Rule)>,
     /// How many of the nodes that should come to the same verdict go before this one.
     pub rank: usize,
     /// The judge must resign instead, and so must every member. See [`disks::reopens_a_mirror_unvouched`].
@@ -39,7 +43,7 @@ pub(crate) fn judge(
     settings: &Settings,
     hindsight: impl FnOnce() -> Hindsight,
 ) -> Option<Verdict> {
-    let Roll { evicted, staying, mut admitted, contenders } =
+    let Roll { evicted, rules, staying, mut admitted, contenders } =
         nodes::call_roll(base, evidence, settings);
     // Members speak for the cluster. Newcomers do only when no member is left.
     let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
@@ -81,7 +85,12 @@ pub(crate) fn judge(
     admitted.into_iter().for_each(|node| admit_if_there_is_room(&mut record, &node.seat));
     moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
     let has_judge = record.member_with(evidence.me).is_some();
-    (has_judge && !record.events().is_empty()).then_some(Verdict { record, rank, needs_cold_start })
+    (has_judge && !record.events().is_empty()).then_some(Verdict {
+        record,
+        rules,
+        rank,
+        needs_cold_start,
+    })
 }
 
 /// Nothing, while the other members may yet vouch for a disk that the judge finds intact.

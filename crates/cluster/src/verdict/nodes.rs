@@ -6,6 +6,7 @@ use std::time::Duration;
 use conclave_types::{DiskId, Level, Member};
 
 use super::disks::awaits_cold_start;
+use super::rules::{Detector, RULES, Rule};
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
 use crate::report::{Contact, Flow, Lane};
@@ -22,6 +23,8 @@ const BRANCHES_MAX: usize = 512;
 #[derive(Default)]
 pub(super) struct Roll<'a> {
     pub evicted: Vec<Eviction>,
+    /// The rule for each of `evicted`.
+    pub rules: Vec<(Member, Rule)>,
     pub staying: Vec<&'a NodeEvidence>,
     pub admitted: Vec<&'a NodeEvidence>,
     /// See [`Court::contenders`].
@@ -43,15 +46,12 @@ pub(super) fn call_roll<'a>(
     let (members, newcomers): (Vec<_>, Vec<_>) =
         evidence.nodes.iter().partition(|node| base.member_with(node.seat.token).is_some());
     let mut roll = Roll { staying: members, ..Roll::default() };
-    roll.evict_where(|node| court.plain_case(node));
-    court.evict_the_silent_pivot(&mut roll);
-    court.settle_split(&mut roll);
-    court.evict_the_meshless(&mut roll);
-    roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
-    court.evict_the_clogged(&mut roll);
-    court.evict_those_that_miss_a_disk(&mut roll);
-    court.evict_those_without_blocks(&mut roll);
-    court.evict_the_slow(&mut roll);
+    for Detector { rule, timeout, apply } in RULES {
+        let Some(timeout) = timeout(settings) else { continue };
+        apply(&court, &mut roll, timeout);
+        let detected = &roll.evicted[roll.rules.len()..];
+        roll.rules.extend(detected.iter().map(|eviction| (eviction.member, rule)));
+    }
     roll.contenders = court.contenders(&roll.staying);
     roll.admitted = court.admit(&roll.staying, newcomers);
     roll
@@ -63,6 +63,20 @@ impl Roll<'_> {
             let Some((reason, detection)) = case(node) else { return true };
             self.evicted.push(Eviction { member: node.seat.member, reason, detection });
             false
+        });
+    }
+
+    pub fn evict_those_that_leave(&mut self) {
+        self.evict_where(|node| {
+            node.report.as_ref()?.leaving.then_some((Reason::Left, Duration::ZERO))
+        });
+    }
+
+    pub fn evict_the_dead(&mut self) {
+        self.evict_where(|node| {
+            let is_formatter = node.seat.member.node == FORMATTER;
+            let reason = if is_formatter { Reason::Left } else { Reason::Died };
+            (node.contact.closed && node.closed_on_disks).then_some((reason, node.contact.silence))
         });
     }
 }
@@ -130,7 +144,7 @@ fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
     members.iter().any(|node| node.disk(disk).lane == Lane::Clear)
 }
 
-struct Court<'a> {
+pub(super) struct Court<'a> {
     base: &'a Record,
     evidence: &'a Evidence,
     settings: &'a Settings,
@@ -141,22 +155,18 @@ impl Court<'_> {
         self.evidence.disks.believed(silence)
     }
 
-    /// A member that must go whatever becomes of the others.
-    fn plain_case(&self, node: &NodeEvidence) -> Option<(Reason, Duration)> {
-        let vote_silence = self.believed(node.vote_silence);
-        let silence = node.contact.silence.min(vote_silence);
-        if node.report.as_ref().is_some_and(|report| report.leaving) {
-            Some((Reason::Left, Duration::ZERO))
-        } else if node.contact.closed && node.closed_on_disks {
-            let is_formatter = node.seat.member.node == FORMATTER;
-            Some((if is_formatter { Reason::Left } else { Reason::Died }, node.contact.silence))
-        } else if silence >= self.settings.node_timeout {
-            Some((Reason::Silent, silence))
-        } else if vote_silence >= self.settings.cut_timeout {
-            Some((Reason::CutFromVoteDisks, vote_silence))
-        } else {
-            None
-        }
+    pub fn evict_the_silent(&self, roll: &mut Roll<'_>, timeout: Duration) {
+        roll.evict_where(|node| {
+            let silence = node.contact.silence.min(self.believed(node.vote_silence));
+            (silence >= timeout).then_some((Reason::Silent, silence))
+        });
+    }
+
+    pub fn evict_those_without_votes(&self, roll: &mut Roll<'_>, timeout: Duration) {
+        roll.evict_where(|node| {
+            let silence = self.believed(node.vote_silence);
+            (silence >= timeout).then_some((Reason::CutFromVoteDisks, silence))
+        });
     }
 
     /// The longer of the silences that the two ends of a link report, or what its mesh counts for.
@@ -183,8 +193,7 @@ impl Court<'_> {
 
     /// While a pivotal member is silent nothing gets done, so waiting for it gains little. The others
     /// must all be well, and the outcome that which the ordinary timeouts would come to.
-    fn evict_the_silent_pivot(&self, roll: &mut Roll<'_>) {
-        let Some(limit) = self.settings.pivot_timeout else { return };
+    pub fn evict_the_silent_pivot(&self, roll: &mut Roll<'_>, limit: Duration) {
         let members = roll.staying.clone();
         roll.evict_where(|pivot| {
             let silence = self.believed(pivot.contact.silence).min(self.evidence.alert_for);
@@ -206,7 +215,7 @@ impl Court<'_> {
     }
 
     /// If some link between members has timed out, keeps only the best group that is whole.
-    fn settle_split(&self, roll: &mut Roll<'_>) {
+    pub fn settle_split(&self, roll: &mut Roll<'_>, timeout: Duration) {
         let members =
             Vec::from_iter(roll.staying.iter().copied().filter(|it| !self.has_a_hiccup(it)));
         // One that lags has a slow mesh to all, and would tip the balance against its own side.
@@ -216,7 +225,7 @@ impl Court<'_> {
             let silences = members.iter().map(|other| silence_between(node, other));
             silences.max().unwrap_or_default()
         };
-        if members.iter().all(|node| worst_link(node) < self.settings.node_timeout) {
+        if members.iter().all(|node| worst_link(node) < timeout) {
             return;
         }
         let linked = |a: &_, b: &_| silence_between(a, b) < self.settings.suspicion;
@@ -231,8 +240,8 @@ impl Court<'_> {
     /// Beside a member that lags, a slow mesh proves little. But one that is clogged between two which do run
     /// costs either its seat, and the rest can say which: the one whose mesh brings them nothing, while the
     /// other's does. That is true of one member at most.
-    fn evict_the_meshless(&self, roll: &mut Roll<'_>) {
-        let (members, waited) = (roll.staying.clone(), self.settings.node_timeout);
+    pub fn evict_the_meshless(&self, roll: &mut Roll<'_>, waited: Duration) {
+        let members = roll.staying.clone();
         if members.len() < 3 || self.believed(waited) < waited {
             return;
         }
@@ -317,16 +326,20 @@ impl Court<'_> {
         voting().filter(|_| is_split).collect()
     }
 
+    pub fn evict_those_cut_from_a_disk(&self, roll: &mut Roll<'_>, timeout: Duration) {
+        roll.evict_where(|node| self.cut_from_disk(node, timeout).filter(|_| self.has_votes(node)));
+    }
+
     /// A member that cannot reach a disk which the judge reaches. Had most members lost the disk,
     /// it would have gone offline long before, unless its data is nowhere else.
-    fn cut_from_disk(&self, node: &NodeEvidence) -> Option<(Reason, Duration)> {
+    fn cut_from_disk(&self, node: &NodeEvidence, timeout: Duration) -> Option<(Reason, Duration)> {
         self.base.view.group().find_map(|(disk, _)| {
             // When a disk returns, the judge may merely be the first to notice.
             let reached_for = self.evidence.disks.sighting(disk).reached_for;
             let silence = self.believed(node.disk(disk).silence).min(reached_for);
             let limit = match awaits_cold_start(&self.base.view, &self.evidence.disks, disk) {
                 true => self.settings.suspicion,
-                false => self.settings.cut_timeout,
+                false => timeout,
             };
             (silence >= limit).then_some((Reason::CutFromDisk(disk), silence))
         })
@@ -334,9 +347,8 @@ impl Court<'_> {
 
     /// A member that has no quick way to most disks, while another has had one to each of those all along.
     /// That cannot be the fault of one disk, so there is no need to wait and see whether that goes.
-    fn evict_the_clogged(&self, roll: &mut Roll<'_>) {
-        let (members, view, waited) =
-            (roll.staying.clone(), &self.base.view, self.settings.node_timeout);
+    pub fn evict_the_clogged(&self, roll: &mut Roll<'_>, waited: Duration) {
+        let (members, view) = (roll.staying.clone(), &self.base.view);
         roll.evict_where(|node| {
             let is_clogged = |disk| node.disk(disk).flow == Flow::Clogged;
             let is_witness = |other: &&NodeEvidence| {
@@ -352,9 +364,8 @@ impl Court<'_> {
 
     /// A member that has no way to a disk, while most members have had a quick one to every disk all along.
     /// Had that disk been at fault, they would have noticed by now. Late heartbeats are an excuse.
-    fn evict_those_that_miss_a_disk(&self, roll: &mut Roll<'_>) {
-        let (members, view, waited) =
-            (roll.staying.clone(), &self.base.view, self.settings.node_timeout);
+    pub fn evict_those_that_miss_a_disk(&self, roll: &mut Roll<'_>, waited: Duration) {
+        let (members, view) = (roll.staying.clone(), &self.base.view);
         let online = || view.group().map(|(id, _)| id).filter(|&id| view.is_online(id));
         let is_witness =
             |it: &&NodeEvidence| online().all(|disk| it.disk(disk).flow < Flow::Strained);
@@ -376,7 +387,7 @@ impl Court<'_> {
 
     /// A member whose blocks wait, and whose data lanes are far worse than another's, holds up all. Had
     /// most members lost a disk's lane, that would have gone offline by now, if it could.
-    fn evict_those_without_blocks(&self, roll: &mut Roll<'_>) {
+    pub fn evict_those_without_blocks(&self, roll: &mut Roll<'_>, waited: Duration) {
         let (members, view) = (roll.staying.clone(), &self.base.view);
         let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).lane {
             Lane::Cut => true,
@@ -396,7 +407,6 @@ impl Court<'_> {
             let handicap = |it| (lacks_a_mirror_set(view, it), is_held_up(it), it.seat.member);
             other.disk(disk).lane == Lane::Clear && handicap(other) < handicap(node)
         };
-        let waited = self.settings.cut_timeout;
         roll.evict_where(|node| {
             if !waits_for_blocks(node) || self.believed(waited) < waited {
                 return None;
@@ -410,12 +420,12 @@ impl Court<'_> {
     }
 
     /// Only while some of the members that stay are well.
-    fn evict_the_slow(&self, roll: &mut Roll<'_>) {
+    pub fn evict_the_slow(&self, roll: &mut Roll<'_>, patience: Duration) {
         let limping = roll.staying.iter().filter(|node| node.limp.is_some()).count();
         if limping < roll.staying.len() {
             roll.evict_where(|node| {
                 let Limp { slowness, lasted } = node.limp?;
-                let is_lasting = self.believed(lasted) >= self.settings.slow_patience;
+                let is_lasting = self.believed(lasted) >= patience;
                 is_lasting.then_some((Reason::Slow(slowness), lasted))
             });
         }

@@ -1,12 +1,14 @@
 //! `conclave status`.
 
 mod advice;
+mod failover;
 pub mod homes;
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use conclave_instance::config::ByteSize;
+use conclave_instance::failover::Failover;
 use conclave_instance::status::{DiskStatus, EpochStatus, InstanceStatus, Runs, Status};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::Runtime;
@@ -21,12 +23,15 @@ const EPOCHS_SHOWN: usize = 6;
 const EVICTIONS_SHOWN: usize = 4;
 
 pub async fn run(runtime: &Runtime, directory: &Directory, json: bool) -> Result<()> {
-    let status = collect(runtime, directory, &directory.load()?).await?;
+    let deployment = directory.load()?;
+    let mut status = collect(runtime, directory, &deployment).await?;
+    status.last_failover = Failover::collect(runtime, &deployment, &status).await;
     if json {
         print_json(&status)
     } else {
         let now = runtime.wall_clock();
-        print(describe(&status, now) + &history(&status, now))
+        let failover = status.last_failover.as_ref().map_or(String::new(), failover::describe);
+        print(describe(&status, now) + &history(&status, now) + &failover)
     }
 }
 

@@ -44,6 +44,14 @@ pub(crate) async fn ask_for_report(
     Ok(Report { standstills, wrong_clocks, ..report })
 }
 
+pub(crate) async fn ask_for_takeover(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+) -> Result<Option<conclave_cluster::Takeover>, conclave_transport::Error> {
+    Ok(open(runtime, deployment, instance, Opening::Takeover).await?.1)
+}
+
 /// Has `instance` drain and end, as SIGTERM does, unless no other would serve. Returns whether it could be reached.
 pub async fn ask_to_drain(
     runtime: &Runtime,

@@ -15,8 +15,8 @@ use conclave_storage::FileMap;
 use conclave_types::{Epoch, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::client::ask_for_report;
 pub use self::client::{Session, ask_for_reading, ask_to_drain};
+pub(crate) use self::client::{ask_for_report, ask_for_takeover};
 pub(crate) use self::server::serve;
 
 use crate::monitor::Progress;
@@ -76,6 +76,8 @@ enum Opening {
     Attach,
     /// Has the instance drain and end. Answered by `()` at once.
     Drain,
+    /// From level 6 on. Answered by the instance's last [`Takeover`](conclave_cluster::Takeover), if it has one.
+    Takeover,
 }
 
 /// What an instance says of itself.
@@ -138,11 +140,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_question_for_a_takeover_keeps_its_byte() {
+        assert_eq!(conclave_types::codec::encode(&Opening::Takeover), [4]);
+    }
+
+    #[test]
     fn fuzz_messages() {
         conclave_simulator::fuzz_codec!(
             (Opening, Request),
             (Answer, Report, conclave_cluster::Standstill),
-            crate::monitor::Reading
+            (crate::monitor::Reading, conclave_cluster::Takeover)
         );
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::Membership;
 use conclave_runtime::{Listener, Runtime, Stream, Watched};
 use conclave_storage::{File, Kind, Options, Priority};
 use conclave_transport::{Connection, Credentials, Lobby, Purpose, Seat};
@@ -85,7 +86,7 @@ impl Service {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         match (connection.reader.receive().await?, self.vitals.phase.get()) {
             (Opening::Report, phase) => {
-                let standstills = standstills_in(&phase);
+                let standstills = membership_in(&phase).map_or(Vec::new(), Membership::standstills);
                 let wrong_clocks = match &phase {
                     Phase::Serving(stack) | Phase::Draining(stack) => stack.stream.wrong_clocks(),
                     Phase::Joining | Phase::Opening(_) => Vec::new(),
@@ -98,6 +99,10 @@ impl Service {
                     connection.writer.send(&wrong_clocks).await?;
                 }
                 Ok(())
+            }
+            (Opening::Takeover, phase) => {
+                let takeover = membership_in(&phase).and_then(Membership::last_takeover);
+                connection.writer.send(&takeover).await
             }
             (Opening::Reading { window }, _) => {
                 connection.writer.send(&self.vitals.read(window)).await
@@ -174,13 +179,12 @@ impl Service {
     }
 }
 
-fn standstills_in(phase: &Phase) -> Vec<conclave_cluster::Standstill> {
-    let membership = match phase {
-        Phase::Joining => return Vec::new(),
-        Phase::Opening(membership) => membership,
-        Phase::Serving(stack) | Phase::Draining(stack) => &stack.membership,
-    };
-    membership.standstills()
+fn membership_in(phase: &Phase) -> Option<&Membership> {
+    match phase {
+        Phase::Joining => None,
+        Phase::Opening(membership) => Some(membership),
+        Phase::Serving(stack) | Phase::Draining(stack) => Some(&stack.membership),
+    }
 }
 
 /// A connection that belongs to one incarnation.

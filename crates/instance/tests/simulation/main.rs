@@ -63,6 +63,7 @@ mod second_copies;
 mod shape;
 mod shelves;
 mod sites;
+mod stages;
 mod stalls;
 mod standbys;
 mod status;

@@ -15,8 +15,8 @@
 
 use std::sync::Arc;
 
-use conclave_cluster::JobKind;
-use futures::FutureExt;
+use conclave_cluster::{JobKind, Stage};
+use futures::{FutureExt, TryFutureExt};
 
 use crate::error::Error;
 use crate::event::Event;
@@ -73,10 +73,15 @@ impl Instance {
     async fn run_generation(&self, roster: &Arc<Roster>) -> Result<(), Error> {
         let watch = self.context.membership.watch_job(JobKind::Recovery, &self.context.recovery);
         let reconfiguration = self.recovery.reconfigure(roster, self.checkpointer.settled_log());
-        let (reconfiguration, dead_logs) =
-            tokio::try_join!(biased; reconfiguration.map(Ok), self.recovery.dead_logs(roster))?;
+        let reach = |stage| self.context.membership.reach(roster.generation, stage);
+        let (reconfiguration, dead_logs) = tokio::try_join!(
+            biased;
+            reconfiguration.inspect(|_| reach(Stage::LocksRebuilt)).map(Ok),
+            self.recovery.dead_logs(roster).inspect_ok(|_| reach(Stage::Sealed)),
+        )?;
         self.checkpointer.note_dead_logs(&dead_logs);
         self.recovery.recover(roster, reconfiguration, &dead_logs).await?;
+        reach(Stage::PagesRebuilt);
         drop(watch);
         self.checkpointer.run(roster, dead_logs).await
     }

@@ -20,9 +20,9 @@ mod window;
 
 use std::sync::Arc;
 
-use conclave_cluster::Awaited;
+use conclave_cluster::{Awaited, Stage};
 use conclave_redo::{LogSpan, Redo};
-use conclave_runtime::Watched;
+use conclave_runtime::{Bug, Watched};
 use conclave_types::{Epoch, HashMap, Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -189,6 +189,7 @@ impl Recovery {
         drop(offer);
         self.standby.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
         self.last_opened.set(Some(roster.generation));
+        self.context.membership.reach(roster.generation, Stage::PagesOpen);
         self.locks.note_recovered();
         dead_logs.iter().for_each(|&log| self.ahead.note(log));
         if !dead_logs.is_empty() {
@@ -304,6 +305,7 @@ impl Recovery {
         let started = self.context.runtime.now();
         let settings = &self.context.settings;
         let limit = settings.sweep_pages.min(most_at_once).min(settings.frame_count() as usize / 8);
+        let limit = if self.context.runtime.planted(Bug("RebuildPagesInTurn")) { 1 } else { limit };
         let mut window = Window::new(&self.context.runtime, SWEEP_PAGES_MIN.min(limit)..=limit);
         let mut pages = self.locks.backlog();
         pages.sort_unstable();

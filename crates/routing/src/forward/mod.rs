@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_cluster::{Membership, View};
+use conclave_cluster::{Membership, Stage, View};
 use conclave_mesh::{Channel, Messages};
 use conclave_pages::{Age, Lsn, Pages, Reading};
 use conclave_profile::{Profiler, Stopwatch};
@@ -380,6 +380,7 @@ impl Forwarder {
         let Some(notes) = notes else {
             return self.runtime.probe("forward: the dead hub's log could not tell");
         };
+        self.membership.reach_for(hub, Stage::OutcomesKnown);
         let (mut committed, mut found) =
             (HashSet::default(), HashMap::<u64, (usize, Answers)>::default());
         for note in notes.found {

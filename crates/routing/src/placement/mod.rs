@@ -46,7 +46,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::{ArcSwap, Guard};
-use conclave_cluster::Membership;
+use conclave_cluster::{Membership, Stage};
 use conclave_mesh::Channel;
 use conclave_pages::Lsn;
 use conclave_runtime::{Runtime, Task};
@@ -244,6 +244,7 @@ impl Placement {
         let mut view = self.membership.view();
         while let Ok(next) = self.membership.view_after(view.epoch).await {
             self.change_routes(|_| ());
+            self.membership.reach(next.epoch, Stage::Routed);
             let reached = codec::encode(&Message::Reached(self.forest.pages().durable_position()));
             let newcomers = next.members.iter().filter(|&&member| !view.contains(member));
             newcomers.for_each(|&member| self.send(member, &reached));

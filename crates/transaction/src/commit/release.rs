@@ -90,6 +90,7 @@ impl Committer<'_> {
         self.shared().counters.commits.increment();
         if !commit.is_of_system {
             self.shared().counters.client_commits.increment();
+            self.shared().membership.note_commit();
         }
         commit.when_durable.into_iter().for_each(|action| action());
         if commit.dropped_a_tree {
