@@ -1,7 +1,5 @@
 # Tests of clocks that changed for 0.6.0
 
-No second reader has checked these yet.
-
 | test | change | why it is as strict |
 |---|---|---|
 | All that step most or all clocks, in `wrong_clocks.rs`, `feed/order.rs`, `feed/histories.rs` and the audit's `archive_through_wrong_clocks` | They step the disks' clocks too. | The vote disks now decide the time, so a step of the instances alone would test nothing. Eleven tests of `wrong_clocks.rs` also still run at level 5, where the instances decide. |
@@ -15,3 +13,11 @@ No second reader has checked these yet.
 | Six unit tests of bands and ages, two of them known issues | Deleted with that code. | `identifiers_rise_above_those_of_earlier_releases` covers the upgrade. |
 | `the_clock_gives_each_thread_a_later_time_than_any_has_had_or_heard_of` | It checks only that the steady time never runs back. | Unique times served only identifiers below level 5. |
 | `below_level_5_a_clock_that_was_ahead_is_forgotten_once_the_others_have_reached_it` | Deleted. | That level is no longer served. |
+
+## An independent reading
+
+- The tests that step the disks' clocks too, `Faults::strike`, `Archive::catch_up` and the case `SlightlyAhead` are as strict or stricter, with one exception.
+- **That was `a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump`.** It ran only at level 6, where one or two wrong hosts no longer make instances disagree. It now runs at both levels.
+- The three that are marked weaker, the bound after switchovers and the deleted tests of bands lose only what the amended promise gives up. Identifiers across a promotion with right clocks, and across disks that were put back, are still tested.
+- The test of threads and the deleted test of level 4 lose only code that is gone.
+- The new test of restores while clocks are slewed was too loose to see [a bug](../bugs/a-slewed-machine-misdates-a-restore.md). A strict one now stands beside it.

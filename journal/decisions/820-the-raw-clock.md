@@ -21,6 +21,7 @@ The other uses of the monotonic clock are timeouts and statistics. The lock of a
 
 **What it costs.** NTP kept the monotonic clock at the pace of the time of day, and the raw clock drifts from it by seconds a day. After a cold start that lead would look like a step, and the moments of the outage could not be restored.
 So each tick takes up to 25 µs off the lead. If most vote disks are slewed by over 5%, each tick sees a step, and a restore refuses those moments; on one machine it did not before.
+Slower slews even misdated commits. [Both were mended](../bugs/a-slewed-machine-misdates-a-restore.md).
 
 **Trying it with libfaketime.** That scales the raw clock too, for programs that read it through the C library. The runtime reads it through `rustix`, which calls the kernel's vDSO itself.
 So `FAKETIME="+0 x1.08"` does to an instance just what NTP does, and says nothing of a wrong oscillator.

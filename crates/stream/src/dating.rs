@@ -5,6 +5,8 @@
 //! which instant of the tick that was, or which time was right. So the next period begins at the end of that tick,
 //! perhaps earlier than the last one ended, and the moments between them belong to neither.
 //!
+//! A slew of most clocks changes the lead steadily, and is no step. Each commit then gets the lead of its own instant.
+//!
 //! The logs' times never fall from a commit to one that rests on it, unless the first one's member has died
 //! between them. So each new generation begins no earlier than the dead have ended. Times are also kept within
 //! their tick. No step changes their order within a period.
@@ -66,6 +68,47 @@ fn distance(one: i64, other: i64) -> Duration {
     Duration::from_micros(one.abs_diff(other))
 }
 
+/// A slew changes the lead by no more than one in so many. Those of chrony reach one in twelve.
+const SLEW_MAX: u64 = 8;
+
+/// Over a longer time, a slew cannot be told from a step by what it did before.
+const FORECAST_MAX: Duration = Duration::from_secs(1);
+
+/// How the lead has changed between the ends of two ticks, if a slew can have done that. All is in microseconds.
+#[derive(Clone, Copy, Debug, Default)]
+struct Slew {
+    /// In steady time. Zero before a collector's first tick.
+    ended: u64,
+    length: u64,
+    change: i64,
+}
+
+impl Slew {
+    /// The next one, which has `ended` then.
+    fn followed_by(self, change: i64, ended: u64) -> Self {
+        let length = if self.ended == 0 { 0 } else { ended.saturating_sub(self.ended) };
+        let change = if change.unsigned_abs() <= length / SLEW_MAX { change } else { 0 };
+        Self { ended, length, change }
+    }
+
+    fn change_in(self, length: u64) -> i64 {
+        (i128::from(self.change) * i128::from(length) / i128::from(self.length.max(1))) as i64
+    }
+
+    /// Whether `next` has about the same pace.
+    fn goes_on_as(self, next: Self) -> bool {
+        next.change != 0
+            && Duration::from_micros(next.length) <= FORECAST_MAX
+            && distance(self.change_in(next.length), next.change) < STEP_MIN
+    }
+
+    /// The time of day at a `steady` time, given the `lead` at the end. It never falls as that time rises.
+    fn time_at(self, steady: u64, lead: i64) -> Time {
+        let to_come = self.change_in(self.ended.saturating_sub(steady).min(self.length));
+        Time(steady.saturating_sub_signed(lead - to_come))
+    }
+}
+
 /// What a tick has seen of the clocks.
 pub(crate) struct Clocks {
     /// In steady time.
@@ -95,6 +138,9 @@ pub(crate) struct Dating {
     latest: BTreeMap<Member, Time>,
     #[serde(skip)]
     pub period: Period,
+    /// That up to the end of the present tick.
+    #[serde(skip)]
+    slew: Slew,
     /// When the present tick began and ended.
     #[serde(skip)]
     tick: (Time, Time),
@@ -117,8 +163,10 @@ impl Dating {
         };
         let (is_unproven, _, lead) = rank(middle[0]).min(rank(middle[1]));
         let lead = if distance(lead, 0) < LEAD_MIN { 0 } else { lead };
-        let [began, ended] =
-            [clocks.began, clocks.ended].map(|time| Time(time.saturating_sub_signed(lead)));
+        let slew = self.slew.followed_by(lead.saturating_sub(before), clocks.ended);
+        let is_steady = distance(lead, before) < STEP_MIN || self.slew.goes_on_as(slew);
+        self.slew = slew;
+        let [began, ended] = [clocks.began, clocks.ended].map(|time| slew.time_at(time, lead));
         self.tick = (began, ended);
         let agreeing = leads.iter().filter(|it| distance(it.0, lead) < SKEW_MAX).map(|it| it.1);
         let do_most_agree = 2 * agreeing.clone().count() > leads.len();
@@ -126,7 +174,7 @@ impl Dating {
         if do_most_agree && leads.len() > 1 {
             self.witnesses = agreeing.collect();
         }
-        let has_stepped = distance(lead, before).max(self.closed.since(began)) >= STEP_MIN;
+        let has_stepped = !is_steady || self.closed.since(began) >= STEP_MIN;
         match do_most_agree {
             true if has_stepped || since == Time::NEVER => self.period.since = ended,
             // A clock that goes on as most did before needs no other to agree.
@@ -154,7 +202,7 @@ impl Dating {
             let dead = self.latest.extract_if(.., |&member, _| is_evicted(member));
             self.floor = dead.map(|(_, time)| time).fold(self.floor, Time::max);
         }
-        let own = Time(header.unix_micros.saturating_sub_signed(self.period.lead));
+        let own = self.slew.time_at(header.unix_micros, self.period.lead);
         if own.since(self.ceiling) >= STEP_MIN {
             // Its member has died with a lead that no tick has measured.
             self.period.since = self.period.since.max(self.tick.1);
@@ -222,6 +270,39 @@ mod tests {
             dating.end_tick();
             assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));
         }
+    }
+
+    #[test]
+    fn only_the_first_tick_of_a_fast_slew_is_a_step() {
+        let mut dating = Dating::default();
+        for (tick, lead, since) in [
+            (1, 0, 0),
+            (2, -16_000, 416_000),
+            (3, -32_000, 416_000),
+            (4, -48_000, 416_000),
+            (5, -48_000, 416_000),
+            (6, -64_000, 1_264_000),
+        ] {
+            let now = tick * 200_000;
+            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+            assert_eq!(dating.period.since.0, since);
+            if tick == 3 {
+                assert_eq!(dating.slew.time_at(500_000, lead), Time(524_000));
+            }
+            dating.end_tick();
+        }
+    }
+
+    /// The clocks gain 8% from the middle of the second tick on.
+    #[test]
+    #[should_panic(expected = "it is misdated")]
+    fn known_issue_a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins() {
+        let mut dating = Dating::default();
+        for (now, lead) in [(200_000, 0), (400_000, -8000)] {
+            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+        }
+        let is_exact = dating.slew.time_at(300_000, dating.period.lead) == Time(300_000);
+        assert!(is_exact || dating.period.since > Time(300_000), "it is misdated");
     }
 
     #[test]

@@ -43,9 +43,16 @@ pub struct Sites {
 
 impl Sites {
     pub async fn start(world: &World) -> Self {
-        // With a late range for every commit, no standby could keep up.
-        Self::start_with(world, |it| it.stream.batch_bytes = it.stream.batch_bytes.max(8 << 10))
-            .await
+        Self::start_at(world, conclave_types::Level::CURRENT).await
+    }
+
+    pub async fn start_at(world: &World, level: conclave_types::Level) -> Self {
+        Self::start_with(world, |it| {
+            it.cluster.first_level = level;
+            // With a late range for every commit, no standby could keep up.
+            it.stream.batch_bytes = it.stream.batch_bytes.max(8 << 10);
+        })
+        .await
     }
 
     async fn start_with(world: &World, change: impl Fn(&mut Settings)) -> Self {

@@ -137,10 +137,10 @@ fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_however_the_clock
 
 #[test]
 fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump() {
-    simulate(0..2 * JUMPS.len() as u64, async |world: World| {
+    simulate_at_both_levels(0..2 * JUMPS.len() as u64, async |world: World, level| {
         let (count, seconds) = JUMPS[world.seed() as usize % JUMPS.len()];
         let is_relayed_when_mended = (world.seed() as usize / JUMPS.len()).is_multiple_of(2);
-        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let sites @ Sites { first, second, .. } = &Sites::start_at(&world, level).await;
         let jump = |step| jump_hosts(first, count, step);
         let (mut relay, mut record) = (Some(sites.relay()), Record::default());
         record.extend(first).await;
@@ -434,6 +434,36 @@ fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_while_clocks_are_
             }
         }
         assert_eq!(answer_at(&world, &archive, Goal::Latest, SUM).await, [30]);
+    });
+}
+
+/// As on one machine. The raw clock does not go along, so each instant of a tick has another lead.
+#[test]
+fn a_restore_has_just_the_commits_up_to_its_goal_while_all_clocks_are_slewed_alike() {
+    simulate_at_both_levels(0..4, async |world: World, level| {
+        let cluster =
+            &start_at(&world, level, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let (archive, mut times) = (Archive::begin(cluster).await, Vec::new());
+        let rate = [40_000, -40_000, 83_333, -83_333][world.seed() as usize % 4];
+        [cluster.nodes(), cluster.disks()].concat().iter().for_each(|it| it.slew_clocks(rate));
+        // The tick in which a slew begins is dated less exactly.
+        world.sleep(SECOND / 2).await;
+        let mut client = crate::drains::connect(cluster, 1).await.unwrap();
+        let (began, stamp) = (world.elapsed(), format!("{} RETURNING {CLOCK}", increment(1)));
+        let clock = || Time::from(cluster.disk(1).runtime().wall_clock());
+        while world.elapsed() < began + SECOND {
+            let (asked, reply) = (clock(), crate::drains::ask(&mut client, &stamp).await);
+            let shown = Time(reply.results[0][0][0] as u64);
+            assert!((asked..=clock()).contains(&shown), "{shown} is not from {asked} on");
+            world.sleep(MILLISECOND / 4).await;
+            times.push(clock());
+            world.sleep(MILLISECOND / 4).await;
+        }
+        archive.catch_up().await;
+        for index in [1, 2, 3, 4].map(|seventh| times.len() * seventh / 7) {
+            let count = answer_at(&world, &archive, Goal::At(times[index]), SUM).await;
+            assert_eq!(count, [index as i64 + 1], "the restore has other commits");
+        }
     });
 }
 

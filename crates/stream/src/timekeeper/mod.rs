@@ -143,10 +143,10 @@ impl Timekeeper {
             let is_slewed = origin.abs_diff(last_origin) > (uptime - last_uptime) / SLEW_MIN + 10;
             (last_origin, last_uptime) = (origin, uptime);
             let period = if view.level >= Level::V0_6 {
-                day.follow(|own| self.compare(&view, &mut disks, own)).await;
+                day.follow(is_slewed, |own| self.compare(&view, &mut disks, own)).await;
                 PERIOD
             } else {
-                day.follow(|own| self.member_vote.compare(&view, own)).await;
+                day.follow(is_slewed, |own| self.member_vote.compare(&view, own)).await;
                 PERIOD_OF_MEMBER_VOTES
             };
             let period = if is_slewed { PERIOD_WHILE_SLEWED } else { period };
@@ -162,11 +162,12 @@ impl Timekeeper {
     /// Returns the origin to go by, given that of this machine's clock. See [`Day`].
     async fn compare(&self, view: &View, disks: &mut DiskClocks, own: u64) -> Option<u64> {
         let (me, is_in_doubt) = (self.pages.membership().me(), self.day().is_in_doubt());
+        let is_awaited = self.day().needs_comparison();
         // A newcomer has no time yet, and a suspend may have stopped that of any other member in doubt.
         let asked = view.members.iter().filter(|&&member| is_in_doubt && member != me);
         let asking = join_all(Vec::from_iter(asked.map(|&member| self.ask_member(member))));
         let (members, answers) =
-            tokio::join!(biased; asking, self.ask_disks(view, disks, is_in_doubt));
+            tokio::join!(biased; asking, self.ask_disks(view, disks, is_awaited));
         let members = Vec::from_iter(members.into_iter().flatten());
         let so_far = self.day().agreed_origin().unwrap_or(own);
         let so_far = Bounds::of_median(&members, members.len()).nearest_to(so_far);

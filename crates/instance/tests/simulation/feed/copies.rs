@@ -85,6 +85,8 @@ fn only_a_copy_is_sent_back_and_its_slot_lets_it_start_there() {
         }
         client.drop_slot(1).await.unwrap();
         run(&cluster, 1, "SELECT FROM pg_create_logical_replication_slot('f', 'pgoutput')").await;
+        let bare = "CREATE_REPLICATION_SLOT bare LOGICAL pgoutput (SNAPSHOT 'nothing')";
+        conclave_follower::query(&mut client.connect(1).await.unwrap(), bare).await.unwrap();
         assert!(!is_sent_back(&COPY).await);
         assert!(may_start(&cluster, "f", position_after(&cluster, 1, &COPY).await).await);
     });
