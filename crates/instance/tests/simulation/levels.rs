@@ -16,7 +16,7 @@ use conclave_types::{DiskId, Level, NodeId, codec};
 use crate::archive_rules;
 use crate::archives::{Archive, restore};
 use crate::backups::{elsewhere, take_into};
-use crate::drains::{Clients, increment, start_on};
+use crate::drains::{Clients, ask, connect, increment, start_on};
 use crate::run::{PATIENCE, SECOND};
 
 const OLD: Level = Level::OLDEST;
@@ -197,6 +197,34 @@ fn a_restore_has_the_level_of_its_moment() {
             }
             let manifest = Manifest::open(&*store).await.unwrap();
             assert_eq!(Contents::from((&store, &manifest)).level().await.unwrap(), level);
+        }
+    });
+}
+
+/// Its origin describes its result, so a hub of the other release would send bytes of another type.
+#[test]
+fn no_statement_leaves_its_origin_whose_types_the_old_release_gives_otherwise() {
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = OLD).await;
+        let mut connections =
+            [connect(&cluster, 1).await, connect(&cluster, 2).await].map(Result::unwrap);
+        let moves = || world.probe_count("sql: an interactive transaction moved to the hub");
+        let add = increment(1);
+        for level in [OLD, NEW] {
+            for result in ["n", "'7'::xid8", "ARRAY['7'::xid8]"] {
+                for round in 0..200 {
+                    assert_eq!(ask(&mut connections[round % 2], &add).await.error, None);
+                }
+                let before = moves();
+                let begin = format!("BEGIN; {add}; {add} AND n < 0 RETURNING {result}");
+                for connection in &mut connections {
+                    for sql in [&begin, "ROLLBACK"] {
+                        assert_eq!(ask(connection, sql).await.error, None);
+                    }
+                }
+                assert_eq!(moves() > before, result == "n" || level == NEW, "{result}");
+            }
+            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
         }
     });
 }
