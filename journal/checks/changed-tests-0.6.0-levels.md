@@ -14,3 +14,11 @@ These were deleted with the serving that they tested:
 
 - `levels.rs`: `predictions_are_sent_along_only_…`, `no_definition_that_the_old_release_could_not_load_…`, `a_body_that_the_old_release_cannot_run_…`, `a_ctid_from_before_the_upgrade_…`, `no_chain_has_an_argument_…`, `no_statement_leaves_its_origin_…`, `no_session_of_the_maintenance_database_…`.
 - The three `known_issue_below_level_5_…`, whose scenes stay at level 5; `below_level_5_a_clock_that_was_ahead_…`; `nothing_of_the_feed_is_stored_before_…`; `a_cluster_whose_upgrade_is_not_final_gets_no_standby`; `a_file_without_a_birth_is_known_…`.
+
+## An independent reading
+
+The changed tests are as strict, but for one. Of the deleted ones, two tried code that still serves.
+
+- `a_function_from_level_3_keeps_its_calls_also_in_a_backup` had lost the step that replaces the function. It has it again.
+- An old `ctid` is still refused, and nothing tried that. `a_ctid_that_a_client_has_kept_from_level_4_is_refused` does.
+- A statement with a type that the old release gives otherwise still must not move to a hub, now for `xid8`. `no_statement_leaves_its_origin_…` is back, at level 5.
