@@ -7,7 +7,7 @@ On real processes, with the release program of e53dcac4 and that of 0.5.0, on a 
 | The roll from 0.5.0: forward, back, forward and finalized, with payments, large updates, kills and drains, an archive, a standby and a slot. Twice. | Of 3,545 and 5,323 acknowledged commits none was lost, doubled or stale on the primary, on the standby, after a switchover or in a restore. No time ran back under a lock. The slot, read in the second run, gave all in order. The checker caught a planted loss. |
 | 22 fixtures of disks and backups, of all eight earlier releases, each taken to level 6. Everything was killed at a random moment of the upgrade or restore and of the finalization, and twice after it. | All are sound. The 21 with recorded answers give them. |
 | The naming of an old database, three times, beside payments, a backup and an archive, with two instances killed, a disk blanked and a disk put back. | It ended each time. The books hold, also in restores from before it. |
-| Eight shapes on one machine that 0.5.0 accepts. It refuses one or two disks. | Each opens, restores and finalizes. |
+| Seven shapes on one machine that 0.5.0 accepts. It refuses one or two disks. | Each opens, restores and finalizes. |
 | Two hosts: with and without sites, with a dead vote disk, with a third host for data; removing or replacing a third host's last disk. | The changelog's step works, and no order takes the votes back to two hosts. |
 | A plain restore beside an archive that runs, was killed, was given up, was pruned, began anew, or lacks files. | It gives all that was archived, or fails. |
 | A disk's file on ext4 with `data=journal`. | It is refused. 0.5.0 serves it. |
