@@ -526,7 +526,15 @@ impl Binder<'_> {
             .map(Candidate::declared_types)
             .collect();
         candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.declared_types()));
-        candidates.retain(|it| choose_overload(&[&it.types()], types).is_ok());
+        let fits = |signature: &[Type]| choose_overload(&[signature], types).is_ok();
+        if !candidates.iter().any(|it| fits(&it.types())) {
+            // Stored text, and a column from before release 0.6, have `bigint` for `xid8`.
+            candidates.retain(|it| {
+                fits(&Vec::from_iter(it.types().into_iter().map(Type::with_bigint_for_xid8)))
+            });
+            return Ok(candidates.pop().filter(|_| candidates.is_empty()));
+        }
+        candidates.retain(|it| fits(&it.types()));
         let choose = |signature: fn(&Candidate) -> Vec<Type>| {
             let signatures = Vec::from_iter(candidates.iter().map(signature));
             choose_overload(&Vec::from_iter(signatures.iter().map(Vec::as_slice)), types)

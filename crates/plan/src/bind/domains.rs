@@ -276,14 +276,15 @@ impl Binder<'_> {
         }
     }
 
-    /// The type of one of these values, or of their elements. It has their domain only for a new table
-    /// and within a polymorphic function, since views have been stored without.
+    /// The type of one of these values, or of their elements. It has their domain only for a new table,
+    /// for `RETURN QUERY` and within a polymorphic function, since views have been stored without.
     pub(super) fn type_of_one<'e>(
         &self,
         plain: DeclaredType,
         values: impl IntoIterator<Item = &'e Expression>,
     ) -> DeclaredType {
-        let domain = (self.is_for_new_table || self.inlined.is_some())
+        let is_returned = self.is_returned && !self.is_in_view;
+        let domain = (self.is_for_new_table || is_returned || self.inlined.is_some())
             .then(|| self.domain_within(values))
             .flatten();
         domain.filter(|it| it.base == plain.base).unwrap_or(plain)

@@ -87,7 +87,7 @@ impl Trace {
             }
             _ => false,
         });
-        match self.has_former_xid8 && (is_misread || self.has_json) {
+        match self.has_former_xid8 && (is_misread || self.makes_json) {
             true => Err(Construct::TransactionId.refusal()),
             false => Ok(()),
         }

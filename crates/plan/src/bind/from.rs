@@ -459,12 +459,13 @@ impl Binder<'_> {
             Called::Named(name, value) => single(self, name, value),
             Called::Rows(node, columns) => (node, columns),
         };
-        let mut declared = result.and_then(Type::fields);
+        let mut row_type = result.filter(|it| it.fields().is_some());
         if let [(_, row)] = &mut columns[..] {
             self.name_whole_row(row)?;
-            declared = declared.or(row.base().fields());
+            row_type = row_type.or(Some(row.base()));
             columns = super::parts::fields(row).unwrap_or(columns);
         }
+        let declared = row_type.and_then(Type::fields);
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
             && name == ast::unqualified(&call.name)
             && !is_named
@@ -483,6 +484,9 @@ impl Binder<'_> {
         let (node, mut relation) = self.derived(query, names, &call.name)?;
         if let Some(fields) = declared.filter(|_| !with_ordinality) {
             relation.fields = fields.iter().map(|it| it.0.to_string()).collect();
+            // `RETURN QUERY` compares the type of its whole row.
+            let is_returned = self.is_returned && !self.is_in_view;
+            relation.object = row_type.filter(|_| is_returned).map(Object::Type);
         }
         // The alias of a function of one column also stands for that column, and so does its own name.
         let name = alias.map_or(ast::unqualified(&call.name), |it| &it.name);

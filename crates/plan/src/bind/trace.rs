@@ -29,7 +29,8 @@ pub struct Trace {
     /// Whether a former meaning is an error (see `former`).
     pub(super) is_strict: bool,
     pub(super) has_former_xid8: bool,
-    pub(super) has_json: bool,
+    /// It calls a function that gives JSON. No operator or cast makes JSON of an `xid8`.
+    pub(super) makes_json: bool,
     /// Present only if they are asked for.
     operands: Option<Operands>,
 }
@@ -168,7 +169,8 @@ impl Binder<'_> {
             .map_or(0, |it| it.pending.len());
         let mut bound = self.descend(1, bind)?;
         let Some(trace) = &mut self.trace else { return Ok(bound) };
-        trace.has_json |= bound.base().is_json();
+        trace.makes_json |=
+            bound.base().is_json() && matches!(expr.kind, ast::ExprKind::Function(_));
         if let Some(operands) = &mut trace.operands {
             operands.note_bound(expr, first, &mut bound);
         } else if matches!(expr.kind, ast::ExprKind::Literal(Value::Text(_), Type::Unknown)) {

@@ -717,10 +717,19 @@ pub fn fill_result(
     };
     let given = Vec::from_iter(fields.iter().map(|it| it.declared));
     // SQL converts a result as an assignment would, and PL/pgSQL not at all.
-    if given.len() != wanted.len() || !(routine.is_sql || have_types(&given, &wanted)) {
-        return Err(wrong_structure());
+    match if routine.is_sql {
+        Some(given.len() == wanted.len())
+    } else {
+        have_types(&given, &wanted)
+    } {
+        Some(true) if own.is_some() => fill(catalog, row, fields),
+        Some(true) => fill_each(catalog, row, fields),
+        Some(false) => Err(wrong_structure()),
+        None => Err(SqlError::unsupported(
+            "returning a column that may lack the domain or the row type of the result's",
+        )
+        .with_hint("Cast the column to the type that the function declares.")),
     }
-    if own.is_some() { fill(catalog, row, fields) } else { fill_each(catalog, row, fields) }
 }
 
 /// Targets beyond the row's columns get nulls. A row variable takes a column for each field, even a lone row.

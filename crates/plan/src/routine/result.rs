@@ -10,22 +10,34 @@ use crate::plan::{Expression, Operation};
 use crate::stop::error;
 
 /// Whether each has its very type and domain, and its length or scale if one is wanted.
-pub(super) fn have_types(given: &[DeclaredType], wanted: &[DeclaredType]) -> bool {
+///
+/// That is not known if one only lacks a domain or the name of its row type. The binder loses those, as in a parameter
+/// of `EXECUTE`, and a handler must not catch an error that PostgreSQL may not have.
+pub(super) fn have_types(given: &[DeclaredType], wanted: &[DeclaredType]) -> Option<bool> {
     let has_type = |(given, wanted): (&DeclaredType, &DeclaredType)| {
         let [given, wanted] = [given, wanted].map(|it| it.without_collation());
         // A column or a result from before release 0.6 has `bigint` for `xid8`.
         let is_same = given.base.with_bigint_for_xid8() == wanted.base.with_bigint_for_xid8();
-        (is_same || wanted.base == Type::Record && given.base.is_row())
-            && given.domain() == wanted.domain()
-            && wanted.modifier.is_none_or(|it| given.modifier == Some(it))
+        let [own, its] = [given, wanted].map(|it| it.base.element().unwrap_or(it.base));
+        let lacks_domain = is_same && given.domain().is_none() && wanted.domain().is_some();
+        let lacks_name = own == Type::Record && its.fields().is_some();
+        (!lacks_domain && !lacks_name).then(|| {
+            (is_same || wanted.base == Type::Record && given.base.is_row())
+                && given.domain() == wanted.domain()
+                && wanted.modifier.is_none_or(|it| given.modifier == Some(it))
+        })
     };
-    given.len() == wanted.len() && given.iter().zip(wanted).all(has_type)
+    let verdicts = Vec::from_iter(given.iter().zip(wanted).map(has_type));
+    match given.len() != wanted.len() || verdicts.contains(&Some(false)) {
+        true => Some(false),
+        false => (!verdicts.contains(&None)).then_some(true),
+    }
 }
 
 /// Says of each row that `value` may come to whether it has the fields of `result`, if that is known.
 fn judge(binder: &Binder, value: &Expression, result: Type, verdicts: &mut Vec<Option<bool>>) {
     let declared = |row: Type| Vec::from_iter(row.fields().into_iter().flatten().map(|it| it.1));
-    let fits = |given: &[DeclaredType]| Some(have_types(given, &declared(result)));
+    let fits = |given: &[DeclaredType]| have_types(given, &declared(result));
     let own = binder.named_type(value).unwrap_or(value.base());
     let choices: Vec<_> = match &value.operation {
         Operation::Fail(_) | Operation::Constant(Value::Null) => return,

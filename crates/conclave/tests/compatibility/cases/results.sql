@@ -38,13 +38,15 @@ begin; create function f() returns table (n int, r t) language plpgsql as $$ beg
 rollback
 begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, wide from wide; end $$; select * from f()
 rollback
-begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, row(1, 1.005); end $$; select * from f()
+begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, row(1, 1.005); end $$
+refused: select * from f()
 rollback
 begin; create function f() returns table (n int, r t[]) language plpgsql as $$ begin return query select 1, array_agg(t) from t; end $$; select * from f()
 rollback
 begin; create function f() returns setof pos language plpgsql as $$ begin return query select p from d; end $$; select * from f()
 rollback
-begin; create function f() returns setof pos language plpgsql as $$ begin return query select 1.005; end $$; select * from f()
+begin; create function f() returns setof pos language plpgsql as $$ begin return query select 1.005; end $$
+refused: select * from f()
 rollback
 begin; create function f() returns setof numeric language plpgsql as $$ begin return query select p from d; end $$; select * from f()
 rollback
@@ -158,3 +160,16 @@ create function unknown_fields() returns t language plpgsql as 'begin return (ar
 refused: select * from unknown_fields()
 create function two_kinds() returns t language plpgsql as 'begin return case when true then row(1, 1::numeric(6, 2)) else row(1, 1.005) end; end'
 refused: select * from two_kinds()
+-- A value keeps its domain through these, and a function's whole row its type.
+create function same(anyelement) returns anyelement language sql as 'select $1'; create function all_t() returns setof t language sql as 'table t'
+create function kept() returns table (a pos, b pos, c pos, e pos, g pos) language plpgsql as 'begin return query select lag(p) over (), first_value(p) over (), (array[p])[1], same(p), u from d, unnest(array[p]) u; end'
+select * from kept()
+create function named() returns table (a t, b t) language plpgsql as 'begin return query select f, u from all_t() f, unnest(array(select t from t)) u; end'
+select a::text, b::text from named()
+-- Where it may have been lost, no handler catches an error that PostgreSQL does not have.
+create function given(x pos) returns setof pos language plpgsql as $$ begin return query execute 'select $1' using x; exception when others then return; end $$
+refused: select given(1)
+create function held() returns table (n int, w t) language plpgsql as 'declare r record; begin select t into r from t; return query select 1, r.t; exception when others then return; end'
+refused: select n from held()
+create function lagged() returns setof d language plpgsql as 'declare r record; begin select lag(p) over (), s into r from d; return next r; exception when others then return; end'
+refused: select * from lagged()

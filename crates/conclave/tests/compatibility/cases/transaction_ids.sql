@@ -19,3 +19,10 @@ select later('9')
 refused: create view octal as select '010'::xid8
 refused: create view shown as select to_json(pg_current_xact_id())
 refused: create table texts (s text check (s::xid8 > '1'))
+refused: create view built as select json_agg(q) from (select '5'::xid8) q
+-- Stored text may show JSON beside an xid8, and may pass an xid8 to a routine.
+create table events (id xid8, payload jsonb); insert into events values ('5', '{"a": 1}')
+create view pending as select id, payload, payload -> 'a' as a from events where id < pg_current_xact_id(); table pending
+create function is_late(x xid8, n numeric) returns boolean language sql as $$ select x > '9' $$
+create view late as select is_late('5'::xid8, 1::bigint), is_late(pg_current_xact_id(), 1) as own; table late
+create table stamped (is_late boolean default is_late(pg_current_xact_id(), 1)); insert into stamped default values returning *
