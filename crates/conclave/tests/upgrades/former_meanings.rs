@@ -6,10 +6,13 @@ use conclave_testbed::{Options, Testbed};
 use crate::{PROGRAM, launch_all, run_script};
 
 /// What the refusal must name, and what then takes that definition's place.
-const REMEDIES: [(&str, &str); 12] = [
+const REMEDIES: [(&str, &str); 15] = [
     ("condition of trigger mixed of table tolls", "DROP TRIGGER mixed ON tolls"),
     ("view whole", "DROP VIEW whole"),
     ("view mixed", "DROP VIEW mixed"),
+    ("view unspread", "DROP VIEW unspread"),
+    ("view lagged", "DROP VIEW lagged"),
+    ("index labelled of table labels", "DROP INDEX labelled"),
     ("view octal", "CREATE OR REPLACE VIEW octal AS SELECT 10::bigint AS id"),
     ("generated column joined of table fees", "ALTER TABLE fees ALTER joined DROP EXPRESSION"),
     ("generated column third of table fees", "ALTER TABLE fees DROP third"),
@@ -63,5 +66,8 @@ fn definitions_of_0_5_keep_their_meanings_and_the_upgrade_waits_for_their_owner(
     let outbox = "BEGIN; INSERT INTO outbox DEFAULT VALUES; INSERT INTO ids SELECT id FROM outbox;
         SELECT count(*) FROM ids, since(ids.id), newest WHERE since = ids.id AND newest.id = ids.id;";
     assert_eq!(run_script(&cluster, outbox), "2\n");
+    let passed = "CREATE FUNCTION next(id xid8) RETURNS xid8 LANGUAGE sql AS 'SELECT id + 1';
+        BEGIN; INSERT INTO outbox VALUES (7); SELECT next(id) FROM outbox;";
+    assert_eq!(run_script(&cluster, passed), "8\n");
     cluster.succeed(["check"]);
 }
