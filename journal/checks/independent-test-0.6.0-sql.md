@@ -5,7 +5,7 @@ What concerns settings, extensions and columns' tables ran on a debug build, and
 
 | tried | result |
 |---|---|
-| About 500 written texts: routines' results, arrays of domains, stored texts, `xid8`, far dates, retyped rows, extensions, grants and settings | No silently wrong value. [Five kinds of valid program were rejected](../bugs/stricter-results-rejected-valid-routines.md). |
+| About 500 written texts: routines' results, arrays of domains, stored texts, `xid8`, far dates, retyped rows, extensions, grants and settings | No wrong value, but for errors that a handler could catch. [Six kinds of valid program were rejected](../bugs/stricter-results-rejected-valid-routines.md). |
 | About 50 statements on definitions and `xid8` columns of 0.5.0: before a roll, in a mixed cluster and after finalizing | The same values. Replacing a routine or a view by its old text with `xid8`, and a foreign key from `xid8` to an old column, fail; the changelog now says what to write. |
 | A hot row through a hub of either release, by simple and extended queries | Each count was answered once. Columns name their table as the changelog says. |
 | 288 transactions that use an object which was created after they began | Before the first query, all found it. What differs after it is now in the manual. |

@@ -724,6 +724,10 @@ pub fn fill_result(
     } {
         Some(true) if own.is_some() => fill(catalog, row, fields),
         Some(true) => fill_each(catalog, row, fields),
+        // PostgreSQL compares them with the caller's list of columns.
+        Some(false) if matches!(wanted[..], [only] if only.base == Type::Record) => {
+            Err(SqlError::unsupported("a result whose columns are not declared"))
+        }
         Some(false) => Err(wrong_structure()),
         None => Err(SqlError::unsupported(
             "returning a column that may lack the domain or the row type of the result's",

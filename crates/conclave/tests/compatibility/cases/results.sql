@@ -173,3 +173,5 @@ create function held() returns table (n int, w t) language plpgsql as 'declare r
 refused: select n from held()
 create function lagged() returns setof d language plpgsql as 'declare r record; begin select lag(p) over (), s into r from d; return next r; exception when others then return; end'
 refused: select * from lagged()
+create function undeclared() returns setof record language plpgsql as 'begin return query table t; exception when others then return; end'
+refused: select * from undeclared() as u (id int, amount numeric(6, 2))
