@@ -26,6 +26,7 @@ use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::oversight::Rests;
 use crate::retry::RetryCounts;
 use crate::statement::StatementCache;
+use crate::statistics::Statistics;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -174,6 +175,7 @@ struct Shared {
     spill_budget: Arc<Budget>,
     samples: Samples,
     retry_counts: RetryCounts,
+    statistics: Statistics,
     feed: crate::feed::Feed,
     /// The threads on which the workers of long queries may compute: half of all.
     worker_threads: Semaphore,
@@ -192,6 +194,7 @@ impl Engine {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
                 retry_counts: RetryCounts::default(),
+                statistics: Statistics::new(runtime.wall_clock()),
                 feed: Default::default(),
                 locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
@@ -334,6 +337,10 @@ impl Engine {
 
     pub fn retry_counts(&self) -> &RetryCounts {
         &self.0.retry_counts
+    }
+
+    pub(crate) fn statistics(&self) -> &Statistics {
+        &self.0.statistics
     }
 
     /// Leave to compute, for a worker of a long query. While payments wait, only one has it at a time.

@@ -63,6 +63,7 @@
 //!   - *New trees and kept loads* are private until the commit, and used again only for the same.
 //!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
 //!     must choose the same (`replay::signal`).
+//!   - *A reset of the statistics* is left out of a replay, and otherwise harms nothing if it is repeated (`statistics`).
 //!   - *A slot* is made, advanced or dropped once, and later runs are given the same result (`feed`).
 //!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
@@ -103,6 +104,7 @@ pub mod sequence;
 mod sizes;
 mod spill;
 pub mod statement;
+pub mod statistics;
 mod system;
 pub mod work;
 

@@ -1,7 +1,7 @@
 //! Parsed statements, shared by all the sessions of an instance, each with its latest plan.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use conclave_plan::bind::bind;
 use conclave_plan::catalog::Catalog;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::Engine;
 use crate::answers::{Hash, Hasher};
 use crate::executor::Interrupts;
+use crate::statistics::Shape;
 
 /// A longer statement is unlikely to come again, and its plan is large.
 const CACHED_TEXT_MAX: usize = 16 << 10;
@@ -47,6 +48,7 @@ pub struct Statement {
     pub fingerprint: Hash,
     /// Absent if the text is empty.
     pub tree: Option<ast::Statement>,
+    shape: OnceLock<Shape>,
     plan: RwLock<Option<Arc<Plan>>>,
     /// The first role that uses it pays for it, for as long as anyone keeps it.
     payment: Mutex<Option<Reservation>>,
@@ -97,10 +99,17 @@ impl Statement {
             fingerprint: template.fingerprint(),
             template,
             tree,
+            shape: OnceLock::new(),
             plan: RwLock::new(None),
             payment: Mutex::new(None),
             is_paid: AtomicBool::new(false),
         })
+    }
+
+    /// What it is counted as, unless it is empty.
+    #[inline]
+    pub(crate) fn shape(&self) -> Option<&Shape> {
+        self.tree.as_ref().map(|_| self.shape.get_or_init(|| Shape::of(&self.template.text)))
     }
 
     /// The tree, unless the session deals with the statement itself.

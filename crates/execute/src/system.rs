@@ -15,6 +15,7 @@ use conclave_value::{Context, Value, timestamp_of};
 use crate::activity::{Blockage, Pid, all_locks, survey};
 use crate::executor::Executor;
 use crate::locks::advisory::numbers_of;
+use crate::statistics::{list_evictions, list_statements};
 
 /// About what a row of `pg_locks` takes.
 const LOCK_ROW_BYTES: usize = 1024;
@@ -79,6 +80,8 @@ pub async fn read(
     let mut rows = Rows::of(table);
     match table.name {
         "pg_stat_activity" => activity(executor, &mut rows).await?,
+        "pg_stat_statements" => Box::pin(list_statements(executor, &mut rows)).await?,
+        "pg_stat_statements_info" => Box::pin(list_evictions(executor, &mut rows)).await?,
         "pg_locks" => locks(executor, &mut rows).await?,
         "pg_replication_slots" => Box::pin(crate::feed::list_slots(executor, &mut rows)).await?,
         _ => return table.read(executor, earlier),

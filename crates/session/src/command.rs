@@ -161,7 +161,7 @@ impl Block {
                     None => Box::pin(self.command(run, executor)).await,
                 }
             }
-            Step::Resume { portal, limit } => {
+            Step::Resume { portal, limit, .. } => {
                 executor.work.read_catalog(executor.engine).await?;
                 executor.begin_statement()?;
                 Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await

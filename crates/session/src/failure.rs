@@ -134,6 +134,6 @@ impl Session {
             client.send(Response::Error(error));
             position
         });
-        Progress { failed, is_refusal, continuation: None }
+        Progress { failed, is_refusal, ..Progress::default() }
     }
 }

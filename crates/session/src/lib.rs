@@ -25,6 +25,7 @@
 
 mod chain;
 mod command;
+mod counting;
 mod deposit;
 mod failure;
 mod forward;
@@ -53,6 +54,7 @@ use conclave_execute::locks::held::TransactionLocks;
 pub use conclave_execute::retry::RetryCounts;
 use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Statement;
+pub use conclave_execute::statistics::snake_case;
 use conclave_execute::work::Work;
 pub use conclave_execute::{
     Admission, Blockage, Busy, Canceller, Engine, LockWait, Login, Pace, Pid, Report, Settings,
@@ -129,6 +131,7 @@ struct Progress {
     is_refusal: bool,
     /// The last has yet to end.
     continuation: Option<Box<Step>>,
+    has_run_on_hub: bool,
 }
 
 impl Session {
@@ -454,7 +457,7 @@ impl Session {
         engine: Option<&Engine>,
         steps: &mut Vec<Step>,
         closes: bool,
-        client: &mut dyn Client,
+        client: &mut Told<'_>,
     ) -> Result<Progress, Disconnected> {
         const TRANSACTIONS_PER_YIELD: usize = 8;
         let (mut done, mut transactions) = (0, 0);
@@ -480,6 +483,7 @@ impl Session {
                     Box::pin(self.hear_backlog(engine, client, will_stop)).await?;
                 }
             }
+            let uncounted = engine.map(|it| (it, self.begin_count(it, segment)));
             let segment = rest.by_ref().take(length);
             let mut progress = match (engine, &self.state) {
                 (Some(engine), State::Idle | State::Open(..)) => {
@@ -499,6 +503,7 @@ impl Session {
                 .await?;
                 progress.failed = progress.failed.map(|it| it + length - 1);
             }
+            self.end_count(uncounted, &progress, client);
             if let Some(failed) = progress.failed {
                 return Ok(Progress { failed: Some(done + failed), ..progress });
             }
@@ -510,11 +515,7 @@ impl Session {
                 let is_between = rest.len() > 0 && matches!(self.state, State::Idle);
                 if let Some(reason) = self.identity.canceller.reason().filter(|_| is_between) {
                     client.send(Response::Error(reason));
-                    return Ok(Progress {
-                        failed: Some(done),
-                        is_refusal: true,
-                        continuation: None,
-                    });
+                    return Ok(Progress { failed: Some(done), is_refusal: true, ..progress });
                 }
             }
         }
@@ -587,7 +588,7 @@ impl Session {
             script.work.deliver(client, true);
             ending = script.ending_when_lost(loss.insert(release_is_blocked()));
         }
-        let mut continuation = None;
+        let (mut continuation, has_run_on_hub) = (None, script.has_run_on_hub);
         if ending == Ending::Stays {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
@@ -602,7 +603,7 @@ impl Session {
             }
             continuation = script.take_continuation().filter(|_| failed.is_none()).map(Box::new);
         }
-        Ok(Progress { failed, is_refusal, continuation })
+        Ok(Progress { failed, is_refusal, continuation, has_run_on_hub })
     }
 
     /// Returns whether the locks have been released in time.

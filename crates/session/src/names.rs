@@ -344,11 +344,6 @@ impl Names {
         };
     }
 
-    pub fn statement_of_portal(&self, id: u64) -> Option<&Arc<Statement>> {
-        let found = self.portals.iter().find(|(_, portal)| portal.id == id);
-        found.map(|(_, portal)| &portal.prepared.statement)
-    }
-
     pub fn has_named_portals(&self) -> bool {
         self.portals.iter().any(|(name, _)| !name.is_empty())
     }
@@ -449,7 +444,11 @@ impl Names {
     fn execute(&mut self, name: &[u8], limit: u32, position: usize) -> Result<Step> {
         let portal = self.portal(name)?;
         let Some(run) = portal.first_run((limit > 0).then_some(limit)) else {
-            return Ok(Step::Resume { portal: portal.id, limit });
+            return Ok(Step::Resume {
+                portal: portal.id,
+                limit,
+                prepared: portal.prepared.clone(),
+            });
         };
         self.name_statements(run, position).map(Step::Execute)
     }

@@ -137,9 +137,8 @@ impl Session {
         for step in steps {
             let run = match step {
                 Step::Execute(run) => run,
-                Step::Resume { portal, .. } => {
-                    let statement = self.names.statement_of_portal(*portal).cloned();
-                    entries.extend(statement.map(|it| Entry::new(Text::Prepared(it), logging)));
+                Step::Resume { prepared, .. } => {
+                    entries.push(Entry::new(Text::Prepared(prepared.statement.clone()), logging));
                     continue;
                 }
                 _ => continue,

@@ -47,6 +47,7 @@ pub(super) enum Step {
     Resume {
         portal: u64,
         limit: u32,
+        prepared: Arc<Prepared>,
     },
     /// Goes on with a statement whose routine has ended its last transaction.
     /// The number is that of the routine's commits so far.

@@ -5,17 +5,29 @@ use conclave_plan::protocol::{
 };
 use conclave_value::SqlError;
 use futures::future::BoxFuture;
+use smallvec::SmallVec;
+
+use crate::counting::rows_of;
 
 pub(super) struct Told<'a> {
     client: &'a mut dyn Client,
     /// It has been asked for the data of a `COPY`.
     pub to_copy: bool,
     pub error: Option<SqlError>,
+    /// The rows of each statement that has ended or paused, until it is counted.
+    pub ends: SmallVec<[u64; 4]>,
+    /// Since the last of those.
+    rows: u64,
 }
 
 impl<'a> Told<'a> {
     pub fn new(client: &'a mut dyn Client) -> Self {
-        Self { client, to_copy: false, error: None }
+        Self { client, to_copy: false, error: None, ends: SmallVec::new(), rows: 0 }
+    }
+
+    fn end_statement(&mut self, rows: u64) {
+        self.ends.push(rows);
+        self.rows = 0;
     }
 }
 
@@ -24,6 +36,9 @@ impl Client for Told<'_> {
         match &response {
             Response::CopyIn { .. } => self.to_copy = true,
             Response::Error(error) => self.error = Some(error.clone()),
+            Response::Row(_) => self.rows += 1,
+            Response::PortalSuspended | Response::EmptyQuery => self.end_statement(self.rows),
+            Response::Complete(tag) => self.end_statement(rows_of(tag)),
             _ => {}
         }
         self.client.send(response);

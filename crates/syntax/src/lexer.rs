@@ -117,6 +117,18 @@ pub(crate) fn tokenize(source: &str, pace: Pace) -> Result<Vec<Token>> {
     Err(too_complex("is too long"))
 }
 
+/// The tokens before the end or the first error, for a text that may have been cut. They have no positions.
+pub(crate) fn leading_tokens(source: &str) -> Vec<Token> {
+    let mut lexer = Lexer { source, offset: 0 };
+    let next = || {
+        lexer.skip_space().ok()?;
+        let start = lexer.offset as u32;
+        let (kind, text) = lexer.token().ok().filter(|it| it.0 != Kind::End)?;
+        Some(Token { kind, text, start, end: lexer.offset as u32, position: 0 })
+    };
+    std::iter::from_fn(next).collect()
+}
+
 struct Lexer<'a> {
     source: &'a str,
     offset: usize,

@@ -16,6 +16,7 @@ mod lexer;
 mod lift;
 mod parser;
 mod passwords;
+mod shape;
 
 use conclave_value::{Result, Type};
 
@@ -26,6 +27,7 @@ use lexer::Pace;
 pub use lift::{Lifted, Lifter};
 use parser::Parser;
 pub use passwords::{Censored, without_passwords};
+pub use shape::{Shape, shape_of};
 
 /// How deeply a statement may nest. The deepest leaves most of a 2 MiB stack free.
 pub const DEPTH_MAX: u32 = 128;

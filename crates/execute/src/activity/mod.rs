@@ -29,7 +29,7 @@ pub use self::survey::{
     Signal, all_locks, announce_offence, blocking_pids, rest_of, send_signal, serve, survey,
     waiter_for,
 };
-pub(crate) use self::survey::{give_notice, withdraw_notice};
+pub(crate) use self::survey::{all_counts, give_notice, reset_counts, withdraw_notice};
 use crate::deadline::Deadline;
 use crate::locks::blockade::Allowance;
 use crate::locks::readers::Readers;

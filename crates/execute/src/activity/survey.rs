@@ -25,6 +25,7 @@ use crate::engine::Monitoring;
 use crate::executor::{Executor, interruptible};
 use crate::locks::blockade::Offence;
 use crate::locks::readers::Notice;
+use crate::statistics::Counts;
 
 /// For questions that can do without the answer of a member that is paused or cut off.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -62,6 +63,9 @@ enum Question {
     Notice(Notice),
     /// Of the notice with this number.
     Withdrawal(u64),
+    /// This and the next may be asked from level 6 on.
+    Counts,
+    ResetCounts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +81,7 @@ enum Answer {
     Awaited(Option<Waiter>),
     Rest(Duration),
     PlacedWaits(Vec<Place>, Waits),
+    Counts(Counts),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -107,6 +112,13 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
     }
     if let Question::Rest(role) = *question {
         return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
+    }
+    if let Question::Counts = question {
+        return Answer::Counts(engine.statistics().counts());
+    }
+    if let Question::ResetCounts = question {
+        engine.statistics().clear(engine.runtime().wall_clock());
+        return Answer::Noted;
     }
     if let Question::Locks = question {
         return Answer::Locks(engine.locks().list());
@@ -165,6 +177,20 @@ async fn wait_in_queue<'a>(executor: &mut Executor<'a>) -> Flow<QueueHead<'a>> {
             None => executor.check_interrupts()?,
         }
     }
+}
+
+async fn wait_for_turn_and_memory<'a>(executor: &mut Executor<'a>) -> Flow<QueueHead<'a>> {
+    let (engine, arrival) = (executor.engine, executor.engine.runtime().now());
+    let head = wait_in_queue(executor).await?;
+    // A whole crowd would otherwise make its rows at once, and most would get 53200.
+    while engine.role().is_none()
+        && Monitoring(engine).budget().is_half_taken()
+        && engine.runtime().now() < arrival + MEMORY_PATIENCE
+    {
+        engine.runtime().sleep(MEMORY_POLL).await;
+        executor.check_interrupts()?;
+    }
+    Ok(head)
 }
 
 /// A member's answer, or none once it has left the cluster, and its sessions with it.
@@ -291,6 +317,21 @@ pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
     Ok(locks)
 }
 
+/// What the whole cluster has counted of its statements.
+pub(crate) async fn all_counts(executor: &mut Executor<'_>) -> Flow<Counts> {
+    let (_head, mut counts) = (wait_for_turn_and_memory(executor).await?, Counts::default());
+    for answer in ask_all(executor, &Question::Counts).await? {
+        if let Answer::Counts(own) = answer? {
+            counts.add(own);
+        }
+    }
+    Ok(counts)
+}
+
+pub(crate) async fn reset_counts(executor: &mut Executor<'_>) -> Flow<()> {
+    tell_all(executor, &Question::ResetCounts).await?.into_iter().try_for_each(|it| it.map(drop))
+}
+
 /// How long the role has yet to rest, whichever member it has had its holds on.
 pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
@@ -321,16 +362,7 @@ pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
 async fn fresh_reports(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     let begun = &executor.engine.sessions().asking.surveys_begun;
     let begun_on_arrival = begun.load(Ordering::SeqCst);
-    let (engine, arrival) = (executor.engine, executor.engine.runtime().now());
-    let mut latest = wait_in_queue(executor).await?;
-    // A shared survey would otherwise let a whole crowd make its rows at once, and most would get 53200.
-    while engine.role().is_none()
-        && Monitoring(engine).budget().is_half_taken()
-        && engine.runtime().now() < arrival + MEMORY_PATIENCE
-    {
-        engine.runtime().sleep(MEMORY_POLL).await;
-        executor.check_interrupts()?;
-    }
+    let mut latest = wait_for_turn_and_memory(executor).await?;
     if let Some(survey) = latest.as_ref().filter(|it| it.number >= begun_on_arrival) {
         return Ok(survey.reports.clone());
     }
@@ -385,6 +417,12 @@ pub async fn send_signal(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn messages_about_counts_keep_their_bytes() {
+        assert_eq!(codec::encode(&[Question::Counts, Question::ResetCounts]), [9, 10]);
+        assert_eq!(codec::encode(&Answer::Counts(Counts::default())), [10, 0, 0, 0]);
+    }
 
     #[test]
     fn fuzz_messages() {

@@ -1,7 +1,8 @@
 //! `CREATE EXTENSION` and its relatives. They change what a dump says, and not which functions there are.
 
 use conclave_plan::catalog::{
-    CreatedExtension, EXTENSIONS, KnownExtension, Object, PLPGSQL, schema_name,
+    CreatedExtension, EXTENSIONS, KnownExtension, Object, PLPGSQL, STATEMENT_STATISTICS,
+    require_finalized, schema_name,
 };
 use conclave_plan::protocol::Severity;
 use conclave_plan::stop::{Flow, error, unsupported};
@@ -62,6 +63,9 @@ impl Definer<'_, '_> {
         if name == PLPGSQL || self.catalog().created_extension(name).is_some() {
             let exists = error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists");
             return self.excuse(exists, if_not_exists);
+        }
+        if name == STATEMENT_STATISTICS {
+            require_finalized(self.executor.work.transaction.level(), name)?;
         }
         let schema = match schema {
             Some("pg_catalog") => "pg_catalog".to_owned(),

@@ -183,6 +183,7 @@ impl Executor<'_> {
                 Box::pin(crate::feed::call(self, function, arguments)).await?
             }
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
+            Builtin::ResetStatistics => Box::pin(crate::statistics::reset(self)).await?,
             Builtin::CancelBackend => Box::pin(signal(self, pid(), Signal::Cancel)).await?,
             Builtin::TerminateBackend => Box::pin(signal(self, pid(), Signal::Terminate)).await?,
         })

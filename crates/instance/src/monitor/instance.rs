@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use conclave_cluster::{DiskState, EpochSummary, Role, View};
+use conclave_session::snake_case;
 use conclave_types::BLOCK_SIZE;
 use conclave_wire::Failure;
 
@@ -69,15 +70,6 @@ impl Subject for Vitals {
 
 fn lowercase(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
-}
-
-fn snake_case(variant: impl std::fmt::Debug) -> String {
-    let mut name = String::new();
-    for letter in format!("{variant:?}").chars() {
-        name.extend((letter.is_uppercase() && !name.is_empty()).then_some('_'));
-        name.push(letter.to_ascii_lowercase());
-    }
-    name
 }
 
 #[rustfmt::skip]

@@ -47,11 +47,13 @@ pub(crate) const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("pg_blocking_pids", &[Int4], Array(&Int4), Builtin::BlockingPids),
         ("pg_cancel_backend", &[Int4], Bool, Builtin::CancelBackend),
         ("pg_terminate_backend", &[Int4], Bool, Builtin::TerminateBackend),
+        ("pg_stat_statements_reset", &[], Void, Builtin::ResetStatistics),
     ]
 };
 
 /// PostgreSQL has these in extensions, which may be in any schema.
-const OF_EXTENSIONS: [&str; 4] = ["gen_random_uuid", "uuid_generate_v4", "digest", "hmac"];
+const OF_EXTENSIONS: [&str; 5] =
+    ["gen_random_uuid", "uuid_generate_v4", "digest", "hmac", "pg_stat_statements_reset"];
 
 /// Whether a built-in function has this name and just these parameters.
 pub fn is_built_in(name: &str, parameters: &[Type]) -> bool {

@@ -31,8 +31,9 @@ pub struct KnownExtension {
 
 /// The language, which every database has.
 pub const PLPGSQL: &str = "plpgsql";
+pub const STATEMENT_STATISTICS: &str = "pg_stat_statements";
 
-pub const EXTENSIONS: [KnownExtension; 3] = [
+pub const EXTENSIONS: [KnownExtension; 4] = [
     KnownExtension {
         name: PLPGSQL,
         oid: 13002,
@@ -53,6 +54,13 @@ pub const EXTENSIONS: [KnownExtension; 3] = [
         version: "1.1",
         description: "generate universally unique identifiers (UUIDs)",
         functions: &[("uuid_generate_v4", 0)],
+    },
+    KnownExtension {
+        name: STATEMENT_STATISTICS,
+        oid: 16387,
+        version: "1.10",
+        description: "track planning and execution statistics of all SQL statements executed",
+        functions: &[("pg_stat_statements_reset", 0)],
     },
 ];
 

@@ -33,7 +33,7 @@ use conclave_types::number_type;
 use conclave_value::Result;
 pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
 pub use domain::Domain;
-pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL};
+pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL, STATEMENT_STATISTICS};
 pub use holds::{Announcement, Exclusion, Hold, HoldTarget, Holder};
 pub use identity::Edit;
 pub use lookups::Change;

@@ -37,6 +37,7 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
     let is_at_4 = match name {
         "row like" => return Some(Level::V0_5),
+        "pg_stat_statements_reset" => return Some(Level::V0_6),
         "pg_size_pretty" => arguments != [Type::Int8],
         "pg_has_role" => arguments.len() == 3,
         _ => AT_4.split_ascii_whitespace().any(|it| it == name),
@@ -77,8 +78,13 @@ impl Object {
     }
 }
 
-/// The relations of the catalog that release 0.4 added. Nobody could give their names to another since.
-const ADDED_RELATIONS: [&str; 2] = ["pg_publication_tables", "pg_replication_slots"];
+/// The relations of the catalog that releases 0.4 and 0.6 added. Nobody could give their names to another since.
+const ADDED_RELATIONS: [&str; 4] = [
+    "pg_publication_tables",
+    "pg_replication_slots",
+    "pg_stat_statements",
+    "pg_stat_statements_info",
+];
 
 impl Catalog {
     /// The one that a name means, unless the user's was there first. Stored text has the schema of that.
@@ -181,7 +187,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [403, 101, 25],
+            [403, 101, 26],
             "`added_at` must have each new function and each new form"
         );
     }

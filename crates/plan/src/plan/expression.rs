@@ -115,6 +115,7 @@ impl Task {
                     | SetSetting
                     | CancelBackend
                     | TerminateBackend
+                    | ResetStatistics
                     | Feed(_)
                     | Lock(_)
             ),
@@ -146,6 +147,7 @@ pub enum Builtin {
     TerminateBackend,
     Lock(crate::plan::LockRequest),
     Feed(crate::replication::FeedFunction),
+    ResetStatistics,
 }
 
 pub struct Subquery {

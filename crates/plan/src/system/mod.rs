@@ -76,6 +76,7 @@ impl SystemRelation {
     /// Whether PostgreSQL's has more columns.
     pub(crate) fn is_abridged(&self) -> bool {
         const NAMES: &str = "domains routines schemata sequences table_constraints triggers views \
+            pg_stat_statements pg_stat_statements_info \
             pg_stat_all_tables pg_stat_user_tables pg_statio_all_tables pg_statio_user_tables";
         NAMES.split(' ').any(|name| name == self.name)
     }
@@ -167,6 +168,7 @@ impl SystemTable {
     /// The rows of the others are few, or are made once for all who read them.
     pub fn is_of_sessions(&self) -> bool {
         matches!(self.name, "pg_stat_activity" | "pg_locks" | "pg_replication_slots")
+            || self.name.starts_with("pg_stat_statements")
     }
 
     /// An array with an array for each row, for a table that is not of sessions.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
+use conclave_execute::statistics::Unchained;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::log::StatementClass;
@@ -63,6 +64,8 @@ pub struct Chain {
     is_cut_short: bool,
     /// The fuel that its arguments have taken, and its keys.
     burnt: (usize, usize),
+    /// What keeps the call that is being added out, if it gets no further.
+    obstacle: Unchained,
     buffers: Option<Box<Buffers>>,
 }
 
@@ -168,13 +171,11 @@ impl Session {
         mut parts: impl Iterator<Item = CallPart<'a>>,
     ) -> Option<Chain> {
         assert!(self.is_idle(), "a call is a whole transaction");
-        let mut part = parts.next().filter(|_| {
-            self.configuration.can_be_borrowed()
-                // Statements are logged before they run, and a chain may leave any of its calls to be read again.
-                && self.configuration.logging.statements < StatementClass::Change
-                && self.configuration.channels.is_empty()
-                && !engine.database().clock().day().is_in_doubt()
-        })?;
+        let mut part = parts.next()?;
+        if !self.may_chain(engine) {
+            self.chaining.obstacle = Unchained::Session;
+            return None;
+        }
         let text = if let CallForm::Query(text) = part.form { Some(text) } else { None };
         let (mut around, mut buffers) =
             (self.surroundings(engine), SPARE_BUFFERS.take().unwrap_or_default());
@@ -190,6 +191,7 @@ impl Session {
             changes_unnamed: false,
             is_cut_short: false,
             burnt: (0, 0),
+            obstacle: Unchained::Form,
             buffers: None,
         };
         let limits = self.chaining.fatal_after.iter().copied();
@@ -217,6 +219,8 @@ impl Session {
             engine.router().count_pipelined(connection, &buffers.access_sets[..routed]);
         }
         if chain.call_count == 0 {
+            let is_on_trial = !self.chaining.on_trial.is_empty();
+            self.chaining.obstacle = if is_on_trial { Unchained::OnTrial } else { chain.obstacle };
             buffers.give_back();
             return None;
         }
@@ -233,6 +237,15 @@ impl Session {
         self.identity.activity.begin(text, chain.began);
         chain.buffers = Some(buffers);
         Some(chain)
+    }
+
+    #[inline]
+    fn may_chain(&self, engine: &Engine) -> bool {
+        self.configuration.can_be_borrowed()
+            // Statements are logged before they run, and a chain may leave any of its calls to be read again.
+            && self.configuration.logging.statements < StatementClass::Change
+            && self.configuration.channels.is_empty()
+            && !engine.database().clock().day().is_in_doubt()
     }
 
     fn surroundings<'a>(&mut self, engine: &'a Engine) -> Surroundings<'a> {
@@ -274,10 +287,13 @@ impl Session {
                 let sent = if count == 1 { Sent::AsQuery } else { Sent::InBlock };
                 chain.changes_unnamed = true;
                 (0..count).try_for_each(|at| {
+                    // A shape that the session has not run yet is not found.
+                    chain.obstacle = Unchained::OnTrial;
                     self.add_step(chain, Source::Lifted(at, sent), around, buffers)
                 })?;
             }
         }
+        chain.obstacle = Unchained::Form;
         chain.steps.last_mut()?.bytes = part.bytes as u32;
         if !part.is_last {
             return Some(());
@@ -308,6 +324,7 @@ impl Session {
         let is_same = |it: &Used| {
             Arc::ptr_eq(&it.prepared, prepared) && it.sent == sent && it.formats == *formats
         };
+        chain.obstacle = Unchained::Statement;
         let statement = chain.statements.iter().position(is_same).or_else(|| {
             let on_trial = &mut self.chaining.on_trial;
             if !prepared.trials.are_passed() && !on_trial.iter().any(|it| Arc::ptr_eq(it, prepared))
@@ -319,6 +336,7 @@ impl Session {
             chain.add_statement(used, around, (!on_trial.is_empty(), role.is_some(), *level))
         })?;
         (earlier < STEPS_MAX).then_some(())?;
+        chain.obstacle = Unchained::Unpredicted;
         if access_sets.len() == chain.call_count {
             access_sets.push(AccessSet::default());
         } else if earlier == 0 {
@@ -456,6 +474,7 @@ impl Chain {
     fn end_call(&mut self, engine: &Engine, access_set: &AccessSet) -> Option<()> {
         let home = engine.router().route(access_set).unwrap_or(engine.database().me());
         if self.call_count == 0 {
+            self.obstacle = Unchained::Overload;
             // A client's check that its connection is alive needs no row, and must not wait.
             (access_set.first_row().is_some() || !engine.router().is_behind()).then_some(())?;
             self.home = home;

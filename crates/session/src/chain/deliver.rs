@@ -2,10 +2,12 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_execute::Engine;
 use conclave_execute::answers::responses;
 use conclave_execute::statement::Statement;
+use conclave_execute::statistics::Call;
 use conclave_plan::protocol::{Client, Response};
 use conclave_plan::stop::{Flow, Stop, blames_a_failure};
 use conclave_profile::Stopwatch;
@@ -17,6 +19,7 @@ use conclave_value::SqlError;
 
 use super::compose::{Pending, Used};
 use super::{CALLS_MAX, CALLS_MIN, Chain};
+use crate::counting::{Shares, rows_of};
 use crate::failure::is_interruption;
 use crate::forward::message::Reply;
 use crate::forward::{Halt, keeping_locks, time_left_for_hub};
@@ -70,8 +73,8 @@ impl Session {
             )
             .await;
 
-        let (mut answered, halt) = self.deliver(engine, chain, &outcome, client);
         let now = engine.runtime().now();
+        let (mut answered, halt) = self.deliver(engine, chain, &outcome, now - since, client);
         self.was_blocked = false;
         if answered == chain.call_count {
             self.chaining.calls_max =
@@ -143,14 +146,17 @@ impl Session {
         Ok(keeping_locks(engine, (locker.as_ref(), identity), chain.home, reply).await?)
     }
 
-    /// Passes on the answers. Returns how many there are, and what the hub has said of the next call.
+    /// Passes on the answers, which have taken so much `time`. Returns how many there are, and what the hub has said of the next call.
     fn deliver(
         &mut self,
         engine: &Engine,
         chain: &Chain,
         outcome: &Outcome,
+        time: Duration,
         client: &mut dyn Client,
     ) -> (usize, Option<Halt>) {
+        let steps_run = chain.calls().zip(outcome.answers()).flat_map(|(call, _)| call);
+        let shares = Shares::new(time, steps_run.map(|it| chain.statement_of(it).plan.is_some()));
         let (had_texts, mut count, mut halt) = (self.chaining.forwarding.sends_texts, 0, None);
         for (call, answer) in chain.calls().zip(outcome.answers()) {
             match codec::decode(answer) {
@@ -159,7 +165,7 @@ impl Session {
                         engine.hear_of_schema(version);
                     }
                     drawn.into_iter().for_each(|drawn| self.identity.drawn.absorb(*drawn));
-                    self.answer(chain, call, answers, client);
+                    self.answer((engine, shares), chain, call, answers, client);
                     count += 1;
                 }
                 reply => {
@@ -178,12 +184,27 @@ impl Session {
         error
     }
 
-    fn answer(&mut self, chain: &Chain, call: &[Pending], answers: &[u8], client: &mut dyn Client) {
+    fn answer(
+        &mut self,
+        (engine, shares): (&Engine, Shares),
+        chain: &Chain,
+        call: &[Pending],
+        answers: &[u8],
+        client: &mut dyn Client,
+    ) {
         assert!(self.is_idle(), "a block that has failed ends its chain");
-        let mut later_steps = call[1..].iter();
+        let (mut steps, is_at_home) = (call.iter(), chain.home != engine.database().me());
         self.frame(chain, &call[0], client);
         for (response, _) in responses(answers) {
-            let next = matches!(response, Response::Complete(_)).then(|| later_steps.next());
+            let mut next = None;
+            if let Response::Complete(tag) = response
+                && let Some(step) = steps.next()
+            {
+                let Used { prepared, plan, .. } = chain.statement_of(step);
+                let call = Call { is_at_home, ..shares.call(plan.is_some(), rows_of(tag)) };
+                engine.count_call(&prepared.statement, &call);
+                next = steps.as_slice().first();
+            }
             if matches!(response, Response::Error(_))
                 && chain.statement_of(&call[0]).control().is_some()
             {
@@ -192,7 +213,7 @@ impl Session {
             if self.configuration.wants(&response) {
                 client.send(response);
             }
-            next.flatten().inspect(|step| self.frame(chain, step, client));
+            next.inspect(|step| self.frame(chain, step, client));
         }
         client.ready(self.status());
     }

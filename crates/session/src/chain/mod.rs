@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
+use conclave_execute::statistics::Unchained;
 use conclave_plan::protocol::Formats;
 use smallvec::SmallVec;
 
@@ -74,6 +75,8 @@ impl Trials {
 #[derive(Default)]
 pub(super) struct Chaining {
     ground: Option<Ground>,
+    /// Why the next batch is run the long way.
+    pub obstacle: Unchained,
     /// The statements that are about to be run the long way, for want of trials.
     on_trial: Vec<Arc<Prepared>>,
     /// Once a chain has ended early, how many calls the next may have. All beyond its end were prepared in vain.
@@ -107,6 +110,7 @@ impl Chaining {
 impl Session {
     /// Must follow each batch that has been run the long way.
     pub(super) fn end_trial(&mut self) {
+        self.chaining.obstacle = Unchained::default();
         let was_needed = self.identity.was_needed.swap(false, Relaxed);
         for prepared in std::mem::take(&mut self.chaining.on_trial) {
             let Trials(passed) = &prepared.trials;

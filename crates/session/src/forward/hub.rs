@@ -231,7 +231,7 @@ impl Script {
     fn decline(&mut self, engine: &Engine, reason: Decline) -> Vec<u8> {
         self.work.transaction.rewind();
         self.work.locks.release_all();
-        codec::encode(&declined(engine, reason))
+        codec::encode(&declined(engine, reason, self.current_statement().map(Arc::as_ref)))
     }
 
     /// Has the origin send the new steps again.

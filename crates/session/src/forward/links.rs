@@ -5,10 +5,12 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_execute::Engine;
 use conclave_execute::locks::held::TransactionLocks;
+use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
 use conclave_plan::stop::{Decline, Flow, Stop};
 use conclave_routing::{Chain, Forwarded, Pauses};
@@ -39,6 +41,8 @@ pub(super) struct Runner {
     pub stage: Stage,
     /// It is kept for the next call if the last has ended in the ordinary way.
     script: Option<Box<Script>>,
+    /// The statement in which the last call has stopped, if it has.
+    stopped_in: Option<Arc<Statement>>,
 }
 
 impl Runner {
@@ -110,7 +114,7 @@ impl Runner {
                 drop(script);
                 let engine = &self.stage.grounds[open.ground].engine;
                 let verdict = reply_for(stop, form, is_blocked(engine, forwarded, deadline));
-                Box::pin(end_chain(engine, &mut chain, verdict)).await;
+                Box::pin(end_chain(engine, &mut chain, verdict, self.stopped_in.take())).await;
             }
         }
         chain
@@ -188,6 +192,9 @@ impl Runner {
                 None => Box::pin(until(engine, end, run)).await,
             }
         };
+        if outcome.is_err() {
+            self.stopped_in = script.current_statement().cloned();
+        }
         if script.steps.len() > 1 {
             script.steps.drain(..script.steps.len() - 1);
         }
@@ -212,9 +219,14 @@ impl Runner {
 }
 
 /// Tells the origin of the call that has stopped.
-async fn end_chain(engine: &Engine, chain: &mut Chain, verdict: Verdict) {
+async fn end_chain(
+    engine: &Engine,
+    chain: &mut Chain,
+    verdict: Verdict,
+    statement: Option<Arc<Statement>>,
+) {
     let reply = match verdict {
-        Verdict::Decline(reason) => declined(engine, reason),
+        Verdict::Decline(reason) => declined(engine, reason, statement.as_deref()),
         Verdict::Dismiss(error) | Verdict::Lose(error) => lost(engine, error).await,
         Verdict::PassOver => return,
         Verdict::PutOff => unreachable!("a call keeps no place in a queue"),

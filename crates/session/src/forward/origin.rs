@@ -363,6 +363,7 @@ impl Script {
     /// Puts the hub's answers among those of the steps that were not sent. The transaction may
     /// have committed, so nothing here may fail.
     pub(crate) fn merge(&mut self, answers: &[u8]) -> Ended {
+        self.has_run_on_hub = true;
         let mut responses = responses(answers);
         for (position, step) in self.steps[self.first..].iter().enumerate() {
             if step.is_framing() {

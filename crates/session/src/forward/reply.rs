@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use conclave_execute::Engine;
+use conclave_execute::statement::Statement;
+use conclave_execute::statistics::Setback;
 use conclave_plan::stop::{Abort, Decline, Detour, Stop};
 use conclave_routing::Forwarded;
 use conclave_runtime::Instant;
@@ -65,8 +67,13 @@ pub(super) fn reply_for(stop: Stop, form: Form, is_blocked: bool) -> Verdict {
 }
 
 /// The one way to decline work, and so the one place where that is counted.
-pub(super) fn declined(engine: &Engine, reason: Decline) -> Reply<'static> {
+pub(super) fn declined(
+    engine: &Engine,
+    reason: Decline,
+    statement: Option<&Statement>,
+) -> Reply<'static> {
     engine.retry_counts().count_decline(reason);
+    statement.inspect(|it| engine.count_setback(it, Setback::Declined(reason)));
     Reply::Declined
 }
 

@@ -91,6 +91,6 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
         Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
             Some(codec::encode(&Reply::Unacquainted))
         }
-        Err(_) => Some(codec::encode(&declined(engine, Decline::OtherPlans))),
+        Err(_) => Some(codec::encode(&declined(engine, Decline::OtherPlans, None))),
     }
 }

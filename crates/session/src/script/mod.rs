@@ -52,6 +52,8 @@ pub(super) struct Script {
     pub has_savepoints: bool,
     /// What a chain has spent in vain of the first new statement's timeout.
     pub time_in_chain: Duration,
+    /// A hub has given the answers to the new steps.
+    pub has_run_on_hub: bool,
     pub site: Site,
     pub phase: Phase,
 }
@@ -134,6 +136,7 @@ impl Script {
             guarded: None,
             has_savepoints: false,
             time_in_chain: Duration::ZERO,
+            has_run_on_hub: false,
             site: Site::Local(None),
             phase: Phase::Running,
         }
@@ -163,6 +166,7 @@ impl Script {
             has_savepoints,
             time_in_chain,
             phase,
+            has_run_on_hub: _,
             work: _,
             site: _,
         } = self;
@@ -173,7 +177,7 @@ impl Script {
 
     /// Only the last of the steps may end the transaction.
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
-        (self.first, self.closes) = (self.steps.len(), closes);
+        (self.first, self.closes, self.has_run_on_hub) = (self.steps.len(), closes, false);
         self.steps.extend(steps);
         self.work.answers.forget_framing();
         self.has_savepoints =

@@ -9,6 +9,7 @@ use conclave_execute::replay::read_committed::StatementStart;
 use conclave_execute::retry::{
     self, Contention, Facts, GiveUp, Groundwork, Next, Place, Queue, Reads, Start, Wait,
 };
+use conclave_execute::statistics::Setback;
 use conclave_execute::{Engine, routine};
 use conclave_plan::catalog::Table;
 use conclave_plan::plan::Body;
@@ -156,6 +157,9 @@ impl Script {
         loop {
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
             engine.retry_counts().count_cause(cause);
+            if let Some(statement) = self.current_statement() {
+                engine.count_setback(statement, Setback::FailedAttempt(cause));
+            }
             let next = self.choose_and_wait(engine, (cause, stop), series).await?;
             match self.begin_attempt(engine, &next, series).await {
                 // The whole transaction may still get through.

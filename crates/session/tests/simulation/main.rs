@@ -43,6 +43,7 @@ mod sessions;
 mod shown_values;
 mod signals;
 mod spools;
+mod statistics;
 mod stored_types;
 mod table_locks;
 mod transactions;

@@ -72,7 +72,7 @@ fn the_values_of_the_system_catalogs_have_their_types() {
             CREATE FUNCTION f(a int, OUT b int) LANGUAGE sql AS 'SELECT a'";
         connection.run(schema).await;
         let names = "pg_class pg_attribute pg_type pg_proc pg_constraint pg_index pg_roles pg_enum
-            pg_stat_activity pg_settings pg_database pg_sequence pg_depend pg_description
+            pg_stat_activity pg_stat_statements pg_stat_statements_info pg_settings pg_database pg_sequence pg_depend pg_description
             information_schema.columns information_schema.tables conclave.columns conclave.sequences";
         for name in names.split_whitespace() {
             let copy = format!("BEGIN; CREATE TABLE copied AS TABLE {name}");
