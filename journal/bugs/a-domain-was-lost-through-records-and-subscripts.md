@@ -11,4 +11,4 @@ A trigger's condition is compiled as a routine, so the refusals of 0.6 reached c
 
 **Tests.** compatibility `domains_within`; upgrades `former_meanings`.
 
-**Still open.** `lag` of a domain's plain column is not refused. The guess is that its default has been converted before the slot is noted, so that the two share no domain.
+`lag` of a plain column escaped the first mend: its null default had been given the base type before the slot was noted, so the two shared no domain. That slot now counts as hiding one.

@@ -503,15 +503,6 @@ fn a_literal_time_has_a_value_that_it_may_have_in_postgresql() {
 
 #[test]
 #[should_panic(expected = "some answers differ")]
-fn known_issue_a_string_takes_the_domain_of_a_lagged_column() {
-    compare(
-        "create domain pos as numeric(6, 2); create table d (p pos); insert into d values (1)\n\
-         select (array[lag(p, 0) over ()] || '{1.005}')::text from d",
-    );
-}
-
-#[test]
-#[should_panic(expected = "some answers differ")]
 fn known_issue_json_agg_collects_as_many_rows_as_its_result_can_hold() {
     compare(
         "SELECT length(json_agg(r)::text) FROM (SELECT g AS a, g AS b FROM generate_series(1, 200000) g) r",

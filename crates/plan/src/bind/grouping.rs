@@ -150,7 +150,7 @@ impl Binder<'_> {
         }
         let window = self.complete_window(call.over.clone().unwrap_or_default(), 0)?;
         let (bound, result) = self.without_windows("a window function's arguments", |binder| {
-            let (function, arguments, result) = binder.window_arguments(call)?;
+            let (function, arguments, result, hides_domain) = binder.window_arguments(call)?;
             limit_list(window.partition_by.len())?;
             let partition = binder.expressions(&window.partition_by)?;
             partition.iter().try_for_each(|it| binder.require_comparable([it]))?;
@@ -161,6 +161,7 @@ impl Binder<'_> {
                 filter: call.filter.as_ref().map(|f| binder.condition(f, "FILTER")).transpose()?,
                 frame: binder.frame(window.frame.as_ref())?,
             };
+            binder.hidden_domains.extend(hides_domain.then_some(call.slot));
             let (partition, order) =
                 (binder.settle_all(partition)?, binder.sort_keys(&window.order_by)?);
             Ok((BoundWindow { partition, order, call }, result))
@@ -200,14 +201,15 @@ impl Binder<'_> {
         Ok(ast::Window { frame: window.frame.or(base.frame), ..base })
     }
 
+    /// Also returns whether PostgreSQL's result has a domain that the arguments no longer share.
     fn window_arguments(
         &mut self,
         call: &FunctionCall,
-    ) -> Result<(WindowFunction, Vec<Expression>, DeclaredType)> {
+    ) -> Result<(WindowFunction, Vec<Expression>, DeclaredType, bool)> {
         let name = &*call.name;
         if is_aggregate(name) {
             let (function, arguments, result) = self.aggregate_arguments(call)?;
-            return Ok((WindowFunction::Aggregate(function), arguments, result.into()));
+            return Ok((WindowFunction::Aggregate(function), arguments, result.into(), false));
         }
         if call.filter.is_some() || !is_window_function(name) {
             unsupported!("{name} as a window function, in this form,");
@@ -217,6 +219,7 @@ impl Binder<'_> {
         let own = arguments
             .first()
             .map(|it| self.type_of_one(it.base().into(), arguments.iter().step_by(2)));
+        let mut hides_domain = false;
         let function = match (name, arguments.len()) {
             ("row_number", 0) => WindowFunction::RowNumber,
             ("rank", 0) => WindowFunction::Rank,
@@ -235,7 +238,10 @@ impl Binder<'_> {
                     arguments.get(1).cloned().unwrap_or_else(one),
                     Type::Int4,
                 )?;
+                let had_domain = self.domain_within([&arguments[0], &default]).is_some();
                 arguments = self.unify(vec![arguments.swap_remove(0), default], name)?.0;
+                // A null default has just been given the base type.
+                hides_domain = had_domain && self.domain_within(&arguments).is_none();
                 arguments.insert(1, distance);
                 WindowFunction::Shift { backward: name == "lag" }
             }
@@ -243,7 +249,8 @@ impl Binder<'_> {
         };
         let arguments = self.settle_all(arguments)?;
         let result = arguments.first().map_or(Type::Int8, Expression::base);
-        Ok((function, arguments, own.filter(|it| it.base == result).unwrap_or(result.into())))
+        let result = own.filter(|it| it.base == result).unwrap_or(result.into());
+        Ok((function, arguments, result, hides_domain))
     }
 
     fn frame(&mut self, frame: Option<&ast::Frame>) -> Result<[FrameEdge; 2]> {
