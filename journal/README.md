@@ -10,7 +10,7 @@ Entries stay as they were written, and many use words that the code has since gi
 | in older entries | now |
 |---|---|
 | busy, quiet (rows, leaves, transactions) | hot, cold |
-| understudy, principal | standby, primary |
+| understudy, principal | warm spare, primary |
 | shadow (of a page), study, cue | standby copy, `Replica`, `LogStatus` |
 | detour, siding | hedged write, hedge log (its file is still `db/sidings-N`) |
 | director, share | lock master, partition |
@@ -18,9 +18,16 @@ Entries stay as they were written, and many use words that the code has since gi
 | log position | LSN (`Lsn`) |
 | hints, a hint | the inner-node cache, a cached node |
 | keeper | of a page: `Interest`; of the logs: `Registrar`; of old rows: `BeforeImageWriter`; of a row's queue: master |
-| ticket | at a disk: `Admission`; of a mirrored write: `TrackedWrite`; in the lobby: `Seat`; of a borrower: `OpenLoan`; of forwarded work: `RequestId` |
+| ticket | at a disk: `GatePass`; of a mirrored write: `TrackedWrite`; in the lobby: `Permit`; of a borrower: `OpenLoan`; of forwarded work: `RequestId` |
 | gather | a checkpoint's pages: coalesce; a log's blocks or a client's messages: batch; a status: collect; at a cold start: `founding_wait`. It is kept only for sending work to the hub |
 | happen | validate and apply |
+| seat | of a vote disk: vote slot; of a node: `MemberInfo`; in the lobby or of a worker: permit |
+| lane | of a network: path; of conflicting transactions: serial queue. A stripe and a sweep still have lanes |
+| standby, of a home; its legacy | warm spare; `Inheritance` |
+| draft, large work; patch | bulk transaction; ingested run |
+| hold; bar; turn | table lock; exclusive lock; priority |
+| door; bequest; remains; mend | throttle; handover; expired rows; repair |
+| `Admission` | `WriteThrottle`, `GatePass`, `LoginDefaults`, `LockVerdict` |
 | errand; guest, visit | forwarded transaction; remote session |
 | old rows | before-images |
 | foresee, footprint | predict, access set |

@@ -119,7 +119,7 @@ fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
 fn make(path: &Path) -> io::Result<&Path> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     if let Some(parent) = path.canonicalize()?.parent() {
-        // A parent that cannot be read cannot be flushed, and is not ours to mend.
+        // A parent that cannot be read cannot be flushed, and is not ours to repair.
         File::open(parent).map_or(Ok(()), |parent| parent.sync_all())?;
     }
     Ok(path)

@@ -15,7 +15,7 @@
 //!    the same end of its log twice, each second report was asked for after all the first had come,
 //!    and nobody joined or left. So between the two, all logs had just those ends. A commit appends
 //!    its record while it holds all that it read and wrote, so those records are a prefix of the
-//!    serial order, and hold every commit acknowledged by then. Only large work can have its place before
+//!    serial order, and hold every commit acknowledged by then. Only a bulk transaction can have its place before
 //!    its record. An instant with such a gap is never taken. The backup waits, then has roles' work run
 //!    again, and in the end fails if an administrator's is still in its way. (`service`, `take`)
 //! 3. **The database never waits for a backup.** No redo is kept for it: one that falls a whole ring
@@ -254,7 +254,7 @@ pub struct Settings {
     pub request_patience: Duration,
     /// How long a backup waits for a cluster that gives no answer.
     pub patience: Duration,
-    /// How long it waits for a role's large work, before that has to run again.
+    /// How long it waits for a role's bulk transaction, before that has to run again.
     pub patience_with_roles: Duration,
     /// How long it waits for an administrator's, before it fails.
     pub patience_with_administrators: Duration,

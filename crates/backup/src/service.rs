@@ -40,7 +40,7 @@ pub enum Request {
     Survey {
         hold_limit: Option<Duration>,
     },
-    /// The same at one instant, for which roles' large work gives up its place in history.
+    /// The same at one instant, for which roles' bulk transaction gives up its place in history.
     UrgentSurvey {
         hold_limit: Duration,
     },
@@ -130,7 +130,7 @@ pub(crate) struct Survey {
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// Those of the instant, if it is one.
     pub runs: Vec<Run>,
-    /// It is no instant, because large work that may come before some commits had yet to commit.
+    /// It is no instant, because a bulk transaction that may come before some commits had yet to commit.
     pub has_gap: bool,
     /// The cluster's, from level 6 on. It follows the rest, since release 0.5 takes no more.
     #[serde(skip)]

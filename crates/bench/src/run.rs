@@ -17,7 +17,7 @@ use crate::report::{Run, grouped, milliseconds};
 use crate::statements::Dialect;
 use crate::tally::{Latencies, Recent, Tally, Window, no_latencies};
 use crate::timeline::{POINTS_PER_SECOND, Point};
-use crate::worker::{Seat, Worker, open};
+use crate::worker::{ClientSlot, Worker, open};
 use crate::workload::SERIES_COUNT;
 
 /// After the end, what was due may still be sent for this long,
@@ -39,7 +39,7 @@ struct Crew {
     runtime: Runtime,
     hosts: Hosts,
     senders: Senders,
-    seats: Vec<(Seat, Result<Connection, Failure>)>,
+    client_slots: Vec<(ClientSlot, Result<Connection, Failure>)>,
 }
 
 impl Bench {
@@ -90,7 +90,8 @@ impl Bench {
                 let mut traffic = self.options.traffic();
                 traffic.rising = self.options.rising_keys.then_some(crew.senders);
                 if self.options.apart {
-                    let share = crew.seats.len() as f64 / f64::from(self.options.connections);
+                    let share =
+                        crew.client_slots.len() as f64 / f64::from(self.options.connections);
                     traffic = self.options.case.traffic_apart(traffic, worker, share);
                 }
                 self.start(
@@ -153,24 +154,31 @@ impl Bench {
             let (runtime, dialer) = (runtimes[thread].clone(), self.dialer.clone());
             runtime.clone().spawn_owned(async move {
                 let senders = Senders { first: numbers.start, count: numbers.len() };
-                let seats = stream::iter(numbers.enumerate()).map(|(index, number)| {
-                    let (seat, runtime, dialer) =
-                        (Seat { index, home: number % host_count }, &runtime, &dialer);
-                    async move { (seat, open(runtime, dialer, seat.home, &dialect).await) }
-                });
-                let seats = seats.buffer_unordered(LOGINS_AT_ONCE).collect().await;
-                Crew { runtime, hosts: Hosts::new(host_count), senders, seats }
+                let client_slots =
+                    stream::iter(numbers.enumerate()).map(|(index, number)| {
+                        let (client_slot, runtime, dialer) =
+                            (ClientSlot { index, home: number % host_count }, &runtime, &dialer);
+                        async move {
+                            (client_slot, open(runtime, dialer, client_slot.home, &dialect).await)
+                        }
+                    });
+                let client_slots = client_slots.buffer_unordered(LOGINS_AT_ONCE).collect().await;
+                Crew { runtime, hosts: Hosts::new(host_count), senders, client_slots }
             })
         });
         let crews = try_join_all(crews).await?;
-        let seats = || crews.iter().flat_map(|crew| &crew.seats);
+        let client_slots = || crews.iter().flat_map(|crew| &crew.client_slots);
         for (host, address) in self.dialer.target.hosts.iter().enumerate() {
-            let outcomes =
-                || seats().filter(|(seat, _)| seat.home == host).map(|(_, outcome)| outcome);
+            let outcomes = || {
+                client_slots()
+                    .filter(|(client_slot, _)| client_slot.home == host)
+                    .map(|(_, outcome)| outcome)
+            };
             let Some(failure) = outcomes().find_map(|outcome| outcome.as_ref().err()) else {
                 continue;
             };
-            if outcomes().any(Result::is_ok) || seats().all(|(_, outcome)| outcome.is_err()) {
+            if outcomes().any(Result::is_ok) || client_slots().all(|(_, outcome)| outcome.is_err())
+            {
                 bail!("cannot open {total} connections: {address}: {failure}");
             }
             self.options.say(format_args!("starting without {address}: {failure}"));
@@ -205,8 +213,8 @@ impl Bench {
         rate: Option<u32>,
         window: Window,
     ) -> Arc<Worker> {
-        let Crew { runtime, hosts, seats, .. } = crew;
-        let share = seats.len() as f64 / f64::from(self.options.connections);
+        let Crew { runtime, hosts, client_slots, .. } = crew;
+        let share = client_slots.len() as f64 / f64::from(self.options.connections);
         let has_report = self.options.full_mix && !self.options.no_report && journal.worker == 0;
         let brief = Brief {
             workload: journal.traffic.on(self.workload),
@@ -216,15 +224,15 @@ impl Bench {
             rate: rate.map(|rate| f64::from(rate) * share),
             bursts: self.options.bursts,
             hosts: self.dialer.target.hosts.len(),
-            connections: seats.len(),
+            connections: client_slots.len(),
         };
         let desk = Desk::new(brief, journal, window);
         let (dialer, depth) = (self.dialer.clone(), self.options.pipeline as usize);
         let dialect = Dialect { workload: brief.workload, ..self.dialect() };
         let worker = Worker::new(runtime.clone(), dialer, dialect, depth, hosts, desk);
         let worker = Arc::new(worker);
-        for (seat, connection) in seats {
-            runtime.spawn(worker.clone().drive(seat, connection.ok()));
+        for (client_slot, connection) in client_slots {
+            runtime.spawn(worker.clone().drive(client_slot, connection.ok()));
         }
         runtime.spawn(worker.clone().release_arrivals(brief.connections));
         if has_report {

@@ -42,7 +42,7 @@ pub(crate) struct Worker {
 
 /// One of a worker's connections.
 #[derive(Clone, Copy)]
-pub(crate) struct Seat {
+pub(crate) struct ClientSlot {
     pub index: usize,
     /// The instance that it uses whenever it can.
     pub home: usize,
@@ -89,9 +89,13 @@ impl Worker {
     }
 
     /// Sends requests for ever, over `first` and then over whatever replaces it.
-    pub async fn drive(self: Arc<Self>, seat: Seat, mut first: Option<Connection>) {
-        for turn in seat.index.. {
-            let host = if first.is_some() { seat.home } else { self.hosts.choose(seat.home, turn) };
+    pub async fn drive(self: Arc<Self>, client_slot: ClientSlot, mut first: Option<Connection>) {
+        for turn in client_slot.index.. {
+            let host = if first.is_some() {
+                client_slot.home
+            } else {
+                self.hosts.choose(client_slot.home, turn)
+            };
             let connection = first.take();
             let serving = async {
                 let opening = open(&self.runtime, &self.dialer, host, &self.dialect);
@@ -99,15 +103,15 @@ impl Worker {
                     Some(connection) => connection,
                     None => Box::pin(opening).await.ok()?,
                 };
-                self.serve(seat, host, connection).await
+                self.serve(client_slot, host, connection).await
             };
             let is_going_home = tokio::select! {
                 biased;
                 left = serving => left.is_some(),
                 () = self.hosts.falls_silent(host) => false,
             };
-            let unanswered = self.desk.lock().in_flight(seat.index).len();
-            (0..unanswered).for_each(|_| _ = self.end_now(seat, host, Answer::Unknown));
+            let unanswered = self.desk.lock().in_flight(client_slot.index).len();
+            (0..unanswered).for_each(|_| _ = self.end_now(client_slot, host, Answer::Unknown));
             if !is_going_home {
                 self.hosts.suspect(host);
                 self.runtime.sleep(RECONNECT_DELAY).await;
@@ -115,13 +119,18 @@ impl Worker {
         }
     }
 
-    /// Returns `Some` when the seat's own instance is back, and `None` when `host` fails.
-    async fn serve(&self, seat: Seat, host: usize, mut connection: Connection) -> Option<()> {
+    /// Returns `Some` when the client slot's own instance is back, and `None` when `host` fails.
+    async fn serve(
+        &self,
+        client_slot: ClientSlot,
+        host: usize,
+        mut connection: Connection,
+    ) -> Option<()> {
         let (mut in_flight, mut check) = (0, ReadCheck::default());
         // In a closed loop: whether the run is ending.
         let mut is_dry = false;
         loop {
-            let is_leaving = host != seat.home && self.hosts.is_serving(seat.home);
+            let is_leaving = host != client_slot.home && self.hosts.is_serving(client_slot.home);
             if is_leaving && in_flight == 0 {
                 return Some(());
             }
@@ -129,16 +138,16 @@ impl Worker {
             tokio::select! {
                 biased;
                 count = self.wait_for_jobs(room, is_dry), if room > 0 => {
-                    let (queued, interactive) = self.queue(seat, host, count, &mut connection);
+                    let (queued, interactive) = self.queue(client_slot, host, count, &mut connection);
                     in_flight += queued;
                     is_dry = queued < count && interactive.is_none();
                     if let Some(transfer) = interactive {
-                        Box::pin(self.converse(seat, host, &transfer, &mut connection)).await?;
+                        Box::pin(self.converse(client_slot, host, &transfer, &mut connection)).await?;
                     }
                 }
                 received = connection.exchange(), if in_flight > 0 => {
                     // Why the server has hung up may have come earlier, behind the last answer.
-                    in_flight -= self.take_answers(seat, host, &mut connection, &mut check)?;
+                    in_flight -= self.take_answers(client_slot, host, &mut connection, &mut check)?;
                     received.ok()?;
                     is_dry = false;
                 }
@@ -167,14 +176,14 @@ impl Worker {
     /// queued, and is returned.
     fn queue(
         &self,
-        seat: Seat,
+        client_slot: ClientSlot,
         host: usize,
         count: usize,
         connection: &mut Connection,
     ) -> (usize, Option<Transfer>) {
         let (mut desk, now, dialect) = (self.desk.lock(), self.runtime.now(), &self.dialect);
         for queued in 0..count {
-            match desk.begin(seat.index, host, now) {
+            match desk.begin(client_slot.index, host, now) {
                 Some(Request::Read(read)) => connection.queue_read(&dialect.workload, read),
                 Some(Request::Batch { first, count, connection: sender }) => {
                     let sequences = (first.sequence..).take(count);
@@ -200,14 +209,14 @@ impl Worker {
     /// Returns how many whole answers had been received, or `None` if `host` has failed.
     fn take_answers(
         &self,
-        seat: Seat,
+        client_slot: ClientSlot,
         host: usize,
         connection: &mut Connection,
         check: &mut ReadCheck,
     ) -> Option<usize> {
         let (mut desk, now, mut taken) = (self.desk.lock(), self.runtime.now(), 0);
         loop {
-            let read = match desk.in_flight(seat.index).next() {
+            let read = match desk.in_flight(client_slot.index).next() {
                 Some(Request::Read(read)) => Some(*read),
                 Some(_) => None,
                 None => return Some(taken),
@@ -221,7 +230,7 @@ impl Worker {
                 Ok(()) => Answer::Impossible,
                 Err(failure) => failure.into(),
             };
-            self.end(&mut desk, seat, host, answer, now)?;
+            self.end(&mut desk, client_slot, host, answer, now)?;
             taken += 1;
         }
     }
@@ -229,32 +238,32 @@ impl Worker {
     /// `None` if `host` has failed.
     async fn converse(
         &self,
-        seat: Seat,
+        client_slot: ClientSlot,
         host: usize,
         transfer: &Transfer,
         connection: &mut Connection,
     ) -> Option<()> {
         let ledger = self.dialect.workload.ledger_of_account(transfer.payer);
         let outcome = connection.settle_interactively(ledger, transfer).await;
-        self.end_now(seat, host, outcome.map_or_else(Answer::from, |()| Answer::Done))?;
+        self.end_now(client_slot, host, outcome.map_or_else(Answer::from, |()| Answer::Done))?;
         connection.roll_back().await.ok()
     }
 
-    fn end_now(&self, seat: Seat, host: usize, answer: Answer) -> Option<()> {
-        self.end(&mut self.desk.lock(), seat, host, answer, self.runtime.now())
+    fn end_now(&self, client_slot: ClientSlot, host: usize, answer: Answer) -> Option<()> {
+        self.end(&mut self.desk.lock(), client_slot, host, answer, self.runtime.now())
     }
 
     /// `None` if the answer shows that `host` has failed.
     fn end(
         &self,
         desk: &mut Desk,
-        seat: Seat,
+        client_slot: ClientSlot,
         host: usize,
         answer: Answer,
         now: Instant,
     ) -> Option<()> {
         let has_failed = matches!(answer, Answer::Unavailable | Answer::Unknown);
-        let is_queued = desk.end(seat.index, host, answer, now);
+        let is_queued = desk.end(client_slot.index, host, answer, now);
         if let Some(jobs) = self.jobs.as_ref().filter(|_| is_queued) {
             jobs.add_permits(1);
         }

@@ -21,8 +21,8 @@ pub enum Change {
         disk: DiskId,
         since: Epoch,
     },
-    /// The same for its seat alone, once the files that the vote disks keep have caught up.
-    SeatResynced {
+    /// The same for its vote slot alone, once the files that the vote disks keep have caught up.
+    VoteSlotResynced {
         disk: DiskId,
         since: Epoch,
     },
@@ -135,7 +135,7 @@ impl Change {
     fn edit(&self, draft: &mut Record, evidence: &DiskEvidence) -> Result<(), Refusal> {
         match *self {
             Self::Resynced { disk, since } => bring_online(draft, disk, since),
-            Self::SeatResynced { disk, since } => bring_seat_online(draft, disk, since),
+            Self::VoteSlotResynced { disk, since } => bring_vote_slot_online(draft, disk, since),
             Self::DiskFailed { disk, boot } => {
                 demote(draft, evidence, disk, boot, DiskState::Offline)
             }
@@ -175,16 +175,16 @@ fn bring_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Re
     Ok(())
 }
 
-fn bring_seat_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Refusal> {
+fn bring_vote_slot_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Refusal> {
     let entry = find(draft, disk)?;
-    if !entry.vote || draft.view.has_online_seat(disk) {
+    if !entry.vote || draft.view.has_online_vote_slot(disk) {
         return Ok(());
     }
     if entry.state != DiskState::Resyncing || entry.since != since {
         return Err(Refusal::DiskChanged(disk));
     }
-    draft.view.set_seat_online(disk, true);
-    draft.note(Event::Disk(disk, DiskEvent::SeatResynced));
+    draft.view.set_vote_slot_online(disk, true);
+    draft.note(Event::Disk(disk, DiskEvent::VoteSlotResynced));
     Ok(())
 }
 
@@ -203,7 +203,7 @@ fn demote(
         DiskState::Offline => (!entry.in_group(), DiskEvent::Failed),
         _ => (entry.behind.is_some_and(|behind| behind.rolled_back), DiskEvent::RolledBack),
     };
-    if in_effect && !draft.view.has_online_seat(disk) {
+    if in_effect && !draft.view.has_online_vote_slot(disk) {
         return Ok(());
     }
     let is_well = |id| evidence.condition(id, &draft.view.disks[&id]) == Some(Condition::Unchanged);
@@ -297,8 +297,9 @@ fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Re
     }
     assert!(draft.former_vote_disks.is_empty(), "a change is made only to a settled epoch");
     let mut moved = draft.view.clone();
-    moved.move_seats(disks);
-    let behind = Vec::from_iter(moved.seats().into_iter().filter(|seat| !seat.online));
+    moved.move_vote_slots(disks);
+    let behind =
+        Vec::from_iter(moved.vote_slots().into_iter().filter(|vote_slot| !vote_slot.online));
     if disks.len() - behind.len() < moved.vote_majority() {
         return Err(Refusal::Offline(behind[0].disk));
     }
@@ -320,7 +321,7 @@ fn raise_level(
     }
     crate::check_vote_groups(view.vote_disks().map(|disk| view.disks[&disk].failure_group))?;
     for &node in instances.iter().chain(view.members.iter().map(|member| &member.node)) {
-        if view.member_on(node).is_none() || draft.seats[&node].newest_level < level {
+        if view.member_on(node).is_none() || draft.member_infos[&node].newest_level < level {
             return Err(Refusal::InstanceLacksLevel(node, level));
         }
     }

@@ -69,7 +69,7 @@ pub struct Settings {
     pub cut_timeout: Duration,
     /// A node refuses new work after this long without an answer from a majority of the vote disks.
     pub contact_timeout: Duration,
-    /// A disk that answers on its data lane may be this late with a heartbeat before that counts as silence.
+    /// A disk that answers on its data path may be this late with a heartbeat before that counts as silence.
     pub late_limit: Duration,
     /// A node resigns when none of its ordinary tasks has run for this long.
     pub hang_timeout: Duration,

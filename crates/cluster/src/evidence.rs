@@ -7,8 +7,8 @@ use std::time::Duration;
 use conclave_disk::{BootId, Stamp};
 use conclave_types::{DiskId, Epoch, Level};
 
-use crate::record::{Seat, Token};
-use crate::report::{Contact, Lane, Report};
+use crate::record::{MemberInfo, Token};
+use crate::report::{Contact, PathHealth, Report};
 use crate::view::majority;
 use crate::{Disk, Settings, Slowness, View};
 
@@ -28,7 +28,7 @@ pub(crate) struct Evidence {
 
 #[derive(Clone, Debug)]
 pub(crate) struct NodeEvidence {
-    pub seat: Seat,
+    pub member_info: MemberInfo,
     pub report: Option<Arc<Report>>,
     /// Since the judge first heard of this life.
     pub known_for: Duration,
@@ -53,12 +53,12 @@ pub(crate) struct Limp {
 
 impl NodeEvidence {
     pub fn peer(&self, other: &Self) -> Contact {
-        self.report.as_ref().map(|report| report.peer(other.seat.token)).unwrap_or_default()
+        self.report.as_ref().map(|report| report.peer(other.member_info.token)).unwrap_or_default()
     }
 
-    /// Whether more than half of the disks in the group of `view` have a data lane like this to it.
-    pub fn has_mostly(&self, view: &View, lane: impl Fn(Lane) -> bool) -> bool {
-        let such = view.group().filter(|&(disk, _)| lane(self.disk(disk).lane));
+    /// Whether more than half of the disks in the group of `view` have a data path like this to it.
+    pub fn has_mostly(&self, view: &View, path: impl Fn(PathHealth) -> bool) -> bool {
+        let such = view.group().filter(|&(disk, _)| path(self.disk(disk).path));
         such.count() >= majority(view.group().count())
     }
 
@@ -94,7 +94,7 @@ pub(crate) struct Sighting {
     pub unchanged_for: Duration,
     /// For how long it has lacked an epoch that most disks have.
     pub unfenced_for: Duration,
-    /// It alone takes seconds to answer, and its data lane is not seen to do better.
+    /// It alone takes seconds to answer, and its data path is not seen to do better.
     pub straggles: bool,
 }
 

@@ -8,8 +8,8 @@ use conclave_disk::{BootId, Stamp};
 use conclave_types::{DiskId, Epoch, Level, NodeId};
 
 use crate::evidence::{DiskEvidence, NodeEvidence, Shown, Sighting};
-use crate::record::{Hindsight, Record, Seat, Token};
-use crate::report::{Contact, Flow, Lane, Report};
+use crate::record::{Hindsight, MemberInfo, Record, Token};
+use crate::report::{Contact, Flow, PathHealth, Report};
 use crate::{Disk, DiskState};
 
 /// Longer than any timeout.
@@ -23,19 +23,20 @@ pub const PROMPT: Contact = Contact {
     least_delay_millis: 0,
     lossy: false,
     queued: false,
-    lane: Lane::Clear,
+    path: PathHealth::Clear,
     flow: Flow::Untried,
 };
-pub const SILENT: Contact = Contact { silence: AGES, prompt: false, lane: Lane::Untried, ..PROMPT };
+pub const SILENT: Contact =
+    Contact { silence: AGES, prompt: false, path: PathHealth::Untried, ..PROMPT };
 
 pub fn hindsight(recorded: Stamp) -> Hindsight {
     Hindsight { recorded, timings: BTreeMap::new(), wall_clock: SystemTime::UNIX_EPOCH }
 }
 
-/// The seat that `node` asks for. Its token is its number.
-pub fn seat(record: &Record, node: u16) -> Seat {
+/// The membership that `node` asks for. Its token is its number.
+pub fn member_info(record: &Record, node: u16) -> MemberInfo {
     let (member, token) = (record.next_life(NodeId(node)), Token(node.into()));
-    Seat { member, token, addresses: None, newest_level: Level::CURRENT }
+    MemberInfo { member, token, addresses: None, newest_level: Level::CURRENT }
 }
 
 /// Epoch 1, in which the first three disks vote and every disk is online in its boot 0.
@@ -51,7 +52,7 @@ pub fn first_record(nodes: u16, disks: u16, mirror_sets: &[&[u16]]) -> Record {
     record.formatted = true;
     record.view.mirror_sets =
         mirror_sets.iter().map(|set| set.iter().copied().map(DiskId).collect()).collect();
-    (1..=nodes).for_each(|node| record.admit(seat(&record, node)));
+    (1..=nodes).for_each(|node| record.admit(member_info(&record, node)));
     record
 }
 
@@ -70,10 +71,14 @@ pub fn shown(boot: u64, stamp: Stamp) -> Shown {
 }
 
 /// A node that is well, and finds the disks as the judge does.
-pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence) -> NodeEvidence {
+pub fn healthy(
+    member_info: MemberInfo,
+    peers: BTreeMap<Token, Contact>,
+    disks: &DiskEvidence,
+) -> NodeEvidence {
     let report = Report {
         intact_disks: Default::default(),
-        seat: seat.clone(),
+        member_info: member_info.clone(),
         sequence: 0,
         published: Epoch(0),
         members: Vec::new(),
@@ -82,7 +87,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         overloaded: false,
         brisk: true,
         pivotal: false,
-        doubts_data_lanes: false,
+        doubts_data_paths: false,
         doubts_mesh: false,
         vote_allowance: Duration::ZERO,
         vote_silence: Duration::ZERO,
@@ -95,7 +100,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
     };
     let report = Some(Arc::new(report));
     NodeEvidence {
-        seat,
+        member_info,
         report,
         known_for: AGES,
         contact: PROMPT,
@@ -106,9 +111,9 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
     }
 }
 
-pub fn unheard(seat: Seat) -> NodeEvidence {
+pub fn unheard(member_info: MemberInfo) -> NodeEvidence {
     NodeEvidence {
-        seat,
+        member_info,
         report: None,
         known_for: AGES,
         contact: SILENT,

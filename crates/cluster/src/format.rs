@@ -10,7 +10,7 @@ use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 
 use crate::change::check_vote_count;
 use crate::observe::survey_all;
-use crate::record::{FORMATTER, Record, Seat, Token};
+use crate::record::{FORMATTER, MemberInfo, Record, Token};
 use crate::{Config, Disk, DiskEvent, DiskState, Error, Event, Membership, ProposeError, Timeline};
 
 /// How long the disks get to answer, as they may have just been started, and then to vote.
@@ -108,7 +108,9 @@ impl Membership {
                     let member = Member { node, incarnation };
                     draft.view.latest_lives.insert(node, incarnation);
                     let (token, newest_level) = (Token(0), draft.view.level);
-                    draft.seats.insert(node, Seat { member, token, addresses: None, newest_level });
+                    draft
+                        .member_infos
+                        .insert(node, MemberInfo { member, token, addresses: None, newest_level });
                 }
                 draft.view.timeline = Timeline::first(&draft.view);
                 if let Some(followed) = followed {

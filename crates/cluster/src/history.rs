@@ -147,8 +147,8 @@ pub enum DiskEvent {
     Resynced,
     Added,
     Removed,
-    SeatResynced,
-    RestartedInSeat,
+    VoteSlotResynced,
+    RestartedInVoteSlot,
 }
 
 impl fmt::Display for Event {
@@ -217,8 +217,10 @@ impl fmt::Display for DiskEvent {
             Self::RolledBack => "is blank or old, and is resyncing in full",
             Self::Reopened => "restarted with its mirrors, and stays online",
             Self::Resynced => "is resynced and online",
-            Self::SeatResynced => "has caught up on the logs and metadata",
-            Self::RestartedInSeat => "restarted, and is resyncing all but the logs and metadata",
+            Self::VoteSlotResynced => "has caught up on the logs and metadata",
+            Self::RestartedInVoteSlot => {
+                "restarted, and is resyncing all but the logs and metadata"
+            }
             Self::Added => "was added",
             Self::Removed => "was removed",
         })

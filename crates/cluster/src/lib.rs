@@ -17,7 +17,7 @@
 //!    when it was called: that takes a fence on a majority of the vote disks, and a majority has
 //!    since denied having one.
 //! 4. Every mirror set has an online disk. If that disk is unreachable, no view is published.
-//!    Likewise a majority of the seats stay online, in two groups; or two, if the others are lost for good.
+//!    Likewise a majority of the vote slots stay online, in two groups; or two, if the others are lost for good.
 //!    They lie in one group only if another is proven to lie, or on the operator's word. That group is then believed.
 //! 5. A disk that restarts serves no data, and confirms no member, until a record names its new
 //!    boot. That record was decided after the restart, and has judged what the disk may have lost.
@@ -26,9 +26,9 @@
 //! 7. The control node changes only when the last one is no longer a member.
 //! 8. A mirror stays online through a restart only in a cold start, or if it is the last of its set and every member finds
 //!    its receipt on it (`knowledge::receipts`). Otherwise it may have lost what was written
-//!    since the last stamp, which only a replay of every log puts right. A seat stays online through
+//!    since the last stamp, which only a replay of every log puts right. A vote slot stays online through
 //!    a restart whenever it cannot be spared, since nothing is believed on the word of one.
-//! 9. No cold start goes on without the seats of 4. It waits for the disks that are missing, unless the
+//! 9. No cold start goes on without the vote slots of 4. It waits for the disks that are missing, unless the
 //!    operator gives them up.
 //! 10. Restarted disks vote only if the disks that answer can show that no epoch was settled behind
 //!     their backs, even if one failure group among them is an old copy. Otherwise the service waits
@@ -37,7 +37,7 @@
 //!     taken for absent. Nothing is learnt from it, and nothing is written to it. One that has parted
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
 //! 12. An image of a disk from during its resync never passes for that disk once it is online: a stamp comes between.
-//! 13. Each vote disk has one seat, which says when it last left, came online or moved ([`View::seats`]).
+//! 13. Each vote disk has one vote slot, which says when it last left, came online or moved ([`View::vote_slots`]).
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
 //!
@@ -57,15 +57,15 @@
 //! Safety needs none of these, but service does.
 //!
 //! - *Late is not silent.* A disk's silence counts only from when its answer is overdue, going by how
-//!   late answers have been, and by whether it still answers on its data lane (`knowledge::lateness`).
-//!   While only heartbeats are late, ballots, fences, stamps and confirmations go by the data lane, and
-//!   it is silence on that lane which puts a disk out.
-//! - *Each lane is proved.* Heartbeats say nothing of the way that blocks and pages take. Those lanes
+//!   late answers have been, and by whether it still answers on its data path (`knowledge::lateness`).
+//!   While only heartbeats are late, ballots, fences, stamps and confirmations go by the data path, and
+//!   it is silence on that path which puts a disk out.
+//! - *Each path is proved.* Heartbeats say nothing of the way that blocks and pages take. Those paths
 //!   are tried before a node is admitted, and by all as soon as one member's work stalls
 //!   (`knowledge::trials`). A disk goes only if most members lack it; otherwise the member does.
 //! - *A slow node or link goes only beside a quick one* (`verdict::slow`, `verdict::links`). A link is
 //!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
-//!   its mesh to some other is quick. So a machine that is merely full costs nobody a seat. Beside one that
+//!   its mesh to some other is quick. So a machine that is merely full costs nobody a vote slot. Beside one that
 //!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
 //! - *A zone's members and disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
 //!   and no disk that some side reaches goes before that is settled.
@@ -105,13 +105,13 @@ mod observe;
 mod record;
 mod report;
 mod role;
-mod seats;
 mod takeover;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod upgrade;
 mod verdict;
 mod view;
+mod vote_slots;
 mod waits;
 mod zones;
 
@@ -133,11 +133,11 @@ pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
 pub use role::{Lives, Role, RoleChange};
-pub use seats::{VOTE_GROUPS_MIN, VoteSeat, check_vote_groups};
 pub use takeover::{Stage, Takeover};
 pub use upgrade::join_to_upgrade;
 pub use verdict::Rule;
 pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};
+pub use vote_slots::{VOTE_GROUPS_MIN, VoteSlot, check_vote_groups};
 pub use waits::{DiskWait, Need, Waiting};
 pub use zones::{Indispensable, Zones};
 

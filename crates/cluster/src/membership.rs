@@ -186,7 +186,7 @@ impl Membership {
 
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
-        if let Change::Resynced { .. } | Change::SeatResynced { .. } = change {
+        if let Change::Resynced { .. } | Change::VoteSlotResynced { .. } = change {
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
@@ -280,21 +280,21 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.impasse = length);
     }
 
-    /// Says that this member's blocks have waited for a disk. All members then try their data lanes
+    /// Says that this member's blocks have waited for a disk. All members then try their data paths
     /// for a while, and if those are at fault, either this member or the disk goes.
-    pub fn doubt_data_lanes(&self) {
-        self.agent().know(|knowledge| knowledge.doubt_data_lanes());
+    pub fn doubt_data_paths(&self) {
+        self.agent().know(|knowledge| knowledge.doubt_data_paths());
     }
 
     /// For how long such a trial has found the way to `disk` quick. Zero while this member's own tasks
     /// lag, as its blocks then wait for those.
-    pub fn data_lane_clear_for(&self, disk: DiskId) -> Duration {
-        self.agent().know(|knowledge| knowledge.data_lane_clear_for(disk))
+    pub fn data_path_clear_for(&self, disk: DiskId) -> Duration {
+        self.agent().know(|knowledge| knowledge.data_path_clear_for(disk))
     }
 
     /// Whether such a trial is under way, and gets its answers from `disk` within a second.
-    pub fn data_lane_works(&self, disk: DiskId) -> bool {
-        self.agent().know(|knowledge| knowledge.data_lane_works(disk))
+    pub fn data_path_works(&self, disk: DiskId) -> bool {
+        self.agent().know(|knowledge| knowledge.data_path_works(disk))
     }
 
     /// For the history: this member took `took` to recover what those evicted in `epoch` left.

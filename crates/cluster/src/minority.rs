@@ -2,7 +2,7 @@
 //!
 //! The majority may have gone on without these disks, and nothing on them could show it. So this is never
 //! lossless. What it does promise is a database as of one moment: the disks that are kept were all current
-//! in their newest record, and their seats have the redo of every page that was written. A seat that had only just
+//! in their newest record, and their vote slots have the redo of every page that was written. A vote slot that had only just
 //! come online may lack some. Only the logs show that, so it is recovery that refuses.
 //!
 //! No ballot can decide the new record, so it is simply put on those disks. It begins a history of its own, in which
@@ -131,11 +131,11 @@ fn choose_disks(
         return Err(Unopenable::LacksData(set[0]));
     }
     // Only one failure group may lack a durable block, and no zone with data does.
-    let online = view.seats().into_iter().filter(|seat| seat.online);
-    let (kept, lost): (Vec<_>, Vec<_>) = online.partition(|seat| is_sound(&seat.disk));
-    let has_every_block = kept.iter().any(|seat| {
-        seat.group != kept[0].group
-            || seat.zone_holds_data && lost.iter().all(|other| other.zone != seat.zone)
+    let online = view.vote_slots().into_iter().filter(|vote_slot| vote_slot.online);
+    let (kept, lost): (Vec<_>, Vec<_>) = online.partition(|vote_slot| is_sound(&vote_slot.disk));
+    let has_every_block = kept.iter().any(|vote_slot| {
+        vote_slot.group != kept[0].group
+            || vote_slot.zone_holds_data && lost.iter().all(|other| other.zone != vote_slot.zone)
     });
     if !has_every_block {
         return Err(Unopenable::LacksRedo);
@@ -173,8 +173,8 @@ fn break_away(
             entry.mark_rolled_back();
         }
     }
-    let voters = kept.iter().copied().filter(|&disk| base.view.has_online_seat(disk));
-    record.view.keep_only_seats(&voters.collect());
+    let voters = kept.iter().copied().filter(|&disk| base.view.has_online_vote_slot(disk));
+    record.view.keep_only_vote_slots(&voters.collect());
     (record.former_vote_disks, record.former_mirror_sets) = Default::default();
     if !runtime.planted(Bug("OpenedSiteKeepsLineage")) {
         record.lineage.break_away(Token(id));

@@ -218,7 +218,7 @@ impl Scenario {
         let all: Vec<u16> = (1..=self.disks).collect();
         let mut record = fixture::first_record(2, self.disks, &[&all]);
         record.view.disks.iter_mut().for_each(|(id, disk)| disk.vote = id.0 <= self.voters);
-        record.view.found_seats();
+        record.view.found_vote_slots();
         let record = Some(Shared::new(record));
         Disk { open: true, record, recorded: stamp_of(Epoch(1)), ..Disk::default() }
     }
@@ -241,9 +241,13 @@ impl Scenario {
     fn judge(&self, state: &mut State, node: usize, hidden: Option<DiskId>) -> Option<()> {
         let (disks, base) = (self.look(state, node, hidden)?, &state.nodes[node].known);
         let (number, me) = (node as u16 + 1, Token(node as u64 + 1));
-        let own = base.seated().find(|seat| seat.token == me).cloned();
-        let own = own.unwrap_or_else(|| fixture::seat(base, number));
-        let others = base.seated().filter(|seat| seat.token != me).cloned().map(fixture::unheard);
+        let own = base.admitted().find(|member_info| member_info.token == me).cloned();
+        let own = own.unwrap_or_else(|| fixture::member_info(base, number));
+        let others = base
+            .admitted()
+            .filter(|member_info| member_info.token != me)
+            .cloned()
+            .map(fixture::unheard);
         let nodes = others.chain([fixture::healthy(own, BTreeMap::new(), &disks)]).collect();
         let hindsight = || fixture::hindsight(state.nodes[node].recorded);
         let evidence = Evidence {

@@ -77,9 +77,11 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
         record.as_ref().map(|it| blank_or_old(&surveys, &it.view)).unwrap_or_default();
     let may_vote = |disk| answered(disk).is_some() && !blank_or_old.contains(&disk);
     let has_majority = |it: &Record| it.holds_on_vote_majority(may_vote);
-    let seats = record.iter().flat_map(|record| record.seated());
+    let member_infos = record.iter().flat_map(|record| record.admitted());
     Ok(Observation {
-        addresses: seats.filter_map(|it| Some((it.member.node, it.addresses.clone()?))).collect(),
+        addresses: member_infos
+            .filter_map(|it| Some((it.member.node, it.addresses.clone()?)))
+            .collect(),
         nodes: nodes.map(|&node| (node, status(node))).collect(),
         formatted: record.as_ref().is_some_and(|record| record.formatted),
         settled: record.as_ref().is_some_and(|record| record.is_settled(recorded)),
@@ -225,18 +227,19 @@ fn node_status(
     beats: &BTreeMap<NodeId, (&Slot, Report)>,
     settings: &Settings,
 ) -> NodeStatus {
-    let seat = record.and_then(|record| record.seats.get(&node));
+    let member_info = record.and_then(|record| record.member_infos.get(&node));
     let beat = beats.get(&node).filter(|(slot, _)| slot.connected);
     let mut judges = beats.values().filter(|(slot, report)| {
-        let is_member = record.is_some_and(|it| it.member_with(report.seat.token).is_some());
+        let is_member = record.is_some_and(|it| it.member_with(report.member_info.token).is_some());
         is_member && slot.age < settings.node_timeout
     });
     let suspected = judges.find_map(|(_, report)| report.slow_nodes.get(&node).copied());
     let state = beat.map_or(NodeState::Down, |(slot, report)| {
-        let is_seated = seat.is_some_and(|seat| seat.token == report.seat.token);
-        if record.is_some_and(|record| record.member_with(report.seat.token).is_some()) {
+        let is_admitted =
+            member_info.is_some_and(|member_info| member_info.token == report.member_info.token);
+        if record.is_some_and(|record| record.member_with(report.member_info.token).is_some()) {
             NodeState::Member
-        } else if is_seated {
+        } else if is_admitted {
             NodeState::Evicted
         } else if slot.age < settings.cut_timeout {
             NodeState::Joining
@@ -246,9 +249,11 @@ fn node_status(
     });
     NodeStatus {
         state,
-        incarnation: seat.map(|seat| seat.member.incarnation).unwrap_or_default(),
-        slowness: suspected.or_else(|| slowness_at_eviction(record?, seat?.member)),
-        newest_level: seat.map(|seat| seat.newest_level),
+        incarnation: member_info
+            .map(|member_info| member_info.member.incarnation)
+            .unwrap_or_default(),
+        slowness: suspected.or_else(|| slowness_at_eviction(record?, member_info?.member)),
+        newest_level: member_info.map(|member_info| member_info.newest_level),
         heartbeat_latency: beat.map(|(_, report)| report.vote_latency),
     }
 }

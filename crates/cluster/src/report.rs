@@ -8,7 +8,7 @@ use conclave_disk::BootId;
 use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Seat, Token};
+use crate::record::{MemberInfo, Token};
 use crate::{Settings, Slowness, Timing};
 
 /// The most members, and as many newcomers, that a report speaks of.
@@ -31,7 +31,7 @@ pub(crate) struct Beat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// The life that the sender has, or asks for.
-    pub seat: Seat,
+    pub member_info: MemberInfo,
     /// Rises with every report, so that the newest is known whichever way it came.
     pub sequence: u64,
     /// The epoch of the last view that the sender was given.
@@ -48,8 +48,8 @@ pub(crate) struct Report {
     pub brisk: bool,
     /// The other members' work passes through it.
     pub pivotal: bool,
-    /// Its blocks wait, so all are to try their data lanes.
-    pub doubts_data_lanes: bool,
+    /// Its blocks wait, so all are to try their data paths.
+    pub doubts_data_paths: bool,
     /// A link of its mesh has stalled, so all are to try theirs.
     pub doubts_mesh: bool,
     /// For how long the answers of a majority of the vote disks have been overdue.
@@ -113,13 +113,13 @@ pub(crate) struct Contact {
     /// A disk's answers have lately been late, or the next one is, and blocks may wait in the same queue.
     /// A peer's mesh is not quick, but has lately brought an answer.
     pub queued: bool,
-    /// The way that work takes: the mesh to a peer, and the data lane to a disk.
-    pub lane: Lane,
+    /// The way that work takes: the mesh to a peer, and the data path to a disk.
+    pub path: PathHealth,
     pub flow: Flow,
 }
 
 /// What the first seconds of a trial show. That is acted on only if all else is seen to be well, and
-/// otherwise the [`Lane`] decides, which takes longer.
+/// otherwise the [`PathHealth`] decides, which takes longer.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -136,11 +136,11 @@ pub(crate) enum Flow {
     Clogged,
 }
 
-/// What the trial of a lane shows, from good to bad.
+/// What the trial of a path shows, from good to bad.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub(crate) enum Lane {
+pub(crate) enum PathHealth {
     /// It has been quick for some seconds.
     Clear,
     Passable,
@@ -159,7 +159,7 @@ pub(crate) enum Lane {
     Cut,
 }
 
-impl Lane {
+impl PathHealth {
     pub fn works(self) -> bool {
         self <= Self::Passable
     }
@@ -247,7 +247,12 @@ mod tests {
         );
         let newest_level = conclave_types::Level(u16::MAX);
         let report = Report {
-            seat: Seat { member: member(0), token: Token(most), addresses, newest_level },
+            member_info: MemberInfo {
+                member: member(0),
+                token: Token(most),
+                addresses,
+                newest_level,
+            },
             sequence: most,
             published: Epoch(most),
             members: (0..NODES_MAX).map(member).collect(),
@@ -256,7 +261,7 @@ mod tests {
             overloaded: true,
             brisk: true,
             pivotal: true,
-            doubts_data_lanes: true,
+            doubts_data_paths: true,
             doubts_mesh: true,
             vote_silence: long,
             vote_allowance: long,

@@ -160,9 +160,12 @@ mod tests {
         assert_eq!(promote.edit(&mut record), refused, "its members were those of a primary");
 
         for old in record.view.members.clone() {
-            let seat = record.seats[&old.node].clone();
+            let member_info = record.member_infos[&old.node].clone();
             record.evict(old, crate::Reason::Left, Default::default());
-            record.admit(crate::record::Seat { member: record.next_life(old.node), ..seat });
+            record.admit(crate::record::MemberInfo {
+                member: record.next_life(old.node),
+                ..member_info
+            });
         }
         assert_eq!(record.view.members[0].incarnation, Incarnation(1008));
         assert!(record.view.is_clear_of(&lives));

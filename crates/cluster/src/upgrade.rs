@@ -91,7 +91,7 @@ impl Membership {
             draft.raise_to_oldest_level();
             draft.view.timeline = Timeline::first(&draft.view);
             // Each has all that the upgrade has written, in whichever epoch.
-            draft.view.found_seats_as_of(Epoch(0));
+            draft.view.found_vote_slots_as_of(Epoch(0));
             let (expected, new) = (draft.view.storage_root.clone(), storage_root.clone());
             crate::Change::SetStorageRoot { expected, new }.apply(draft, evidence)
         };
@@ -154,7 +154,9 @@ mod tests {
             }
             let view = world.within(PATIENCE, join()).await.unwrap().view();
             assert!(view.level == Level::OLDEST && view.storage_root == ROOT);
-            assert!(view.seats().iter().all(|seat| seat.online) && view.timeline.id != 0);
+            assert!(
+                view.vote_slots().iter().all(|vote_slot| vote_slot.online) && view.timeline.id != 0
+            );
         });
     }
 

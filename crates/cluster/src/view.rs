@@ -8,7 +8,7 @@ use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Zones;
-use crate::seats::StoredSeat;
+use crate::vote_slots::StoredVoteSlot;
 
 /// Who and what belongs to the cluster in one epoch.
 ///
@@ -40,8 +40,8 @@ pub struct View {
     pub control: Member,
     pub disks: BTreeMap<DiskId, Disk>,
     pub zones: Zones,
-    /// See [`View::seats`].
-    pub(crate) vote_seats: Vec<StoredSeat>,
+    /// See [`View::vote_slots`].
+    pub(crate) vote_slots: Vec<StoredVoteSlot>,
     /// Their ids are never used again, so an outdated configuration cannot mistake one for another.
     pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
@@ -103,7 +103,8 @@ impl View {
 
     /// Whether all that `disk` holds is safe without it, on online disks for which `sound` holds.
     pub(crate) fn is_covered(&self, disk: DiskId, sound: impl Fn(DiskId) -> bool) -> bool {
-        self.has_mirrors(disk, &sound) && self.can_spare_seat(disk, self.vote_majority(), &sound)
+        self.has_mirrors(disk, &sound)
+            && self.can_spare_vote_slot(disk, self.vote_majority(), &sound)
     }
 
     /// The same for its mirror sets alone.

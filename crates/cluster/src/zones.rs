@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 use crate::report::NODES_MAX;
-use crate::{Event, Refusal, View, VoteSeat};
+use crate::{Event, Refusal, View, VoteSlot};
 
 /// The zone of each failure group and of each instance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,16 +72,17 @@ impl View {
         let is_lost =
             |set: &&Vec<DiskId>| !set.iter().any(|&it| self.is_online(it) && survives(it));
         let mut in_lost_sets = self.mirror_sets.iter().filter(is_lost).flatten();
-        let online = self.seats().into_iter().filter(|seat| seat.online);
-        let (left, lost): (Vec<_>, Vec<_>) = online.partition(|seat| survives(seat.disk));
-        let groups =
-            |seats: &[VoteSeat]| BTreeSet::from_iter(seats.iter().map(|it| it.group)).len();
+        let online = self.vote_slots().into_iter().filter(|vote_slot| vote_slot.online);
+        let (left, lost): (Vec<_>, Vec<_>) = online.partition(|vote_slot| survives(vote_slot.disk));
+        let groups = |vote_slots: &[VoteSlot]| {
+            BTreeSet::from_iter(vote_slots.iter().map(|it| it.group)).len()
+        };
         if let Some(&disk) = in_lost_sets.find(|disk| self.zone_of(**disk) == zone) {
             Some(Indispensable::Data(disk))
         } else if left.len() < self.vote_majority() {
             Some(Indispensable::Votes)
         } else if groups(&left) < 3 && groups(&lost) > 1 {
-            // The lost seats and one group that lies would be a quorum.
+            // The lost vote slots and one group that lies would be a quorum.
             Some(Indispensable::Groups)
         } else {
             let mut zones = self.members.iter().map(|member| self.zones.of_node(member.node));
@@ -106,7 +107,7 @@ impl Record {
         if with_data.len() == 1 {
             return Err(Refusal::OneDataZone);
         }
-        self.view.rezone_seats(zones.clone());
+        self.view.rezone_vote_slots(zones.clone());
         self.note(Event::ZonesChanged);
         Ok(())
     }

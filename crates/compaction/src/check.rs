@@ -63,7 +63,7 @@ impl Compactor {
         }
         // A slow compaction may yet list what it wrote before the damage was done.
         for run in unlisted.into_iter().filter(|_| repair) {
-            database.runs().mend_unlisted(run).await?;
+            database.runs().repair_unlisted(run).await?;
         }
         Ok(report)
     }

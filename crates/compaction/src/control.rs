@@ -41,7 +41,7 @@ pub(crate) enum Event {
         reply: oneshot::Sender<Vec<u8>>,
     },
     /// The hub's word of what all homes have counted.
-    Bequest(Vec<(TreeId, Growth)>),
+    Handover(Vec<(TreeId, Growth)>),
     Sample(Sample),
 }
 
@@ -122,8 +122,8 @@ impl Controller {
             Event::Report { from, report, reply } => {
                 _ = reply.send(self.advisor.hear(from, report, &mut self.policy));
             }
-            Event::Bequest(bequest) => {
-                self.reporter.note_bequest(&bequest, |tree| self.compactor.other_home(tree));
+            Event::Handover(handover) => {
+                self.reporter.note_handover(&handover, |tree| self.compactor.other_home(tree));
             }
             Event::Sample(sample) => self.samples.push(sample),
         }

@@ -24,7 +24,7 @@ const LEAVES_PER_TURN: usize = 8;
 /// How often in a row a flush that was asked for may lose a slice to a rival.
 const DEFEATS_MAX: usize = 32;
 /// Bytes a second for a flush that a bulk transaction waits for.
-const DRAFT_PACE: u64 = 128 << 20;
+const BULK_TRANSACTION_PACE: u64 = 128 << 20;
 
 const TICKS_PER_LOOK_AT_THE_MAP: u32 = 2;
 
@@ -37,8 +37,8 @@ enum Take {
     All,
     /// All, and the emptied leaves are merged at once, as they are too many to fill again.
     AllAndLeaves,
-    /// All, as they lie beneath a patch.
-    ForDraft(Purpose),
+    /// All, as they lie beneath an ingested run.
+    ForBulkTransaction(Purpose),
     Tombstones,
     /// The rows before a settled horizon, which become tombstones, and those.
     Retired(RowAge),
@@ -57,7 +57,7 @@ impl Take {
     fn purpose(self) -> Purpose {
         match self {
             Self::All | Self::AllAndLeaves => Purpose::Tidying,
-            Self::ForDraft(purpose) => purpose,
+            Self::ForBulkTransaction(purpose) => purpose,
             Self::Tombstones | Self::Retired(_) => Purpose::FlushingDeletes,
         }
     }
@@ -250,7 +250,10 @@ impl Compactor {
     }
 
     /// One request at a time, since two might be rivals.
-    pub(crate) async fn serve_drafts(self, mut requests: mpsc::UnboundedReceiver<FlushRequest>) {
+    pub(crate) async fn serve_bulk_transactions(
+        self,
+        mut requests: mpsc::UnboundedReceiver<FlushRequest>,
+    ) {
         while let Some(FlushRequest { tree, range, purpose, mut done }) = requests.recv().await {
             self.note_start(FlushCause::BulkTransaction);
             tokio::select! {
@@ -268,12 +271,18 @@ impl Compactor {
         range: &KeyRange,
         purpose: Purpose,
     ) -> Result<()> {
-        let (mut rest, mut defeats, take) = (range.clone(), 0, Take::ForDraft(purpose));
+        let (mut rest, mut defeats, take) = (range.clone(), 0, Take::ForBulkTransaction(purpose));
         while !rest.is_empty() {
             let (began, all) = (self.runtime().now(), KeyRange::all());
             let after = self.database().read_manifest(tree).await?.generation();
             let (slice, run) = match self
-                .copy(tree, (after, after.next()), (&rest, &all), take, Pace::new(DRAFT_PACE))
+                .copy(
+                    tree,
+                    (after, after.next()),
+                    (&rest, &all),
+                    take,
+                    Pace::new(BULK_TRANSACTION_PACE),
+                )
                 .await?
             {
                 slice if slice.entries.is_empty() => (slice, None),
@@ -307,8 +316,8 @@ impl Compactor {
         let (forest, job) = (self.database().forest(), Job::default());
         let _watch = Box::new(self.database().membership().watch_job(JobKind::Flush, &job));
         let fetching = job.wait(Awaited::Pages);
-        // A draft's flush cannot be put off, so where extents are scarce each slice fills one.
-        let is_thrifty = matches!(take, Take::ForDraft(_)) && self.may_be_crowded();
+        // A bulk transaction's flush cannot be put off, so where extents are scarce each slice fills one.
+        let is_thrifty = matches!(take, Take::ForBulkTransaction(_)) && self.may_be_crowded();
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
         // The tombstones of an index are as large as its entries, and must fit the headroom.
         let is_retiring = matches!(take, Take::Retired(_));

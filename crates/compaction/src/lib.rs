@@ -228,9 +228,9 @@ impl Compactor {
             headroom_turn,
         };
         control::Controller::start(&compactor);
-        compactor
-            .runtime()
-            .spawn(compactor.clone().serve_drafts(compactor.database().flush_requests()));
+        compactor.runtime().spawn(
+            compactor.clone().serve_bulk_transactions(compactor.database().flush_requests()),
+        );
         compactor.runtime().spawn(compactor.clone().keep_following_horizons());
         compactor.runtime().spawn(compactor.clone().keep_shedding());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());

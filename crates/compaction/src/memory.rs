@@ -1,6 +1,6 @@
 //! Sharing the cache between pages and runs.
 //!
-//! The hub and its standby need their memory for pages. The other members hold next to none, but do
+//! The hub and its warm spare need their memory for pages. The other members hold next to none, but do
 //! nearly all the look-ups in runs. So runs get whatever pages leave unused, and a member whose pages
 //! are idle gives most of them up. Those that are left with too little have the others look for them.
 

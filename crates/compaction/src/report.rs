@@ -61,7 +61,7 @@ pub(crate) struct Reporter {
     /// At the last report.
     pages_read: u64,
     /// What other homes have counted of their trees.
-    bequest: Vec<(TreeId, Growth)>,
+    handover: Vec<(TreeId, Growth)>,
 }
 
 impl Reporter {
@@ -93,7 +93,7 @@ impl Reporter {
             let home = router.other_owner_of_scan(it.0, &it.1.start, it.1.direction);
             reports.entry(home).or_default().clutter.push(it);
         }
-        let inherited = self.bequest.extract_if(.., |it| home_of(it.0).is_none());
+        let inherited = self.handover.extract_if(.., |it| home_of(it.0).is_none());
         for it in inherited.chain(policy.hand_over(|tree| home_of(tree).is_some())) {
             reports.entry(home_of(it.0)).or_default().handed_over.push(it);
         }
@@ -102,13 +102,13 @@ impl Reporter {
     }
 
     /// What has just become this member's own is kept for the next report.
-    pub fn note_bequest(
+    pub fn note_handover(
         &mut self,
-        bequest: &[(TreeId, Growth)],
+        handover: &[(TreeId, Growth)],
         home_of: impl Fn(TreeId) -> Option<Member>,
     ) {
-        self.bequest.retain(|it| home_of(it.0).is_none());
-        self.bequest.extend(bequest.iter().filter(|it| home_of(it.0).is_some()));
+        self.handover.retain(|it| home_of(it.0).is_none());
+        self.handover.extend(handover.iter().filter(|it| home_of(it.0).is_some()));
     }
 }
 
@@ -146,7 +146,7 @@ impl Advisor {
             *ticks += 1;
             of_all.is_behind |= other.is_behind;
             of_all.warm_trees.extend(&other.warm_trees);
-            of_all.bequest.extend(&other.bequest);
+            of_all.handover.extend(&other.handover);
         }
         of_all.warm_trees.sort_unstable();
         self.advice = Advice { of_all, memories: self.memories.close_tick() };
@@ -171,14 +171,14 @@ impl Compactor {
                 mail.hub = later.hub;
             }
             let advice = self.exchange(mail).await;
-            let bequest = advice.as_ref().map(|it| it.of_all.bequest.clone());
+            let handover = advice.as_ref().map(|it| it.of_all.handover.clone());
             let Advice { of_all, memories } = advice.unwrap_or_default();
             self.choose_proxies(&memories);
             self.choose_readers(&mut lineup, &memories);
             meters.growth.set_too_fast(of_all.is_behind);
             meters.lookups.set_warm_trees(of_all.warm_trees);
-            if let Some(bequest) = bequest {
-                _ = events.send(Event::Bequest(bequest)).await;
+            if let Some(handover) = handover {
+                _ = events.send(Event::Handover(handover)).await;
             }
         }
     }
@@ -198,7 +198,7 @@ impl Compactor {
             Hub::Elsewhere(hub, outlook) => (hub, outlook),
         };
         let activity = for_hub.unwrap_or_default();
-        let has_news = activity.has_news() || !outlook.bequest.is_empty();
+        let has_news = activity.has_news() || !outlook.handover.is_empty();
         if !has_news && !database.meters().growth.is_too_fast() && !database.has_runs() {
             return None;
         }

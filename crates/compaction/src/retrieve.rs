@@ -190,7 +190,7 @@ impl Compactor {
         Ok(generation)
     }
 
-    /// A patch marks no leaf, so a tombstone that is newer than a later generation may hide its row. The
+    /// An ingested run marks no leaf, so a tombstone that is newer than a later generation may hide its row. The
     /// first pass therefore only ends the need for tombstones, and notes those that are there.
     async fn trim_tombstones(
         &self,

@@ -61,7 +61,7 @@ impl Compactor {
         files * self.extent_size() > self.space.get().waste_bytes
     }
 
-    /// Whether the listed runs alone have half the padding that is allowed. A draft's cannot be put off,
+    /// Whether the listed runs alone have half the padding that is allowed. A bulk transaction's cannot be put off,
     /// so they are merged early then.
     pub(crate) fn is_padded(&self) -> bool {
         let listed = self.statistics();

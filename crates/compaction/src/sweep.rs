@@ -11,7 +11,7 @@ impl Compactor {
     pub(crate) async fn keep_sweeping(self) {
         loop {
             let pause = match self.sweep().await {
-                // The patches of drafts that ran again may be what takes the room.
+                // The ingested runs of bulk transactions that ran again may be what takes the room.
                 Ok(()) if self.statistics().runs > 0 && self.may_be_crowded() => {
                     self.settings.retry_pause
                 }

@@ -26,7 +26,7 @@ const ACCOUNTS: u64 = 16_000;
 struct Ledger {
     world: World,
     _cluster: Cluster<(Router, Compactor)>,
-    /// Payments wait at its door, if there is one.
+    /// Payments wait at its throttle, if there is one.
     router: Option<Router>,
     /// Those of one payment.
     requests: &'static [Standing],

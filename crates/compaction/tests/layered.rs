@@ -645,7 +645,7 @@ fn tiny_runs_leave_room_for_other_files() {
 
 /// A compaction may take longer than a repair, and list its output only afterwards.
 #[test]
-fn a_repair_mends_a_run_that_is_not_listed_yet() {
+fn a_repair_repairs_a_run_that_is_not_listed_yet() {
     simulate(0..2, |world| async move {
         let (cluster, nodes, tree) = start(&world, Settings::off()).await;
         let (database, group) = (&nodes[0].database, nodes[0].database.forest().pages().group());
@@ -680,19 +680,22 @@ async fn flushed_backlog(world: &World) -> (Cluster<Layers>, Database, TreeId) {
     (cluster, database.clone(), tree)
 }
 
-/// A draft that inserts `key` by a patch, and is ready to commit.
-async fn patch_with(database: &Database, tree: TreeId, key: &[u8]) -> Transaction {
-    let (mut load, mut draft) = (database.bulk_load(), database.begin());
+/// A bulk transaction that inserts `key` by an ingested run, and is ready to commit.
+async fn ingest_with(database: &Database, tree: TreeId, key: &[u8]) -> Transaction {
+    let (mut load, mut bulk_transaction) = (database.bulk_load(), database.begin());
     load.push(key, &[9]).await.unwrap();
-    draft.begin_draft(false).await.unwrap();
-    draft.apply_patch(tree, &load.into_patch().await.unwrap(), true).await.unwrap();
-    draft.flush_beneath_patches().await.unwrap();
-    draft
+    bulk_transaction.begin_bulk_transaction(false).await.unwrap();
+    bulk_transaction
+        .apply_ingested_run(tree, &load.into_ingested_run().await.unwrap(), true)
+        .await
+        .unwrap();
+    bulk_transaction.flush_beneath_ingested_runs().await.unwrap();
+    bulk_transaction
 }
 
-async fn commit_draft(database: &Database, draft: &Transaction) {
+async fn commit_bulk_transaction(database: &Database, bulk_transaction: &Transaction) {
     let mut transaction = database.begin();
-    committed!(transaction, { transaction.adopt(draft).await? }).unwrap();
+    committed!(transaction, { transaction.adopt(bulk_transaction).await? }).unwrap();
     database.read_manifests().await.unwrap();
 }
 
@@ -707,41 +710,44 @@ async fn assert_stays_deleted(world: &World, database: &Database, tree: TreeId, 
     assert_eq!(is_there, Ok(false), "a deleted row is back");
 }
 
-async fn a_draft_deletes_a_row_of_its_own_patch(world: World) {
+async fn a_bulk_transaction_deletes_a_row_of_its_own_ingested_run(world: World) {
     let (_cluster, database, tree) = flushed_backlog(&world).await;
-    let mut draft = patch_with(&database, tree, &[2]).await;
-    set(&mut draft, tree, &[2], None).await.unwrap();
-    commit_draft(&database, &draft).await;
+    let mut bulk_transaction = ingest_with(&database, tree, &[2]).await;
+    set(&mut bulk_transaction, tree, &[2], None).await.unwrap();
+    commit_bulk_transaction(&database, &bulk_transaction).await;
     assert_stays_deleted(&world, &database, tree, &[2]).await;
 }
 
 #[test]
-fn the_commit_of_a_patch_keeps_its_tombstones() {
-    simulate(0..4, a_draft_deletes_a_row_of_its_own_patch);
-    let failure =
-        catch_bug(Bug("PatchDropsTombstones"), 0..4, a_draft_deletes_a_row_of_its_own_patch);
+fn the_commit_of_an_ingested_run_keeps_its_tombstones() {
+    simulate(0..4, a_bulk_transaction_deletes_a_row_of_its_own_ingested_run);
+    let failure = catch_bug(
+        Bug("PatchDropsTombstones"),
+        0..4,
+        a_bulk_transaction_deletes_a_row_of_its_own_ingested_run,
+    );
     assert!(failure.contains("a deleted row is back"), "{failure}");
 }
 
-/// Only the leaves beneath the patch are flushed. To any other, a tombstone is a row.
+/// Only the leaves beneath the ingested run are flushed. To any other, a tombstone is a row.
 #[test]
-fn a_draft_deletes_a_row_far_from_its_patch() {
+fn a_bulk_transaction_deletes_a_row_far_from_its_ingested_run() {
     simulate(0..4, |world| async move {
         let (_cluster, nodes, tree) = start(&world, Settings::off()).await;
         let (database, mut filler) = (&nodes[0].database, nodes[0].database.begin());
         committed!(filler, { (0..100).try_for_each(|it| filler.put(tree, &[it], &[7; 200]))? })
             .unwrap();
-        let mut draft = patch_with(database, tree, &[200]).await;
-        set(&mut draft, tree, &[0], None).await.unwrap();
-        commit_draft(database, &draft).await;
+        let mut bulk_transaction = ingest_with(database, tree, &[200]).await;
+        set(&mut bulk_transaction, tree, &[0], None).await.unwrap();
+        commit_bulk_transaction(database, &bulk_transaction).await;
         assert_stays_deleted(&world, database, tree, &[0]).await;
     });
 }
 
-async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
+async fn an_ingested_run_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
     const KEY: &[u8] = &[1, 50, 1];
     let (_cluster, database, tree) = flushed_backlog(&world).await;
-    let draft = patch_with(&database, tree, KEY).await;
+    let bulk_transaction = ingest_with(&database, tree, KEY).await;
     for _ in 0..20 {
         take_first(&database, tree, Direction::Forward).await;
     }
@@ -750,15 +756,15 @@ async fn a_patch_and_a_delete_overtake_the_trim_of_a_retrieval(world: World) {
         world.sleep(Duration::from_millis(1)).await;
         waited += 1;
     }
-    commit_draft(&database, &draft).await;
+    commit_bulk_transaction(&database, &bulk_transaction).await;
     let mut deleter = database.begin();
     committed!(deleter, { set(&mut deleter, tree, KEY, None).await? }).unwrap();
     assert_stays_deleted(&world, &database, tree, KEY).await;
 }
 
 #[test]
-fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
-    let test = a_patch_and_a_delete_overtake_the_trim_of_a_retrieval;
+fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_an_ingested_run() {
+    let test = an_ingested_run_and_a_delete_overtake_the_trim_of_a_retrieval;
     simulate(0..128, test).assert_reached(&["retrieval: a trim is slow"]);
     let failure = catch_bug(Bug("RetrievalTrimsAnyTombstone"), 0..100, test);
     assert!(failure.contains("a deleted row is back"), "{failure}");

@@ -1,6 +1,6 @@
 //! The rows in all logs, replayed by position, give the contents of every tree.
 //!
-//! Clients on every node change rows, there or at the hub, while trees are flushed, loaded, patched and
+//! Clients on every node change rows, there or at the hub, while trees are flushed, loaded, ingested and
 //! dropped, and while hubs and whole clusters die. The logs are read back from the disks.
 
 use std::collections::BTreeMap;
@@ -120,23 +120,24 @@ fn everything(tree: TreeId) -> Cursor {
     Cursor::prefix(tree, &[], Direction::Forward, Intent::Read)
 }
 
-/// Loads `rows` into a fresh tree that replaces `old`, and as a patch into `patched`.
-async fn large_work(database: &Database, rows: &Contents, [old, patched]: [TreeId; 2]) -> TreeId {
-    let (mut load, mut patch) = (database.bulk_load(), database.bulk_load());
+/// Loads `rows` into a fresh tree that replaces `old`, and as an ingested run into `ingested`.
+async fn large_work(database: &Database, rows: &Contents, [old, ingested]: [TreeId; 2]) -> TreeId {
+    let (mut load, mut ingested_run) = (database.bulk_load(), database.bulk_load());
     for (key, value) in rows {
         load.push(key, value).await.unwrap();
-        patch.push(key, value).await.unwrap();
+        ingested_run.push(key, value).await.unwrap();
     }
-    let (fresh, patch) = (load.finish().await.unwrap(), patch.into_patch().await.unwrap());
-    let (mut draft, mut transaction) = (database.begin(), database.begin());
-    draft.begin_draft(false).await.unwrap();
-    draft.apply_patch(patched, &patch, true).await.unwrap();
-    draft.flush_beneath_patches().await.unwrap();
+    let (fresh, ingested_run) =
+        (load.finish().await.unwrap(), ingested_run.into_ingested_run().await.unwrap());
+    let (mut bulk_transaction, mut transaction) = (database.begin(), database.begin());
+    bulk_transaction.begin_bulk_transaction(false).await.unwrap();
+    bulk_transaction.apply_ingested_run(ingested, &ingested_run, true).await.unwrap();
+    bulk_transaction.flush_beneath_ingested_runs().await.unwrap();
     let mut keys = rows.keys();
-    draft.delete(patched, keys.next().unwrap()).unwrap();
-    draft.put(patched, keys.next().unwrap(), b"after the patch").unwrap();
+    bulk_transaction.delete(ingested, keys.next().unwrap()).unwrap();
+    bulk_transaction.put(ingested, keys.next().unwrap(), b"after the patch").unwrap();
     let outcome = committed!(transaction, {
-        transaction.adopt(&draft).await?;
+        transaction.adopt(&bulk_transaction).await?;
         transaction.attach_tree(&fresh)?;
         transaction.drop_tree(old)?
     });
@@ -299,7 +300,7 @@ async fn the_logs_give_every_tree(world: World) {
     let (cluster, mut logs) = (start(&world).await, Logs::default());
     cluster.whole().await;
     let anybody = || cluster.life(*world.choose(&NODES)).unwrap().layers.database().clone();
-    // One for all clients and one for each, one that is replaced, and one that is patched.
+    // One for all clients and one for each, one that is replaced, and one that is ingested.
     let mut trees = Vec::new();
     for _ in 0..6 {
         trees.push(create_tree(&anybody()).await);

@@ -216,7 +216,7 @@ async fn lose_a_disk(runtime: &Runtime, testbed: &Testbed, membership: &Membersh
         ("killed", 10, Testbed::kill, Testbed::launch),
         ("paused", 11, Testbed::pause, Testbed::resume),
     ];
-    for (fault, disk, harm, mend) in faults {
+    for (fault, disk, harm, repair) in faults {
         let until = async |state| {
             let (start, mut view) = (Instant::now(), membership.view());
             while view.disks[&DiskId(disk)].state != state {
@@ -228,7 +228,7 @@ async fn lose_a_disk(runtime: &Runtime, testbed: &Testbed, membership: &Membersh
             harm(testbed, Process::Disk(disk));
             print!("a {fault} disk: offline after {:.0?}", until(DiskState::Offline).await);
             runtime.sleep(RUN).await;
-            mend(testbed, Process::Disk(disk));
+            repair(testbed, Process::Disk(disk));
             println!(", online {:.0?} after its return", until(DiskState::Online).await);
         };
         let latencies = latencies_during(runtime, file, outage).await;

@@ -16,7 +16,7 @@ pub struct Arguments {
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
-    /// Mend what can be mended from a sound copy.
+    /// Repair what can be repaired from a sound copy.
     #[arg(long)]
     repair: bool,
     /// Serve pages again whose marks are damaged on too many vote disks. If a disk has also dropped a write of

@@ -365,7 +365,7 @@ impl Operator<'_> {
         let is_done = |view: View| {
             let is_used = |new: &NewDisk| match new.holds_data {
                 true => view.mirror_sets.iter().any(|set| set.contains(&new.id)),
-                false => view.has_online_seat(new.id),
+                false => view.has_online_vote_slot(new.id),
             };
             let is_gone = |old| view.removed_disks.contains(&old);
             request.add.as_ref().is_none_or(|new| new.id != away && is_used(new))

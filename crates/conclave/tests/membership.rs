@@ -227,7 +227,7 @@ fn deep_data_queues_evict_nobody_and_delay_no_eviction() {
 }
 
 #[test]
-fn without_the_heartbeat_lane_deep_data_queues_stop_evictions() {
+fn without_the_heartbeat_path_deep_data_queues_stop_evictions() {
     kill_under_deep_queues(vec![Bug("NoHeartbeatLane")]).unwrap_err();
 }
 

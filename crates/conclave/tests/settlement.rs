@@ -271,7 +271,7 @@ fn a_scrub_that_is_repeated_tells_of_all_its_repairs() {
 }
 
 #[test]
-fn a_scrub_mends_a_rotten_disk_beside_payments_and_outlives_its_control_node() {
+fn a_scrub_repairs_a_rotten_disk_beside_payments_and_outlives_its_control_node() {
     use std::os::unix::fs::FileExt;
 
     let cluster = Testbed::start(PROGRAM, Options::default());

@@ -20,7 +20,7 @@
 //!    then closed to data until someone who has seen that boot id opens it.
 //! 5. Control requests never wait behind data. They have their own connections, thread and device
 //!    queue, and the data that a fence must wait for is bounded by the [`Settings`]' queue depths.
-//! 6. Whatever the control lane has acknowledged as durable is in two checksummed copies, written
+//! 6. Whatever the control path has acknowledged as durable is in two checksummed copies, written
 //!    one after the other, so neither a torn write nor one damaged copy can take back a fence or a
 //!    promise.
 //! 7. A server that finds blank or older contents on its device stops serving, and leaves them as

@@ -75,7 +75,7 @@ pub struct Header {
     pub boot: BootId,
     /// Whether this boot serves data.
     pub open: bool,
-    /// How many bytes the data lane can address.
+    /// How many bytes the data path can address.
     pub capacity: u64,
     /// The epoch of the newest fence that is complete: durable, with every write that it forbids
     /// drained. A blank disk has none.

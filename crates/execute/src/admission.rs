@@ -13,7 +13,7 @@ use crate::Engine;
 
 /// Where a session is, and how it begins.
 #[derive(Clone, Debug, Default)]
-pub struct Admission {
+pub struct LoginDefaults {
     pub database: String,
     pub is_for_maintenance: bool,
     /// Those that administrators have stored.
@@ -22,7 +22,7 @@ pub struct Admission {
     pub is_superuser: bool,
 }
 
-impl Admission {
+impl LoginDefaults {
     /// That of a client with these startup parameters.
     pub fn configuration_for(
         &self,
@@ -39,7 +39,11 @@ impl Admission {
 
 impl Engine {
     /// For a client that has shown its password. The administrator has no `role`.
-    pub async fn admit(&self, database: &str, role: Option<u32>) -> Result<Admission, SqlError> {
+    pub async fn admit(
+        &self,
+        database: &str,
+        role: Option<u32>,
+    ) -> Result<LoginDefaults, SqlError> {
         let catalog = self.serving(self.named_catalog()).await?;
         let name = self.database_name_in(&catalog);
         if ![name, MAINTENANCE_DATABASE].contains(&database) {
@@ -50,7 +54,7 @@ impl Engine {
         let is_for_maintenance = database != name;
         let owner = role.and_then(|oid| catalog.owner_of(oid));
         let is_superuser = matches!(owner, Some(Object::Role(it)) if it.is_superuser);
-        Ok(Admission { database: database.into(), is_for_maintenance, defaults, is_superuser })
+        Ok(LoginDefaults { database: database.into(), is_for_maintenance, defaults, is_superuser })
     }
 
     pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {

@@ -21,8 +21,8 @@ use crate::deadline::{Deadline, LAST_DUTY, Pulse, Verdict};
 use crate::executor::Tenancies;
 use crate::executor::raised::RaisedQuotas;
 use crate::loader::Loader;
-use crate::locks::bars::LastingBars;
 use crate::locks::blockade::{Blockers, end_blocker};
+use crate::locks::exclusive_locks::LastingExclusiveLocks;
 use crate::locks::oversight::Rests;
 use crate::retry::RetryCounts;
 use crate::statement::StatementCache;
@@ -65,7 +65,7 @@ pub struct Settings {
     /// An open transaction whose statements take more than this fails at its next conflict, instead
     /// of being run again.
     pub replay_bytes: usize,
-    pub holds: HoldSettings,
+    pub table_locks: TableLockSettings,
     /// How long a cycle of waits must last to be a deadlock.
     pub deadlock_timeout: Duration,
     /// How long a hub keeps another instance's idle transaction.
@@ -78,18 +78,18 @@ pub struct Settings {
 }
 
 #[derive(Clone, Debug)]
-pub struct HoldSettings {
-    /// A draft holds its tables once a round of catching up has taken no longer than this.
+pub struct TableLockSettings {
+    /// A bulk transaction holds its tables once a round of catching up has taken no longer than this.
     pub last_round: Duration,
     /// How long a writer waits for a table that is being loaded or indexed.
-    pub hold_wait_limit: Duration,
+    pub table_lock_wait_limit: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
     /// How long others wait for a role that holds a table whose rows it may not change itself.
-    pub lent_hold_limit: Duration,
+    pub lent_table_lock_limit: Duration,
     /// The same with the time for which the role is excused, because it cannot draw that out.
-    pub excused_hold_limit: Duration,
-    /// How long a draft holds back the feed at its first try.
+    pub excused_table_lock_limit: Duration,
+    /// How long a bulk transaction holds back the feed at its first try.
     pub feed_hold_limit: Duration,
 }
 
@@ -112,12 +112,12 @@ impl Default for Settings {
             stream_chunk_bytes: 128 << 10,
             held_answer_bytes: 2 << 20,
             replay_bytes: 32 << 20,
-            holds: HoldSettings {
+            table_locks: TableLockSettings {
                 last_round: Duration::from_millis(25),
-                hold_wait_limit: Duration::from_secs(3600),
+                table_lock_wait_limit: Duration::from_secs(3600),
                 holder_silence_limit: Duration::from_secs(120),
-                lent_hold_limit: Duration::from_secs(2),
-                excused_hold_limit: Duration::from_secs(30),
+                lent_table_lock_limit: Duration::from_secs(2),
+                excused_table_lock_limit: Duration::from_secs(30),
                 feed_hold_limit: Duration::from_secs(60),
             },
             deadlock_timeout: Duration::from_millis(800),
@@ -167,7 +167,7 @@ struct Shared {
     raised_quotas: RaisedQuotas,
     locks: Locks,
     blockers: Blockers,
-    lasting_bars: LastingBars,
+    lasting_exclusive_locks: LastingExclusiveLocks,
     tenancies: Arc<Tenancies>,
     pulse: Pulse,
     budget: Arc<Budget>,
@@ -211,7 +211,7 @@ impl Engine {
                 rests: Rests::default(),
                 raised_quotas: RaisedQuotas::default(),
                 blockers: Blockers::default(),
-                lasting_bars: LastingBars::default(),
+                lasting_exclusive_locks: LastingExclusiveLocks::default(),
                 tenancies: Arc::default(),
             }),
             None,
@@ -303,7 +303,7 @@ impl Engine {
                 false => conclave_transaction::Error::Unavailable,
             })?;
         let table = catalog.tables().find(|it| it.paths().any(|path| it.tree_of(path) == tree));
-        Ok(table.is_some_and(|table| catalog.hold_on(table.storage_id()).is_none()))
+        Ok(table.is_some_and(|table| catalog.table_lock_on(table.storage_id()).is_none()))
     }
 
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
@@ -359,8 +359,8 @@ impl Engine {
         &self.0.tenancies
     }
 
-    pub(crate) fn lasting_bars(&self) -> &LastingBars {
-        &self.0.lasting_bars
+    pub(crate) fn lasting_exclusive_locks(&self) -> &LastingExclusiveLocks {
+        &self.0.lasting_exclusive_locks
     }
 
     pub fn rests(&self) -> &Rests {

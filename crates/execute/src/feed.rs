@@ -97,9 +97,9 @@ pub(crate) async fn call(
                 true => engine.slots()?.begin_copy(),
                 false => engine.slots()?.current_lsn(),
             };
-            // A draft that holds the feed moves up what has been committed, and may take a position below the answer.
-            // Drafts do not wait, or they might wait for themselves.
-            let waits = !executor.work.is_draft();
+            // A bulk transaction that holds the feed moves up what has been committed, and may take a position below the answer.
+            // Bulk transactions do not wait, or they might wait for themselves.
+            let waits = !executor.work.is_bulk_transaction();
             let settled = async {
                 if waits {
                     outwait_feed_holds(engine).await?;

@@ -19,10 +19,10 @@
 //!   version, or else as a hint. **It goes on under a later version only while nothing that it has looked up, read or
 //!   written has changed or been held** since its own (`loader::SchemaPremise`).
 //! - **4. A table is read outside the transaction only while nobody else can change it:** its trees
-//!   are the transaction's own, or a committed hold keeps writers out. A hold ends with its
-//!   transaction, or with its instance's membership. **A draft takes its place in history at a
+//!   are the transaction's own, or a committed hold keeps writers out. A table lock ends with its
+//!   transaction, or with its instance's membership. **A bulk transaction takes its place in history at a
 //!   snapshot** at which its reads are true, and from which until its commit nobody can use what it
-//!   writes (`large::draft`, `change::commit`), or be told of the schema that it replaces (`large::newcomers`).
+//!   writes (`large::bulk_transaction`, `change::commit`), or be told of the schema that it replaces (`large::newcomers`).
 //!   No backup is of that time (`large::gaps`).
 //! - **5. A row and its index entries change together,** in one function (`write_row`) or one bulk
 //!   load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
@@ -109,7 +109,7 @@ mod system;
 pub mod work;
 
 pub use activity::{Blockage, LockWait, Pid, Progress, Report, Stage};
-pub use admission::Admission;
+pub use admission::LoginDefaults;
 pub use busiest::Busy;
 pub use cancel::Canceller;
 pub use deadline::Pace;

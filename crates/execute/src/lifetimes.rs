@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::answers::Digest;
 use crate::executor::{Deferred, HeldCursors, Portal};
-use crate::large::draft::LogOfDeletes;
+use crate::large::bulk_transaction::LogOfDeletes;
 use crate::replay::effects::Effects;
 use crate::sequence::Drawn;
 
@@ -48,7 +48,7 @@ pub struct History {
     pub(crate) log_of_deletes: LogOfDeletes,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
-    /// Tables that a draft would read, and that its plans do not name.
+    /// Tables that a bulk transaction would read, and that its plans do not name.
     pub subjects: Vec<Arc<Table>>,
     /// The statements that an answered `ROLLBACK TO` has undone, in order.
     undone: Vec<RangeInclusive<u32>>,

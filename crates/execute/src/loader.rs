@@ -97,10 +97,10 @@ impl Loader {
         let new = loop {
             let attempt = async {
                 let version = read_version(&mut transaction).await?;
-                let patches = transaction.patch_count().await?;
+                let ingested_runs = transaction.ingested_run_count().await?;
                 let new = old.catch_up(&mut transaction, version).await?;
-                // Whoever goes by this version must not read a tree as it was before a patch.
-                engine.database().heed_patches(patches).await?;
+                // Whoever goes by this version must not read a tree as it was before an ingested run.
+                engine.database().heed_ingested_runs(ingested_runs).await?;
                 Flow::Ok(new)
             };
             match attempt.await {

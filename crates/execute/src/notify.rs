@@ -191,19 +191,19 @@ pub(crate) async fn enqueue(executor: &mut Executor<'_>) -> Flow<()> {
     let sent = Vec::from_iter(executor.work.attempt.deferred.take_notifications().iter().cloned());
     let work = &mut *executor.work;
     let all = Notifications { pid: work.locks.session().pid, sent };
-    if !work.is_draft() {
+    if !work.is_bulk_transaction() {
         return append(&mut work.transaction, &all).await;
     }
-    // Its writes to the queue would be dropped. This one only sees to it that it is committed as a draft.
+    // Its writes to the queue would be dropped. This one only sees to it that it is committed as a bulk transaction.
     let end = read_end(&mut work.transaction, Intent::Write).await?;
     work.transaction.put(TreeId::ROOT, END_KEY, &codec::encode(&end))?;
-    work.attempt.deferred.of_draft = Some(all.into());
+    work.attempt.deferred.of_bulk_transaction = Some(all.into());
     Ok(())
 }
 
-/// For the transaction that commits a draft.
+/// For the transaction that commits a bulk transaction.
 pub(crate) async fn adopt(executor: &mut Executor<'_>, transaction: &mut Transaction) -> Flow<()> {
-    match executor.work.attempt.deferred.of_draft.clone() {
+    match executor.work.attempt.deferred.of_bulk_transaction.clone() {
         Some(all) => {
             executor.engine.runtime().probe("sql: a draft sent notifications");
             append(transaction, &all).await

@@ -123,7 +123,7 @@ async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> 
     Ok(())
 }
 
-/// Locks on tables and advisory keys, the holds on tables, and whoever waits for those or for a row.
+/// Locks on tables and advisory keys, the table locks on tables, and whoever waits for those or for a row.
 async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let reports = survey(executor).await?;
     let (locks, catalog) = (all_locks(executor).await?, executor.engine.latest_catalog());
@@ -144,9 +144,12 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
         }
     }
     let held = |token| {
-        let holds = catalog.holds().filter(move |hold| hold.holder.token == token);
-        holds
-            .filter_map(|hold| catalog.tables().find(|it| hold.target == it.storage_id().into()))
+        let table_locks =
+            catalog.table_locks().filter(move |table_lock| table_lock.holder.token == token);
+        table_locks
+            .filter_map(|table_lock| {
+                catalog.tables().find(|it| table_lock.target == it.storage_id().into())
+            })
             .map(|it| it.oid)
     };
     for report in &*reports {
@@ -155,7 +158,7 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
             let mut own = locks.iter().filter(|it| Pid::of(it.pid) == report.pid);
             own.any(|it| it.mode >= LockMode::Share && tables.get(&it.lock.tree) == Some(table))
         };
-        for table in report.hold.into_iter().flat_map(held).filter(|it| !is_listed(it)) {
+        for table in report.table_lock.into_iter().flat_map(held).filter(|it| !is_listed(it)) {
             add!(rows, locktype: "relation", relation: table, pid: pid);
         }
         if let Some(Blockage::Table(token)) = report.blockage {

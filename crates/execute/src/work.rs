@@ -12,7 +12,7 @@ use conclave_value::Context;
 use crate::Engine;
 use crate::answers::Answers;
 use crate::executor::{Deferred, HeldCursor, Principal};
-use crate::large::draft::Draft;
+use crate::large::bulk_transaction::BulkTransaction;
 use crate::lifetimes::{Attempt, History, Request};
 use crate::loader::SchemaPremise;
 use crate::locks::held::TransactionLocks;
@@ -41,7 +41,7 @@ pub struct Work {
     /// The deepest of its statements.
     pub nesting: usize,
     charge: Charge,
-    pub(crate) draft: Option<Box<Draft>>,
+    pub(crate) bulk_transaction: Option<Box<BulkTransaction>>,
 
     // Spare buffers.
     pub key: Vec<u8>,
@@ -91,7 +91,7 @@ impl Work {
             step_bytes: 0,
             nesting: 0,
             charge: Charge::default(),
-            draft: None,
+            bulk_transaction: None,
             key: Vec::with_capacity(64),
             value: Vec::with_capacity(128),
             request: Request::default(),
@@ -118,7 +118,7 @@ impl Work {
             step_bytes,
             nesting,
             charge,
-            draft,
+            bulk_transaction,
             transaction: _,
             key: _,
             value: _,
@@ -130,7 +130,7 @@ impl Work {
         *context = configuration.context_at(now);
         *tape = Tape::default();
         *locks = TransactionLocks::default();
-        (*request, *history, *strategy, *step_bytes, *nesting, *charge, *draft) =
+        (*request, *history, *strategy, *step_bytes, *nesting, *charge, *bulk_transaction) =
             Default::default();
         answers.clear();
         self.follow_path();
@@ -208,7 +208,10 @@ impl Work {
         let operators = (self.nesting * self.attempt.portals.len() + depth) / 4;
         let buffers = self.answers.memory_bytes() + self.value.capacity() + self.key.capacity();
         let kept = self.step_bytes + self.tape.memory_bytes() + self.transaction.memory_bytes();
-        let watched = self.draft.as_ref().map_or(0, |draft| draft.watched_bytes());
+        let watched = self
+            .bulk_transaction
+            .as_ref()
+            .map_or(0, |bulk_transaction| bulk_transaction.watched_bytes());
         let owed = watched + self.attempt.deferred.memory_bytes();
         let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept + owed;
         self.charge.resize(bytes, engine).map_err(|error| Stop::Abort(Abort::Lost(error)))
@@ -318,7 +321,7 @@ impl Work {
 
     /// For an attempt that has yet to begin.
     pub fn will_read_snapshot(&self) -> bool {
-        self.is_draft()
+        self.is_bulk_transaction()
             || (self.wants_snapshot() && !self.history.expects_writes)
             || self.transaction.is_on_snapshot()
     }
@@ -333,8 +336,8 @@ impl Work {
             return Ok(());
         }
         engine.role().inspect(|&role| self.transaction.charge_to(role));
-        if self.is_draft() {
-            Box::pin(self.begin_draft()).await?;
+        if self.is_bulk_transaction() {
+            Box::pin(self.begin_bulk_transaction()).await?;
         } else if self.wants_snapshot()
             && !self.history.expects_writes
             && !self.transaction.is_on_snapshot()
@@ -342,13 +345,13 @@ impl Work {
             Box::pin(self.transaction.use_snapshot()).await?;
         }
         self.read_version(engine).await?;
-        if self.attempt.catalog.has_holds() {
-            Box::pin(self.move_past_bars(engine)).await?;
+        if self.attempt.catalog.has_table_locks() {
+            Box::pin(self.move_past_exclusive_locks(engine)).await?;
         }
         let notes_absences = self.must_note_absences();
-        if let Some(draft) = &mut self.draft {
-            let noting = Arc::new(self.attempt.catalog.noting_lookups(draft.oid_floor));
-            draft.base = std::mem::replace(&mut self.attempt.catalog, noting);
+        if let Some(bulk_transaction) = &mut self.bulk_transaction {
+            let noting = Arc::new(self.attempt.catalog.noting_lookups(bulk_transaction.oid_floor));
+            bulk_transaction.base = std::mem::replace(&mut self.attempt.catalog, noting);
         } else if !std::mem::take(&mut self.history.is_brief) && !self.transaction.is_on_snapshot()
         {
             self.attempt.catalog =
@@ -375,9 +378,9 @@ impl Work {
         Ok(())
     }
 
-    async fn move_past_bars(&mut self, engine: &Engine) -> Flow<()> {
+    async fn move_past_exclusive_locks(&mut self, engine: &Engine) -> Flow<()> {
         let since = engine.runtime().now();
-        while self.begins_barred(engine) && self.outwait_bars(engine, since).await? {
+        while self.begins_locked_out(engine) && self.outwait_exclusive_locks(engine, since).await? {
             self.transaction.rewind();
             self.transaction.use_snapshot().await?;
             self.read_version(engine).await?;
@@ -449,7 +452,9 @@ impl Work {
     }
 
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
-        self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
+        self.bulk_transaction
+            .iter_mut()
+            .for_each(|bulk_transaction| _ = bulk_transaction.changed.insert(edit.key()));
         let (key, old) = (edit.key(), self.attempt.catalog.clone());
         if let Some(Object::Table(table)) = old.object(&key)
             && self.shares_trees_of(table)
@@ -506,7 +511,9 @@ impl Work {
         if !self.answers.is_replaying() {
             self.locks.forget_readings_after(mark.statement);
         }
-        self.draft.iter_mut().for_each(|draft| draft.undo_targets_after(mark.statement));
+        self.bulk_transaction
+            .iter_mut()
+            .for_each(|bulk_transaction| bulk_transaction.undo_targets_after(mark.statement));
         self.attempt.effects.order.writes = mark.writes;
         let later = self
             .attempt
@@ -533,7 +540,7 @@ impl Work {
 
     pub fn roll_back_to(&mut self, mark: &Mark) {
         self.transaction.rollback_to(mark.savepoint);
-        self.note_rollback_in_draft(mark.watches);
+        self.note_rollback_in_bulk_transaction(mark.watches);
         let renewed = self.attempt.renewed_catalog.as_ref().filter(|_| !mark.catalog.is_private);
         self.go_by(renewed.unwrap_or(&mark.catalog).clone());
         let configuration = mark.configuration.knowing_names_of(&self.attempt.configuration);

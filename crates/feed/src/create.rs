@@ -4,7 +4,7 @@
 //! shows. The stream is read from before the snapshot until it has all commits that the snapshot can show. If one of
 //! those follows one that it does not show, another snapshot is tried.
 //!
-//! A snapshot in a draft's gap is no position: it lacks the draft, and may show what follows that. So a slot waits for those.
+//! A snapshot in a bulk transaction's gap is no position: it lacks the bulk transaction, and may show what follows that. So a slot waits for those.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -121,17 +121,17 @@ async fn find_start(tenure: &Tenure) -> Flow<(ExportedSnapshot, Progress, Relati
     let cut = snapshot.stored_cut();
     while source.boundary.link.number < end.link.number {
         let contents = source.next().await?.ok_or_else(|| lost(&tenure.name, Break::Forked))?;
-        let (commits, mut has_draft) = (source.commits(&contents)?, false);
+        let (commits, mut has_bulk_transaction) = (source.commits(&contents)?, false);
         for (positions, commit) in &commits {
             if positions.is_empty() && HoldChanges::of(&source, commit)?.taken.is_empty() {
                 continue;
             } else if cut.includes(commit.member, commit.header.position) {
-                has_draft |= place_of(commit).is_some();
+                has_bulk_transaction |= place_of(commit).is_some();
                 if start.is_some() {
                     return Err(Stop::Retry(RetryCause::Conflict));
                 }
-            } else if start.is_none() && has_draft {
-                // A reader that begins with this segment may take that draft for one which has had its positions.
+            } else if start.is_none() && has_bulk_transaction {
+                // A reader that begins with this segment may take that bulk transaction for one which has had its positions.
                 return Err(Stop::Retry(RetryCause::Conflict));
             } else {
                 start.get_or_insert((source.boundary, positions.start));
@@ -164,12 +164,13 @@ async fn read_catalog(transaction: &mut Transaction) -> Flow<Catalog> {
     Catalog::default().catch_up(transaction, version).await
 }
 
-/// The drafts that lose their holds have to catch up, or to run again.
+/// The bulk transactions that lose their table locks have to catch up, or to run again.
 async fn end_feed_holds(transaction: &mut Transaction) -> Flow<()> {
     transaction.expect_writes();
     let mut catalog = read_catalog(transaction).await?;
-    for hold in Vec::from_iter(catalog.feed_holds()) {
-        catalog = write_change(transaction, &catalog, Edit::Remove(Object::Hold(hold))).await?;
+    for table_lock in Vec::from_iter(catalog.feed_holds()) {
+        catalog = write_change(transaction, &catalog, Edit::Remove(Object::TableLock(table_lock)))
+            .await?;
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ pub(crate) struct Decoder {
     runtime: Runtime,
     options: FeedOptions,
     pub relations: Relations,
-    /// The relations are those after a draft that has yet to come in the stream, and to fill its new trees.
+    /// The relations are those after a bulk transaction that has yet to come in the stream, and to fill its new trees.
     pub is_ahead_of_stream: bool,
     selection: Selection,
     /// The relations have changed since the selection, and what the tables want, were worked out.

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `slot`, `tenure` | a slot's rows, and the one session that may use them |
 //! | `source` | the stream's commits, each at its position |
-//! | `order` | large work, which comes before its commit in the serial order |
+//! | `order` | a bulk transaction, which comes before its commit in the serial order |
 //! | `create` | finding a position that is also a snapshot |
 //! | `decode`, `pgoutput` | from change logs to messages |
 //! | `selection` | which publications a client's names mean at each position |
@@ -18,7 +18,7 @@
 //! # Invariants
 //!
 //! 1. **A change has one position, for every slot and on every member.** It counts the bytes of the change logs before it.
-//!    Conflicting transactions come in their serial order. That is the stream's, but for large work. (`source`, `order`)
+//!    Conflicting transactions come in their serial order. That is the stream's, but for a bulk transaction. (`source`, `order`)
 //! 2. **A slot's snapshot shows just the transactions before its start.** (`create`)
 //! 3. **A slot moves only past what its client has confirmed.** Its row is durable before the stream lets go, and has
 //!    the tables' definitions at the very place from which it would be read again. (`send`)

@@ -1,14 +1,14 @@
-//! Puts large work at its place in the serial order (invariant 1).
+//! Puts a bulk transaction at its place in the serial order (invariant 1).
 //!
-//! The stream has a draft at its commit, but it precedes all that is beyond the cut of its last snapshot. So the draft
-//! commits a hold on the feed before that snapshot, and tells the cut in its own commit. From the one to the other is its *gap*.
+//! The stream has a bulk transaction at its commit, but it precedes all that is beyond the cut of its last snapshot. So the bulk transaction
+//! commits a table lock on the feed before that snapshot, and tells the cut in its own commit. From the one to the other is its *gap*.
 //!
 //! At the start of a gap a slot reads ahead until its end, and sends nothing. It then goes on up to the first transaction beyond the
-//! cut. There it reads ahead again, and sends what the cut includes, and the draft. Those are passed over when their turn comes.
+//! cut. There it reads ahead again, and sends what the cut includes, and the bulk transaction. Those are passed over when their turn comes.
 //! Every transaction reads the schema version, so it follows the start of each gap whose cut it is beyond.
 //!
 //! The order depends on the stream alone, so it is the same for every slot. A slot is stored only between segments where
-//! **each draft whose gap has begun has been sent, and nothing else has been sent early.** So it needs to store nothing more.
+//! **each bulk transaction whose gap has begun has been sent, and nothing else has been sent early.** So it needs to store nothing more.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +26,7 @@ use crate::source::{Contents, Placed, Source};
 use crate::starts::Ceiling;
 use crate::tenure::Tenure;
 
-/// The place of a draft, if this is the commit of one that has held the feed.
+/// The place of a bulk transaction, if this is the commit of one that has held the feed.
 pub(crate) fn place_of(commit: &Commit) -> Option<SerialPlace> {
     match commit.change_log().next()?.ok()? {
         ChangePart::Inline(log) => Record::place_in(log),
@@ -34,7 +34,7 @@ pub(crate) fn place_of(commit: &Commit) -> Option<SerialPlace> {
     }
 }
 
-/// The tokens of the holds on the feed that a commit without a change log takes, and of those that it ends.
+/// The tokens of the table locks on the feed that a commit without a change log takes, and of those that it ends.
 #[derive(Default)]
 pub(crate) struct HoldChanges {
     pub taken: Vec<u64>,
@@ -64,8 +64,8 @@ struct Spot {
     index: usize,
 }
 
-/// A draft that has been found ahead.
-struct Draft {
+/// A bulk transaction that has been found ahead.
+struct BulkTransaction {
     place: SerialPlace,
     spot: Spot,
 }
@@ -91,12 +91,12 @@ pub(crate) struct Sequencer<'t> {
     /// That of the next commit.
     position: Lsn,
     /// Those whose gaps have begun, and that have yet to be sent.
-    unsent: Vec<Draft>,
+    unsent: Vec<BulkTransaction>,
     /// The other commits ahead that have been sent.
     sent_early: BTreeSet<Spot>,
     /// The last segment whose leap has been made.
     leapt_through: u64,
-    /// The last segment with a draft that has been sent, and has changed the relations.
+    /// The last segment with a bulk transaction that has been sent, and has changed the relations.
     redefined_through: u64,
     /// The gaps that were open when the cluster was demoted.
     abandoned: Vec<u64>,
@@ -143,7 +143,7 @@ impl<'t> Sequencer<'t> {
             if self.sent_early.remove(&here.spot) {
                 continue;
             } else if !placed.0.is_empty() && !self.unsent.is_empty() {
-                Box::pin(self.send_drafts_before(here, &placed.1)).await?;
+                Box::pin(self.send_bulk_transactions_before(here, &placed.1)).await?;
             }
             for token in HoldChanges::of(source, &placed.1)?.taken {
                 Box::pin(self.find_end_of_gap(here, token)).await?;
@@ -197,7 +197,7 @@ impl<'t> Sequencer<'t> {
             let (segment, commits) = (contents.number(), ahead.commits(&contents)?);
             for (index, (_, commit)) in commits.iter().enumerate() {
                 if let Some(place) = place_of(commit).filter(|it| it.token == token) {
-                    self.unsent.push(Draft { place, spot: Spot { segment, index } });
+                    self.unsent.push(BulkTransaction { place, spot: Spot { segment, index } });
                     return Ok(());
                 } else if HoldChanges::of(&ahead, commit)?.ended.contains(&token) {
                     feed.runtime().probe("feed: a gap ended in vain");
@@ -214,7 +214,7 @@ impl<'t> Sequencer<'t> {
                     self.abandoned.push(token);
                     return Ok(());
                 } else if !feed.database.is_primary() {
-                    // A demoted cluster commits nothing more, so the hold will never end.
+                    // A demoted cluster commits nothing more, so the table lock will never end.
                     let tip = feed.survey(Reach::Positioned).await?.tip;
                     last_segment = tip.map(|it| it.number);
                 }
@@ -224,29 +224,39 @@ impl<'t> Sequencer<'t> {
         }
     }
 
-    /// Sends the drafts whose cuts do not include this commit, in the order of those cuts.
-    async fn send_drafts_before(&mut self, here: Here<'_>, commit: &Commit<'_>) -> Result<()> {
-        let is_due = |it: &mut Draft| !it.place.cut.includes(commit.member, commit.header.position);
+    /// Sends the bulk transactions whose cuts do not include this commit, in the order of those cuts.
+    async fn send_bulk_transactions_before(
+        &mut self,
+        here: Here<'_>,
+        commit: &Commit<'_>,
+    ) -> Result<()> {
+        let is_due = |it: &mut BulkTransaction| {
+            !it.place.cut.includes(commit.member, commit.header.position)
+        };
         let mut due = Vec::from_iter(self.unsent.extract_if(.., is_due));
         due.sort_by_key(|it| (it.place.cut.era(), it.spot));
         if due.len() > 1 {
             self.tenure.feed.runtime().probe("feed: several drafts came before one commit");
         }
-        for draft in due {
-            self.send_draft(here, draft).await?;
+        for bulk_transaction in due {
+            self.send_bulk_transaction(here, bulk_transaction).await?;
         }
         Ok(())
     }
 
     /// A commit that its cut includes may have been logged after one that it does not, and goes first.
-    async fn send_draft(&mut self, here: Here<'_>, draft: Draft) -> Result<()> {
+    async fn send_bulk_transaction(
+        &mut self,
+        here: Here<'_>,
+        bulk_transaction: BulkTransaction,
+    ) -> Result<()> {
         let runtime = self.tenure.feed.runtime();
         let (mut ahead, mut contents) = (here.source.fork(), here.contents.clone());
         loop {
             let (segment, mut commits) = (contents.number(), ahead.commits(&contents)?);
             for (index, placed) in commits.iter_mut().enumerate() {
                 let (spot, (positions, commit)) = (Spot { segment, index }, &*placed);
-                if spot == draft.spot {
+                if spot == bulk_transaction.spot {
                     if spot != here.spot {
                         runtime.probe("feed: a draft was sent before its turn in the stream");
                     }
@@ -259,7 +269,7 @@ impl<'t> Sequencer<'t> {
                     return Ok(());
                 } else if spot > here.spot
                     && !positions.is_empty()
-                    && draft.place.cut.includes(commit.member, commit.header.position)
+                    && bulk_transaction.place.cut.includes(commit.member, commit.header.position)
                     && place_of(commit).is_none()
                     && !runtime.planted(Bug("DraftOvertakesItsCut"))
                     && self.sent_early.insert(spot)

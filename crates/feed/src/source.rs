@@ -120,7 +120,7 @@ impl<'t> Source<'t> {
         contents.map(Some).map_err(|flaw| self.damaged(flaw))
     }
 
-    /// The commits of that segment in the order of the feed, but for large work.
+    /// The commits of that segment in the order of the feed, but for a bulk transaction.
     ///
     /// A commit may be logged just after an unrelated one from beyond a snapshot's cut. Sorting them makes nearly
     /// every snapshot a position (see [`Commit::header`]).

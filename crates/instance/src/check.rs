@@ -91,7 +91,7 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     if repair && !(pages.is_sound() && forest.as_ref().is_ok_and(|it| it.problems.is_empty())) {
         let lost = pages.problems.iter().filter(|it| !it.is_repaired).map(|it| it.page);
         // What keeps it from that is among the problems.
-        if let Ok(count @ 1..) = stack.forest.mend_space(&Vec::from_iter(lost)).await {
+        if let Ok(count @ 1..) = stack.forest.repair_space(&Vec::from_iter(lost)).await {
             report.note("trees", format!("{count} pages without rows were lost or leaked"), true);
             (pages, forest) = (check_pages().await?, stack.forest.check_all().await);
         }

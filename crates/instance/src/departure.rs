@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use conclave_cluster::ProposeError;
 use conclave_runtime::{Instant, Runtime, Watched};
-use conclave_transaction::Bequest;
+use conclave_transaction::Handover;
 use futures::future::BoxFuture;
 
 use crate::Stack;
@@ -38,7 +38,7 @@ pub struct DepartureSettings {
     /// For the checkpoint of an instance that has not drained.
     pub checkpoint_limit: Duration,
     /// For telling the others where it has written. It writes nothing meanwhile.
-    pub bequest_limit: Duration,
+    pub handover_limit: Duration,
 }
 
 impl Default for DepartureSettings {
@@ -48,7 +48,7 @@ impl Default for DepartureSettings {
             standby_limit: Duration::from_secs(20),
             drain_limit: Duration::from_secs(120),
             checkpoint_limit: Duration::from_secs(15),
-            bequest_limit: Duration::from_millis(500),
+            handover_limit: Duration::from_millis(500),
         }
     }
 }
@@ -56,7 +56,7 @@ impl Default for DepartureSettings {
 /// Takes an instance that is being removed off duty. Returns false if it must stay, as all others are leaving too.
 pub(crate) async fn may_be_removed(stack: &Stack, settings: &DepartureSettings) -> bool {
     let Stack { runtime, router, membership, .. } = stack;
-    let _ = runtime.timeout(settings.standby_limit, router.await_standby()).await;
+    let _ = runtime.timeout(settings.standby_limit, router.await_warm_spare()).await;
     let is_last = matches!(membership.drain_unless_last().await, Err(ProposeError::Refused(_)));
     if is_last {
         tracing::warn!("this instance was asked to leave, and stays, as no other serves");
@@ -96,19 +96,19 @@ impl Departure<'_> {
         } else {
             None
         };
-        let bequeath = async {
+        let hand_over = async {
             // From here on this instance writes to no disk.
-            if let (Ok(()), Some(before_images)) = (stack.group.bequeath().await, before_images) {
+            if let (Ok(()), Some(before_images)) = (stack.group.hand_over().await, before_images) {
                 before_images.seal().await;
             }
         };
-        let _ = self.runtime.timeout(self.settings.bequest_limit, bequeath).await;
+        let _ = self.runtime.timeout(self.settings.handover_limit, hand_over).await;
         stack.membership.leave().await;
     }
 
     /// So that long reports on other instances go on.
-    async fn send_before_images(&self, stack: &Stack, deadline: Instant) -> Option<Bequest> {
-        let sending = stack.database.bequeath_before_images();
+    async fn send_before_images(&self, stack: &Stack, deadline: Instant) -> Option<Handover> {
+        let sending = stack.database.hand_over_before_images();
         tokio::select! {
             biased;
             _ = self.stop.wait_until(|&stop| stop == Some(Stop::Now)) => None,
@@ -121,7 +121,7 @@ impl Departure<'_> {
     async fn drain(&self, stack: &Stack) -> bool {
         let (membership, started) = (&stack.membership, self.runtime.now());
         let go_off_duty = async {
-            let standby = stack.router.await_standby();
+            let standby = stack.router.await_warm_spare();
             let _ = self.runtime.timeout(self.settings.standby_limit, standby).await;
             membership.drain().await
         };

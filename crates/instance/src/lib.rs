@@ -6,7 +6,7 @@
 //! | `config`, `directory`, `deployment`, `settings` | `cluster.toml` and the secrets |
 //! | `formatting`, `backup`, `roll_forward`, `standby` | making a database, copying it, and putting a copy back or beside it |
 //! | `admin`, `status`, `monitor` | how commands and Prometheus reach a running instance |
-//! | `check`, `scrub` | finding and mending damage |
+//! | `check`, `scrub` | finding and repairing damage |
 //!
 //! Apart from [`Directory`], all of it runs on any [`conclave_runtime::Runtime`], so the simulator
 //! tests the same assembly that production runs.

@@ -74,8 +74,11 @@ impl Stack {
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = conclave_session::start(runtime.clone(), router.clone(), settings.sql);
         engine.set_slots(Box::new(conclave_feed::Feed::start(&database, &stream)));
-        let backups =
-            conclave_backup::Service::start(&database, &stream, Arc::new(Drafts(engine.clone())));
+        let backups = conclave_backup::Service::start(
+            &database,
+            &stream,
+            Arc::new(BulkTransactions(engine.clone())),
+        );
         let standby =
             conclave_standby::Service::start(&database, &stream, names_of(&engine), batch_bytes);
         let compactor =
@@ -116,9 +119,9 @@ fn names_of(engine: &Engine) -> conclave_standby::TreeNames {
     Box::new(move || engine.names_of_trees())
 }
 
-struct Drafts(Engine);
+struct BulkTransactions(Engine);
 
-impl LargeWork for Drafts {
+impl LargeWork for BulkTransactions {
     fn has_gap(&self) -> BoxFuture<'_, Option<bool>> {
         Box::pin(self.0.has_gap())
     }

@@ -273,7 +273,7 @@ impl Status {
         let disk_waits = reports.values().flatten().flat_map(|report| report.disk_waits.clone());
         let disk_waits = disk_waits
             .chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work))
-            .chain(wait_for_seats(&seen));
+            .chain(wait_for_vote_slots(&seen));
         let (role, mut standby_through) = (seen.view.as_ref().map(|view| view.role()), None);
         if role == Some(Role::Standby) && storage.is_some() {
             let (cluster, own) =
@@ -419,11 +419,12 @@ fn wait_of_a_restarted_disk(seen: &Observation) -> Option<DiskWait> {
 }
 
 /// Enough disks may vote, but no epoch can do without those that are missing, since too few others are current.
-fn wait_for_seats(seen: &Observation) -> Option<DiskWait> {
-    let seats = seen.view.as_ref().filter(|_| seen.has_vote_majority)?.seats();
-    let online = seats.iter().filter(|seat| seat.online).map(|seat| seat.disk);
+fn wait_for_vote_slots(seen: &Observation) -> Option<DiskWait> {
+    let vote_slots = seen.view.as_ref().filter(|_| seen.has_vote_majority)?.vote_slots();
+    let online =
+        vote_slots.iter().filter(|vote_slot| vote_slot.online).map(|vote_slot| vote_slot.disk);
     let (present, disks): (Vec<_>, Vec<_>) = online.partition(|disk| seen.disks[disk].is_ok());
-    let waits = 2 * present.len() < seats.len() && !disks.is_empty();
+    let waits = 2 * present.len() < vote_slots.len() && !disks.is_empty();
     waits.then_some(DiskWait { need: Need::LogEnd, disks })
 }
 

@@ -218,7 +218,7 @@ fn a_check_goes_on_to_every_layer_beside_a_loss_and_names_the_tree_of_a_lost_pag
 }
 
 #[test]
-fn a_loss_that_a_read_has_met_is_reported_until_it_is_mended() {
+fn a_loss_that_a_read_has_met_is_reported_until_it_is_repaired() {
     simulate(0..3, |world| async move {
         let cluster = start(&world, 2, |_| {}).await;
         copies_of(&cluster, "plain", 0).await.iter().for_each(|(drive, at)| drive.corrupt(*at));

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use conclave_masters::Service;
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    Admission, Claimant, LockCheck, LockKind, LockMode, Note, Notes, Result, SessionId, Tenure,
+    Claimant, LockCheck, LockKind, LockMode, LockVerdict, Note, Notes, Result, SessionId, Tenure,
     Watch,
 };
 use smallvec::SmallVec;
@@ -43,25 +43,27 @@ impl Check {
 }
 
 impl LockCheck for Check {
-    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
+    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> LockVerdict {
         if !self.digest.is_loaded.load(Acquire) {
             match self.shared.upgrade() {
-                None => return Admission::Abandoned,
-                Some(shared) if !shared.masters.is_loaded() => return Admission::Locked,
+                None => return LockVerdict::Abandoned,
+                Some(shared) if !shared.masters.is_loaded() => return LockVerdict::Locked,
                 Some(_) => self.digest.is_loaded.store(true, Release),
             }
         }
         if claimant.principal.is_none() {
             let is_vacant = |note: &Note| !self.digest.taken.may_have(Domain::of(&note.lock));
             if notes.watches.is_empty() && notes.pending().all(is_vacant) {
-                return Admission::Admitted;
+                return LockVerdict::Admitted;
             }
             let slots = self.digest.slots();
             if notes.pending().all(|note| slots.is_surely_free(note)) {
                 return slots.end_notes(notes);
             }
         }
-        self.shared.upgrade().map_or(Admission::Abandoned, |it| it.admit_by_table(claimant, notes))
+        self.shared
+            .upgrade()
+            .map_or(LockVerdict::Abandoned, |it| it.admit_by_table(claimant, notes))
     }
 }
 
@@ -73,17 +75,17 @@ impl Drop for Shared {
 }
 
 impl Shared {
-    fn admit_by_table(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
+    fn admit_by_table(&self, claimant: Claimant, notes: &mut Notes) -> LockVerdict {
         let state = self.state.lock();
         let slots = self.digest.slots();
         let principal = claimant.principal.map(|number| (claimant.session.origin, number));
         if principal.is_some_and(|it| state.abandoned.contains(&it)) {
-            return Admission::Abandoned;
+            return LockVerdict::Abandoned;
         }
         if !notes.pending().all(|it| slots.is_surely_free(it) || state.is_free_for(claimant, it))
             && !self.runtime.planted(Bug("CommitsIgnoreLocks"))
         {
-            return Admission::Locked;
+            return LockVerdict::Locked;
         }
         // Whoever commits elsewhere is counted only when its pass is released, which may be after this.
         let is_passed_elsewhere = |Note { lock, mode, .. }: &Note| {
@@ -91,7 +93,7 @@ impl Shared {
             state.table.rivals(lock, claimant.session, opponents).any(|it| it.keeper != self.me)
         };
         match notes.watches.iter().map(|watch| &notes.all()[watch.note]).any(is_passed_elsewhere) {
-            true => Admission::Overtaken,
+            true => LockVerdict::Overtaken,
             false => slots.end_notes(notes),
         }
     }
@@ -127,10 +129,10 @@ impl Slots {
     }
 
     /// It counts before its last check. So of two commits that watch one lock, at least one sees the other.
-    fn end_notes(&self, notes: &mut Notes) -> Admission {
+    fn end_notes(&self, notes: &mut Notes) -> LockVerdict {
         // This check only spares others the counts of a commit that will not be.
         if self.is_overtaken(&notes.watches) {
-            return Admission::Overtaken;
+            return LockVerdict::Overtaken;
         }
         let mut own = SmallVec::<[_; 8]>::new();
         for Note { lock, mode, .. } in notes.pending().filter(|it| is_counted(it)) {
@@ -141,7 +143,7 @@ impl Slots {
             }
         }
         if notes.watches.is_empty() {
-            return Admission::Admitted;
+            return LockVerdict::Admitted;
         }
         // It must not be overtaken by itself, neither now nor if it lacks a page and comes again.
         own.sort_unstable_by_key(|it| it.0);
@@ -152,7 +154,11 @@ impl Slots {
                 .filter(|it| mode.opponents() >> it.1 as u8 & 1 == 1);
             *endings = endings.wrapping_add(opposing.count() as u32);
         }
-        if self.is_overtaken(&notes.watches) { Admission::Overtaken } else { Admission::Admitted }
+        if self.is_overtaken(&notes.watches) {
+            LockVerdict::Overtaken
+        } else {
+            LockVerdict::Admitted
+        }
     }
 }
 
@@ -251,7 +257,7 @@ mod tests {
             meet();
             assert!(slots.watch(&mut notes));
             meet();
-            matches!(slots.end_notes(&mut notes), Admission::Admitted)
+            matches!(slots.end_notes(&mut notes), LockVerdict::Admitted)
         };
         let [first, second] = std::thread::scope(|scope| {
             let threads =

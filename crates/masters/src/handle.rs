@@ -33,7 +33,7 @@ pub(crate) struct Shared<S: Service> {
     pub wake_clerk: Notify,
 }
 
-/// How often the clerk has failed in a way that waiting does not mend, and the last cause.
+/// How often the clerk has failed in a way that waiting does not repair, and the last cause.
 #[derive(Default)]
 pub(crate) struct Failures {
     pub count: u64,

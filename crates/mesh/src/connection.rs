@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Instant, Listener, Runtime, Stream};
 use conclave_transport::{
-    Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Purpose, Seat,
+    Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Permit, Purpose,
 };
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
@@ -79,8 +79,9 @@ pub(crate) async fn accept_all(
                 let (runtime, credentials) = (runtime.clone(), credentials.clone());
                 let (mesh, lobby) = (mesh.cloned(), lobby.clone());
                 runtime.clone().spawn(async move {
-                    let greeting = lobby
-                        .seat(&address, |seat| greet(&runtime, &credentials, (seat, stream), mesh));
+                    let greeting = lobby.with_permit(&address, |permit| {
+                        greet(&runtime, &credentials, (permit, stream), mesh)
+                    });
                     if let Ok(Err(error)) = runtime.timeout(GREETING_TIME, greeting).await {
                         tracing::debug!(address, %error, "a caller was turned away");
                     }
@@ -97,10 +98,10 @@ pub(crate) async fn accept_all(
 async fn greet(
     runtime: &Runtime,
     credentials: &Credentials,
-    (mut seat, stream): (Seat, Stream),
+    (mut permit, stream): (Permit, Stream),
     mesh: Option<Mesh>,
 ) -> Result<(), Error> {
-    let mut connection = seat.accept(runtime, credentials, stream, Purpose::Mesh).await?;
+    let mut connection = permit.accept(runtime, credentials, stream, Purpose::Mesh).await?;
     let Opening::Link(Hello { rank, to, channel }) = connection.reader.receive().await? else {
         let _hung_up = connection.echo().await;
         return Ok(());

@@ -18,7 +18,7 @@
 //! | `peers` | `Post` | the members, and the messages between them |
 //! | `locks` | `Locks` | getting pages that are not here: claims, and the lock protocol |
 //! | `disk` | `Loader`, `PageWriter`, `Evictor` | reading, writing and evicting pages |
-//! | `standby` | `Standby` | making the hub's death or departure cheap |
+//! | `warm_spare` | `WarmSpare` | making the hub's death or departure cheap |
 //! | `recovery` | `Recovery` | lock reconfiguration, and finding the redo of lost pages |
 //! | `checkpoint` | `Checkpointer` | bounding the logs |
 //! | `instance` | [`Pages`] | all of these put together; draining, checks, naming and export |
@@ -62,7 +62,7 @@
 //!     member has passed it on, and has a past image or has its log read (`locks::past`). Any other is at or below the mark.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
-//! in rising order of page; one partition of standby copies; anything else.
+//! in rising order of page; one partition of warm spare copies; anything else.
 
 mod age;
 mod cache;
@@ -81,12 +81,12 @@ mod queue;
 mod recovery;
 mod replay;
 mod settings;
-mod standby;
 mod statistics;
 mod stored;
 mod stranded;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod warm_spare;
 mod witness;
 
 pub use age::Age;

@@ -35,7 +35,7 @@ pub struct Settings {
     /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
     /// it: 1 GiB in a log and 3 GiB in all, or what the survivors of one failure can recover in one pass if that is less.
     pub redo_target_bytes: Option<u64>,
-    /// Without that target, a log that no standby follows is kept to about so much for each survivor, if that costs few writes.
+    /// Without that target, a log that no warm spare follows is kept to about so much for each survivor, if that costs few writes.
     pub unfollowed_redo_bytes: u64,
     /// A round also begins once logs that have stopped growing hold this much.
     pub leftover_redo_bytes: Option<u64>,
@@ -54,7 +54,7 @@ pub struct Settings {
     pub recovery_bytes: u64,
     /// With so much in dead logs, a recovery and its checkpoint take seconds, and fill the members' links.
     pub long_recovery_bytes: u64,
-    /// Memory for this member's share of the logs that no standby follows, which it reads ahead of a recovery.
+    /// Memory for this member's share of the logs that no warm spare follows, which it reads ahead of a recovery.
     pub read_ahead_bytes: u64,
     /// The most pages that were passed on unwritten, and are remembered so that this member's log need not be read.
     pub past_images: usize,
@@ -64,10 +64,10 @@ pub struct Settings {
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
     pub sweep_pages: usize,
-    /// How often a standby looks how far its primary's log has grown.
+    /// How often a warm spare looks how far its primary's log has grown.
     pub follow_interval: Duration,
     /// How fast a draining member sends pages away. Those that are asked for count, and those that
-    /// the receiver has a standby copy of do not.
+    /// the receiver has a warm spare copy of do not.
     pub handover_pages_per_second: u64,
     /// After this long it writes the rest instead, so that a huge cache does not hold it up.
     pub handover_duration: Duration,

@@ -55,9 +55,9 @@ counters! {
     transfers_in,
     /// Pages sent to another cache.
     transfers_out,
-    /// Those of them that were sent as a lock alone, because the receiver had a standby copy.
+    /// Those of them that were sent as a lock alone, because the receiver had a warm spare copy.
     lock_only_transfers_out,
-    /// Bytes of another instance's log that were read as its standby.
+    /// Bytes of another instance's log that were read as its warm spare.
     followed_bytes,
     /// Copies borrowed from another cache or from disk.
     borrowed_pages,

@@ -117,9 +117,9 @@ fn many_threads_lose_nothing_while_nodes_die() {
     run_lives(Setup::small(200), false);
 }
 
-/// The caches have room for standby copies.
+/// The caches have room for warm spare copies.
 #[test]
-fn standbys_lose_nothing_while_nodes_die() {
+fn warm_spares_lose_nothing_while_nodes_die() {
     let mut setup = Setup::small(4000);
     setup.pages.follow_interval = Duration::from_millis(2);
     run_lives(setup, true);

@@ -14,7 +14,7 @@
 //!   the lookups that made it with the very same objects ([`catalog::Basis`]).
 //! - **10. Nothing is stored that lacks its column's type or range,** whatever the binder has let through
 //!   (`Table::encode_value`).
-//! - **11. A change of schema touches only what it means.** No oid is given twice, also through a draft,
+//! - **11. A change of schema touches only what it means.** No oid is given twice, also through a bulk transaction,
 //!   and a table's parts are changed by their oids. `write_change` refuses to replace or remove any
 //!   object but the one with the given oid, or to give a name or an oid a second owner.
 

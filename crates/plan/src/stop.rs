@@ -116,7 +116,7 @@ impl RetryCause {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Detour {
     /// A statement would read this table, which is held against readers. It must wait first.
-    Barred(Oid),
+    LockedOut(Oid),
     /// Another session may hold a lock that the attempt has only noted. It must queue for passes, and then try to end again.
     Locked,
     /// Forwarded work has waited for a lock as long as its origin allowed. It keeps its place.
@@ -240,7 +240,7 @@ impl Stop {
                 error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
                     .with_hint("Read or change fewer rows in each transaction that writes.")
             }
-            Self::Retry(_) | Self::Detour(Detour::Barred(_)) => {
+            Self::Retry(_) | Self::Detour(Detour::LockedOut(_)) => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }
             Self::Detour(_) | Self::Abort(Abort::Dismissed | Abort::Disconnected) => not_serving(),

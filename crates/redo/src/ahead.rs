@@ -1,21 +1,21 @@
-//! Seeing to it that the places ahead of a log can deny its blocks, on one seat.
+//! Seeing to it that the places ahead of a log can deny its blocks, on one vote slot.
 //!
 //! The place after a log's last block must hold something sound: a block of an earlier lap, or a
 //! filler. Zeros say nothing, or a log that has lost its last blocks would pass for a shorter one. Nothing
-//! is known of a seat when a life begins or the seat comes online, so for one lap its places are looked at
+//! is known of a vote slot when a life begins or the vote slot comes online, so for one lap its places are looked at
 //! ahead of the log, and filled if need be.
 //!
-//! A disk that was away has missed those fillers, through no fault of its own. So each seat also keeps its *reach*:
-//! how far it has been seen to. That denies every block from there on. So the log waits for no seat's
-//! fillers: a seat whose fillers are late is merely late with its blocks.
+//! A disk that was away has missed those fillers, through no fault of its own. So each vote slot also keeps its *reach*:
+//! how far it has been seen to. That denies every block from there on. So the log waits for no vote slot's
+//! fillers: a vote slot whose fillers are late is merely late with its blocks.
 //!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
-//! for the file system to journal the allocation. Fillers take that wait off the commits. But meanwhile that seat's own blocks
-//! may wait for the file. So the seats take turns, and the log is durable without the one that is being filled.
+//! for the file system to journal the allocation. Fillers take that wait off the commits. But meanwhile that vote slot's own blocks
+//! may wait for the file. So the vote slots take turns, and the log is durable without the one that is being filled.
 
 use std::ops::Range;
 
-use conclave_cluster::VoteSeat;
+use conclave_cluster::VoteSlot;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::Member;
@@ -38,7 +38,7 @@ pub(crate) struct Ahead {
     /// How far ahead of the log it goes at the most, in blocks.
     lead: u64,
     lap_end: u64,
-    /// The places before this one have been seen to, so the seat may be sent their blocks.
+    /// The places before this one have been seen to, so the vote slot may be sent their blocks.
     pub(crate) filled: u64,
     is_under_way: bool,
 }
@@ -64,12 +64,12 @@ impl Ahead {
         self.is_under_way.then_some(blocks)
     }
 
-    /// Of all the seats, the one with the least has the turn.
+    /// Of all the vote slots, the one with the least has the turn.
     pub(crate) fn rank(&self) -> (bool, u64) {
         (!self.is_under_way, self.filled)
     }
 
-    /// How far the seat may be sent blocks, once the stretch before block `end` has been filled.
+    /// How far the vote slot may be sent blocks, once the stretch before block `end` has been filled.
     pub(crate) fn reach(&self, end: u64) -> u64 {
         if end == self.lap_end { u64::MAX } else { end }
     }
@@ -82,16 +82,16 @@ impl Ahead {
 }
 
 /// Fills those places of `member`'s blocks with these `numbers` that cannot deny them. What was cut there is
-/// left alone, since it may still be read. Then it records the seat's `reach`. Returns false if the seat has changed.
+/// left alone, since it may still be read. Then it records the vote slot's `reach`. Returns false if the vote slot has changed.
 pub(crate) async fn fill(
     ring: &Ring,
-    (member, seat): (Member, VoteSeat),
+    (member, vote_slot): (Member, VoteSlot),
     numbers: Range<u64>,
     reach: u64,
 ) -> Result<bool, Error> {
     let copy = match numbers.end <= ring.blocks {
         true => None,
-        false => ring.read(seat.disk, Places::Log(numbers.clone()), Priority::Read).await?,
+        false => ring.read(vote_slot.disk, Places::Log(numbers.clone()), Priority::Read).await?,
     };
     let denies = |number: u64| {
         let block = copy.as_ref().map(|copy| block_at(copy, number - numbers.start));
@@ -99,8 +99,8 @@ pub(crate) async fn fill(
         block.is_some_and(|block| ring.testimony(&block, label) == Testimony::Denies)
     };
     let filler = ring.filler();
-    let is_left_out =
-        ring.runtime.planted(Bug("FillersAtFour")) && ring.quorum()?.seats.get(4) == Some(&seat);
+    let is_left_out = ring.runtime.planted(Bug("FillersAtFour"))
+        && ring.quorum()?.vote_slots.get(4) == Some(&vote_slot);
     let silent = numbers.clone().filter(|&number| !denies(number) && !is_left_out);
     let fillers = Vec::from_iter(silent.map(|number| (number, filler.clone())));
     if !fillers.is_empty() {
@@ -109,8 +109,8 @@ pub(crate) async fn fill(
     // In the log's own lane, its blocks would wait behind each megabyte of these.
     let priority =
         if fillers.len() as u64 > FIRST_STRETCH { Priority::Eviction } else { Priority::Redo };
-    Ok(ring.write_each(seat, &fillers, priority).await?
-        && ring.write_reach(seat, member.incarnation, reach).await?)
+    Ok(ring.write_each(vote_slot, &fillers, priority).await?
+        && ring.write_reach(vote_slot, member.incarnation, reach).await?)
 }
 
 #[cfg(test)]
@@ -118,7 +118,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_seat_waits_for_its_turn_until_half_of_its_lead_is_gone() {
+    fn a_vote_slot_waits_for_its_turn_until_half_of_its_lead_is_gone() {
         let mut ahead = Ahead::new(0, 1 << 20, 1024);
         ahead.finish(1024);
         assert_eq!(ahead.begin(511, u64::MAX, false), None);

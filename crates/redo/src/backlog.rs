@@ -1,4 +1,4 @@
-//! The frames that have left the tail, and that some online seat still lacks.
+//! The frames that have left the tail, and that some online vote slot still lacks.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -29,7 +29,7 @@ pub(crate) enum Kind {
     Log = b'L',
     /// Shows that the log has yet to reach its place.
     Filler = b'F',
-    /// Its order is a life and a block. No answer of this seat has counted for that block, or any later one.
+    /// Its order is a life and a block. No answer of this vote slot has counted for that block, or any later one.
     Reach = b'R',
 }
 

@@ -1,7 +1,7 @@
 //! Asking the owners of the rings to check them, or to say when they are whole.
 //!
-//! Each block is mended by its only writer: the directory by the control node, and all else by the
-//! member whose ring it is (`mend`).
+//! Each block is repaired by its only writer: the directory by the control node, and all else by the
+//! member whose ring it is (`repair`).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::mend::{Errand, PIECE_BLOCKS};
+use crate::repair::{Errand, PIECE_BLOCKS};
 use crate::{Error, LogSpan, Redo, registrar};
 
 /// Counts blocks of one ring.
@@ -21,7 +21,7 @@ pub struct Flaws {
     pub checked: u64,
     /// Those that had a bad copy.
     pub damaged: u64,
-    /// Those of them that could not be mended. They matter until the next checkpoint has ended.
+    /// Those of them that could not be repaired. They matter until the next checkpoint has ended.
     pub beyond_repair: u64,
     /// Whether the ring's writer, which may be another member, could not read some copy.
     pub missed_copies: bool,
@@ -29,7 +29,7 @@ pub struct Flaws {
     pub unchecked_disks: Vec<DiskId>,
 }
 
-/// Each is answered only once the seats of the sender's view have been refilled.
+/// Each is answered only once the vote slots of the sender's view have been refilled.
 #[derive(Serialize, Deserialize)]
 enum Request {
     Check { bytes: Range<u64>, repair: bool },
@@ -56,7 +56,7 @@ impl Redo {
         Ok(flaws)
     }
 
-    /// Waits until every online seat has all that is needed of every ring, so that one more may become blank.
+    /// Waits until every online vote slot has all that is needed of every ring, so that one more may become blank.
     /// A sealed log is refilled by its node's next life. Without one, it is waited for until it is retired.
     pub async fn wait_until_whole(&self) -> Result<(), Error> {
         let membership = &self.0.membership;
@@ -78,9 +78,9 @@ impl Redo {
         }
     }
 
-    pub(crate) fn hold_seats_until_whole(&self) {
+    pub(crate) fn hold_vote_slots_until_whole(&self) {
         let shared = Arc::downgrade(&self.0);
-        self.0.group.before_a_seat_moves(move || {
+        self.0.group.before_a_vote_slot_moves(move || {
             let redo = shared.upgrade().map(Redo);
             Box::pin(async move {
                 if let Some(redo) = redo
@@ -110,7 +110,7 @@ impl Redo {
             let (epoch, request): (Epoch, _) =
                 codec::decode(&request).expect("members speak one protocol");
             async move {
-                log.refilled.wait_until(|seating| seating.epoch >= epoch).await;
+                log.refilled.wait_until(|vote_layout| vote_layout.epoch >= epoch).await;
                 codec::encode(&match request {
                     Request::Check { bytes, repair } => log.check(bytes, repair).await,
                     Request::MakeWhole => log.make_whole().await,
@@ -132,14 +132,15 @@ impl Log {
         let errand = if repair { Errand::Scrub } else { Errand::Check };
         let places = self.ring.places_in(bytes);
         for first in places.clone().step_by(PIECE_BLOCKS as usize) {
-            // What a seat lacks until it has been refilled is no damage.
+            // What a vote slot lacks until it has been refilled is no damage.
             let (quorum, refilled) = (self.ring.quorum()?, self.refilled.get().epoch);
-            let seats = Vec::from_iter(
-                quorum.online_seats().filter(|it| it.changed.max(it.moved) <= refilled),
+            let vote_slots = Vec::from_iter(
+                quorum.online_vote_slots().filter(|it| it.changed.max(it.moved) <= refilled),
             );
             let (piece, before) = (first..places.end.min(first + PIECE_BLOCKS), flaws.checked);
-            self.mend(piece, &seats, errand, &mut flaws).await?;
-            flaws.missed_copies |= flaws.checked > before && seats.len() < quorum.seats.len();
+            self.repair(piece, &vote_slots, errand, &mut flaws).await?;
+            flaws.missed_copies |=
+                flaws.checked > before && vote_slots.len() < quorum.vote_slots.len();
         }
         if flaws.missed_copies {
             flaws.unchecked_disks = self.ring.group.disks_left_out_since(&outset).await?;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Kind;
 use crate::frame::Boundary;
-use crate::quorum::Seating;
+use crate::quorum::VoteLayout;
 use crate::register::{Cut, Register, Version};
 use crate::{Life, LogSpan, Lsn};
 
@@ -37,8 +37,8 @@ pub(crate) struct Directory {
     version: Version,
     /// Those that are not retired, oldest first.
     pub(crate) sealed: Vec<Sealed>,
-    /// The life whose log is not sealed, if there is one, and the seating with which it began.
-    pub(crate) open: Option<(Incarnation, Seating)>,
+    /// The life whose log is not sealed, if there is one, and the vote layout with which it began.
+    pub(crate) open: Option<(Incarnation, VoteLayout)>,
     /// Where that log starts, or the next will.
     pub(crate) next_start: Boundary,
     /// The last logs to be sealed, retired or not, oldest first and with what was cut from them.
@@ -48,8 +48,8 @@ pub(crate) struct Directory {
 impl Directory {
     /// The log that is not sealed, as it began.
     pub(crate) fn open_log(&self, node: NodeId) -> Option<(Member, Cut)> {
-        let ((incarnation, seating), boundary) = (self.open?, self.next_start);
-        Some((Member { node, incarnation }, Cut { position: boundary.lsn, boundary, seating }))
+        let ((incarnation, vote_layout), boundary) = (self.open?, self.next_start);
+        Some((Member { node, incarnation }, Cut { position: boundary.lsn, boundary, vote_layout }))
     }
 
     /// Notes the end of the open log. Returns false if there is no room to list it.
@@ -128,9 +128,9 @@ mod tests {
         let log = Sealed { member, start: end.lsn, first_block: end.block, end };
         let mut directory = Directory { next_start: end, ..Directory::default() };
         while directory.seal(log) {}
-        let seating = Seating { epoch: Epoch(u64::MAX), seats: 5 };
-        directory.open = Some((member.incarnation, seating));
-        directory.set_version(Version { seating, writes: u64::MAX });
+        let vote_layout = VoteLayout { epoch: Epoch(u64::MAX), vote_slots: 5 };
+        directory.open = Some((member.incarnation, vote_layout));
+        directory.set_version(Version { vote_layout, writes: u64::MAX });
         assert!(codec::encode(&directory).len() <= crate::block::BODY_BYTES);
     }
 
@@ -139,12 +139,13 @@ mod tests {
         fn stored(value: &impl Register) -> String {
             hex(&FORMAT.encode(value.label(), &codec::encode(value))[..48])
         }
-        let seating = Seating { epoch: Epoch(7), seats: 5 };
-        let (version, end) = (Version { seating, writes: 4 }, Boundary { lsn: Lsn(99), block: 8 });
+        let vote_layout = VoteLayout { epoch: Epoch(7), vote_slots: 5 };
+        let (version, end) =
+            (Version { vote_layout, writes: 4 }, Boundary { lsn: Lsn(99), block: 8 });
         let mut directory = Directory { version, ..Directory::default() };
         directory.seal(Sealed { member: MEMBER, start: Lsn(40), first_block: 2, end });
-        directory.open = Some((Incarnation(10), seating));
-        let cut = Cut { position: Lsn(100), boundary: end, seating };
+        directory.open = Some((Incarnation(10), vote_layout));
+        let cut = Cut { position: Lsn(100), boundary: end, vote_layout };
         let mark = CutMark { version, incarnation: Incarnation(10), cut };
         assert_eq!(
             [stored(&directory), stored(&mark)],

@@ -3,7 +3,7 @@
 //! ```text
 //! log:       (length:u32 record)*, of which an `Lsn` counts the bytes
 //! log block: epoch:u64 first_lsn:u64 length:u32 packed_length:u32 first_record:u32
-//!            index:u16 lag:u16 codec:u8 seats:u8 payload
+//!            index:u16 lag:u16 codec:u8 vote slots:u8 payload
 //! ```
 //!
 //! That is the body of a `block`. Every block of a frame describes all of it, so any one tells a reader or a
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Lsn;
 use crate::block::{self, BODY_BYTES, Format, Label};
-use crate::quorum::{SEATS_MAX, Seating};
+use crate::quorum::{VOTE_SLOTS_MAX, VoteLayout};
 
 const HEADER_BYTES: usize = 34;
 pub(crate) const PAYLOAD_BYTES: usize = BODY_BYTES - HEADER_BYTES;
@@ -44,7 +44,7 @@ enum Codec {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Frame {
     pub(crate) start: Boundary,
-    pub(crate) seating: Seating,
+    pub(crate) vote_layout: VoteLayout,
     /// The blocks before this one were durable when the frame was made.
     pub(crate) durable: u64,
     length: u32,
@@ -95,18 +95,19 @@ impl Frame {
         let start = Boundary { lsn, block: number.checked_sub(fields.get_u16_le().into())? };
         let durable = start.block.checked_sub(fields.get_u16_le().into())?;
         let codec = *[Codec::Plain, Codec::Zstd].get(usize::from(fields.get_u8()))?;
-        let seating = Seating { epoch, seats: fields.get_u8() };
+        let vote_layout = VoteLayout { epoch, vote_slots: fields.get_u8() };
         lsn.0.checked_add(length.into())?;
-        let frame = Self { start, seating, durable, length, packed_length, first_record, codec };
+        let frame =
+            Self { start, vote_layout, durable, length, packed_length, first_record, codec };
         let is_in_bounds = length as usize <= FRAME_BLOCKS_MAX * PAYLOAD_BYTES
             && packed_length.max(first_record) <= length
             && number < frame.end().block
-            && seating.seats <= SEATS_MAX;
+            && vote_layout.vote_slots <= VOTE_SLOTS_MAX;
         is_in_bounds.then_some(frame)
     }
 
     fn put_header(&self, number: u64, body: &mut Vec<u8>) {
-        body.put_u64_le(self.seating.epoch.0);
+        body.put_u64_le(self.vote_layout.epoch.0);
         body.put_u64_le(self.start.lsn.0);
         for field in [self.length, self.packed_length, self.first_record] {
             body.put_u32_le(field);
@@ -114,7 +115,7 @@ impl Frame {
         for distance in [number - self.start.block, self.start.block - self.durable] {
             body.put_u16_le(distance.try_into().expect("few blocks are in flight"));
         }
-        body.put_slice(&[self.codec as u8, self.seating.seats]);
+        body.put_slice(&[self.codec as u8, self.vote_layout.vote_slots]);
     }
 }
 
@@ -146,7 +147,7 @@ impl Packed {
         &self,
         (format, member): (Format, Member),
         first: u64,
-        seating: Seating,
+        vote_layout: VoteLayout,
         durable: u64,
     ) -> (Frame, Bytes) {
         let (stretch, plain) = (&self.stretch, &self.stretch.bytes[..]);
@@ -154,7 +155,7 @@ impl Packed {
             self.packed.as_deref().map_or((Codec::Plain, plain), |it| (Codec::Zstd, it));
         let frame = Frame {
             start: Boundary { lsn: stretch.start, block: first },
-            seating,
+            vote_layout,
             durable,
             length: plain.len() as u32,
             packed_length: payload.len() as u32,
@@ -221,7 +222,7 @@ mod tests {
         Packer::default().pack(stretch).frame(
             (FORMAT, MEMBER),
             50,
-            Seating { epoch: Epoch(7), seats: 5 },
+            VoteLayout { epoch: Epoch(7), vote_slots: 5 },
             45,
         )
     }

@@ -8,18 +8,18 @@ use crate::Lsn;
 use crate::block::{Format, Label};
 use crate::directory::{Directory, Sealed};
 use crate::frame::{Boundary, FRAME_BLOCKS_MAX, PAYLOAD_BYTES, Packer};
-use crate::quorum::Seating;
+use crate::quorum::VoteLayout;
 use crate::register::{CutMark, Register, Version};
 use crate::ring::{self, LEADING_BLOCKS};
 use crate::tail::{Intake, Tail};
 
-/// Some blocks for every seat, with the number of the first in the ring's file.
+/// Some blocks for every vote slot, with the number of the first in the ring's file.
 pub type RingWrite = (u64, Bytes);
 
 /// A ring in the making, in a file of zeros.
 pub struct RingImport {
     format: Format,
-    seating: Seating,
+    vote_layout: VoteLayout,
     directory: Directory,
     intake: Box<Intake>,
     tail: Tail,
@@ -40,13 +40,16 @@ impl RingImport {
         (ring::name(node), ring::file_blocks(capacity_bytes.max(needed)) * BLOCK_SIZE as u64)
     }
 
-    /// The first log begins at `start`. No seat of `view` may change before the file is in force.
+    /// The first log begins at `start`. No vote slot of `view` may change before the file is in force.
     pub fn new(node: NodeId, file_identity: u32, view: &View, start: Lsn) -> Self {
         let (end, mut directory) = (Boundary { lsn: start, block: 0 }, Directory::default());
         directory.next_start = end;
         Self {
             format: Format { salt: file_identity, node },
-            seating: Seating { epoch: view.epoch, seats: view.seats().len() as u8 },
+            vote_layout: VoteLayout {
+                epoch: view.epoch,
+                vote_slots: view.vote_slots().len() as u8,
+            },
             directory,
             intake: Box::new(Intake::new(start)),
             tail: Tail::new(start),
@@ -74,7 +77,7 @@ impl RingImport {
 
     /// The blocks that come before the logs.
     pub fn finish(mut self) -> RingWrite {
-        let version = Version { seating: self.seating, writes: 1 };
+        let version = Version { vote_layout: self.vote_layout, writes: 1 };
         self.directory.set_version(version);
         let blocks = [
             self.directory.block(self.format).repeat(2),
@@ -89,7 +92,7 @@ impl RingImport {
         while self.intake.blocks() > blocks {
             let (stretch, first) = (self.tail.take(&self.intake, FRAME_BLOCKS_MAX), self.end.block);
             let (packed, log) = (Packer::default().pack(stretch), (self.format, self.member(life)));
-            let (frame, bytes) = packed.frame(log, first, self.seating, first);
+            let (frame, bytes) = packed.frame(log, first, self.vote_layout, first);
             writes.push((LEADING_BLOCKS + first, bytes));
             self.end = frame.end();
         }

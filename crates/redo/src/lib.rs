@@ -13,7 +13,7 @@
 //! | `ring`, `block`, `frame`, `register`, `directory` | the file and its bytes |
 //! | `registrar`, `seal` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
-//! | `mend`, `check` | giving a vote disk what it lacks |
+//! | `repair`, `check` | giving a vote disk what it lacks |
 //! | `import` | a ring for the logs of an earlier release |
 //!
 //! # Invariants
@@ -23,7 +23,7 @@
 //!
 //! 1. **A position is reported durable only when a quorum has every block up to it:** all the online vote disks
 //!    but those of one failure group, and three if so many are online. That is four of five, three of four, three
-//!    of three, or two where there are only three seats. An answer is forgotten when its disk leaves.
+//!    of three, or two where there are only three vote slots. An answer is forgotten when its disk leaves.
 //! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
 //!    sector names its life and its block. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
@@ -31,8 +31,8 @@
 //!    block, *denies* it by a sound sector from before or by its reach (`ahead`), or *cannot tell*.
 //!    The log ends only before a block that
 //!    so many deny that it cannot have had a quorum. Otherwise sealing waits for the disks that are away, or
-//!    fails. Each block names the view of its writer, which adds an empty one when the seats change.
-//!    A seat that has just moved denies what both its disks do. Until it is first written, it denies all of later views.
+//!    fails. Each block names the view of its writer, which adds an empty one when the vote slots change.
+//!    A vote slot that has just moved denies what both its disks do. Until it is first written, it denies all of later views.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
 //!    fenced. It writes the last blocks and the directory to every online vote disk before it tells anyone an end,
 //!    even one that it has only read. Its successor begins only when it too has been fenced.
@@ -40,9 +40,9 @@
 //!    ended. A reader that is overtaken gets [`Error::Cut`], never other records.
 //! 6. **An append cannot fail or wait.** Its [`Reservation`] covers the most blocks that the record
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
-//! 7. **Only a log's owner writes its ring:** its writer, or its sealer. A filler goes only where that seat's answer
-//!    has yet to count. One that was copied from another seat would turn one denial into two.
-//! 8. **The directory and the cut mark go to every online vote disk,** and again when the seats change. They
+//! 7. **Only a log's owner writes its ring:** its writer, or its sealer. A filler goes only where that vote slot's answer
+//!    has yet to count. One that was copied from another vote slot would turn one denial into two.
+//! 8. **The directory and the cut mark go to every online vote disk,** and again when the vote slots change. They
 //!    are believed only if so many deny a later version that none can have reached them all.
 
 mod ahead;
@@ -54,7 +54,6 @@ mod frame;
 mod import;
 mod locate;
 mod log;
-mod mend;
 mod pacing;
 mod packing;
 mod queue;
@@ -62,6 +61,7 @@ mod quorum;
 mod read;
 mod register;
 mod registrar;
+mod repair;
 mod ring;
 mod room;
 mod seal;
@@ -213,13 +213,13 @@ impl Redo {
     ) -> Result<Self, Error> {
         registrar::serve(&runtime, &membership, &group);
         let opening = registrar::start(&membership, settings.capacity_bytes).await?;
-        reach(&group, opening.0.seating.epoch).await?;
+        reach(&group, opening.0.vote_layout.epoch).await?;
         let ring = Ring::open(&group, membership.me().node).await?;
         let log = Log::start(&membership, ring, opening, settings)?;
         let readers = Mutex::default();
         let redo = Self(Arc::new(Shared { runtime, membership, group, log, readers }));
         redo.serve_checks();
-        redo.hold_seats_until_whole();
+        redo.hold_vote_slots_until_whole();
         if redo.0.log.has_predecessors() {
             let redo = redo.clone();
             redo.0.runtime.clone().spawn(async move { redo.await_retirements().await });

@@ -154,7 +154,7 @@ impl Reader {
 
     /// Looks at the place of block `number`. A later lap of the log is as good a landmark.
     async fn probe(&self, number: u64) -> Result<Sign, Error> {
-        let (seats, mut denials) = (self.source.ring.quorum()?.seats.len(), 0);
+        let (vote_slots, mut denials) = (self.source.ring.quorum()?.vote_slots.len(), 0);
         let look = |block: &Bytes| match self.sign_of(block).unwrap_or(Sign::Nothing) {
             Sign::Frame(frame) if frame.end().block > number => {
                 self.remember(&frame);
@@ -163,7 +163,7 @@ impl Reader {
             Sign::LaterLife => Some(Sign::LaterLife),
             _ => {
                 denials += 1;
-                (denials > seats / 2).then_some(Sign::Nothing)
+                (denials > vote_slots / 2).then_some(Sign::Nothing)
             }
         };
         match self.source.find(number..number + 1, look).await {

@@ -18,10 +18,10 @@ use tokio::sync::Notify;
 
 use crate::directory::Sealed;
 use crate::frame::{FRAME_BLOCKS_MAX, Frame};
-use crate::quorum::Seating;
+use crate::quorum::VoteLayout;
 use crate::register::{Cut, CutMark, Version};
 use crate::ring::Ring;
-use crate::room::{Reservation, Room};
+use crate::room::{FreeBlocks, Reservation};
 use crate::space::Space;
 use crate::tail::{self, Intake, Tail, blocks_for};
 use crate::{Error, LogSpan, Lsn, Settings, writer};
@@ -47,7 +47,7 @@ pub(crate) struct Log {
     pub(crate) ring: Ring,
     pub(crate) settings: Settings,
     /// The blocks below `Space::limit` that are neither opened nor reserved.
-    room: Room,
+    room: FreeBlocks,
     space: CachePadded<Mutex<Space>>,
     pub(crate) intake: Intake,
     pub(crate) appended: CachePadded<Mutex<Appended>>,
@@ -61,26 +61,26 @@ pub(crate) struct Log {
     pub(crate) waits_for_disks: AtomicBool,
     pressure: Notify,
     pub(crate) progress: Watched<Progress>,
-    /// Every seat that was online in this seating has been given all that is needed.
-    pub(crate) refilled: Watched<Seating>,
-    /// The online seats of this seating were seen to have all that is needed before this block.
-    pub(crate) whole: tokio::sync::Mutex<(Seating, u64)>,
-    /// Held while a piece of the ring is mended.
-    pub(crate) mending: tokio::sync::Mutex<()>,
+    /// Every vote slot that was online in this vote layout has been given all that is needed.
+    pub(crate) refilled: Watched<VoteLayout>,
+    /// The online vote slots of this vote layout were seen to have all that is needed before this block.
+    pub(crate) whole: tokio::sync::Mutex<(VoteLayout, u64)>,
+    /// Held while a piece of the ring is repaired.
+    pub(crate) repairing: tokio::sync::Mutex<()>,
     /// As it was last written. It is held while it is written, so that two such writes are never in flight.
     cut_mark: Arc<tokio::sync::Mutex<CutMark>>,
 }
 
-/// What the writer tells those who mend the ring.
+/// What the writer tells those who repair the ring.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
-    /// No block before this one is in the queue of any seat.
+    /// No block before this one is in the queue of any vote slot.
     pub(crate) settled: u64,
-    /// On every online seat, the places of the blocks before this one have held something sound.
+    /// On every online vote slot, the places of the blocks before this one have held something sound.
     pub(crate) filled: u64,
     /// Of the writer's view.
     pub(crate) epoch: Epoch,
-    /// The seats that are online in that view are sent the blocks from this one on, at the least.
+    /// The vote slots that are online in that view are sent the blocks from this one on, at the least.
     pub(crate) queued_from: u64,
 }
 
@@ -90,7 +90,7 @@ pub(crate) struct Appended {
     pub(crate) taken: u64,
     /// No frame has this block yet, or a later one.
     pub(crate) untouched: u64,
-    /// The place of this block is being mended, so the log must stop short of it.
+    /// The place of this block is being repaired, so the log must stop short of it.
     pub(crate) held_at: Option<u64>,
     /// What is in the tail should not wait for the pace.
     pub is_hurried: bool,
@@ -104,10 +104,13 @@ impl Log {
         settings: Settings,
     ) -> Result<Arc<Self>, Error> {
         let (first, quorum) = (opening.boundary.block, ring.quorum()?);
-        assert!(quorum.seating() >= opening.seating, "redo invariant 3: a writer's view goes back");
+        assert!(
+            quorum.vote_layout() >= opening.vote_layout,
+            "redo invariant 3: a writer's view goes back"
+        );
         let me = membership.me();
         // The first write was that of the ring's maker, perhaps in this very epoch.
-        let version = Version { seating: opening.seating, writes: 1 };
+        let version = Version { vote_layout: opening.vote_layout, writes: 1 };
         let mark = CutMark { version, incarnation: me.incarnation, cut: opening };
         let log = Arc::new(Self {
             runtime: ring.runtime.clone(),
@@ -115,7 +118,7 @@ impl Log {
             space: Mutex::new(Space::new(ring.blocks, opening, predecessors)).into(),
             ring,
             settings,
-            room: Room::new(),
+            room: FreeBlocks::new(),
             intake: Intake::new(opening.position),
             appended: CachePadded::new(Mutex::new(Appended {
                 tail: Tail::new(opening.position),
@@ -133,7 +136,7 @@ impl Log {
             progress: Watched::new(Progress { settled: first, ..Progress::default() }),
             refilled: Watched::default(),
             whole: tokio::sync::Mutex::default(),
-            mending: tokio::sync::Mutex::default(),
+            repairing: tokio::sync::Mutex::default(),
             cut_mark: Arc::new(mark.into()),
         });
         log.change_space(|_| {});
@@ -283,7 +286,7 @@ impl Log {
         Ok(())
     }
 
-    /// Writes the cut mark again, for the seats as they are now.
+    /// Writes the cut mark again, for the vote slots as they are now.
     pub(crate) async fn renew_cut_mark(&self) -> Result<(), Error> {
         self.ring.write_register(&mut *self.cut_mark.lock().await).await
     }

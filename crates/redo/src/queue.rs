@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use conclave_cluster::VoteSeat;
+use conclave_cluster::VoteSlot;
 
 use crate::ahead::Ahead;
 
@@ -16,8 +16,8 @@ const LOOKS_BEHIND: u32 = 8;
 const LOOKS_BEHIND_IF_FULL: u32 = 2;
 
 pub(crate) struct Queue {
-    /// The queue lasts only as long as the seat is just this, so an answer is forgotten when its disk leaves.
-    pub(crate) seat: VoteSeat,
+    /// The queue lasts only as long as the vote slot is just this, so an answer is forgotten when its disk leaves.
+    pub(crate) vote_slot: VoteSlot,
     pub(crate) ahead: Ahead,
     /// Of the blocks that were not yet durable when it came online, the disk has those before this one.
     pub(crate) answered: u64,
@@ -28,8 +28,8 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(crate) fn new(seat: VoteSeat, first: u64, ahead: Ahead) -> Self {
-        Self { seat, ahead, answered: first, writes: VecDeque::new(), goal: (first, 0) }
+    pub(crate) fn new(vote_slot: VoteSlot, first: u64, ahead: Ahead) -> Self {
+        Self { vote_slot, ahead, answered: first, writes: VecDeque::new(), goal: (first, 0) }
     }
 
     /// The blocks to write now, if any, of a log that has those before `end`.

@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, OnceCell, OwnedMappedMutexGuard, OwnedMutexGuard};
 
 use crate::directory::{Directory, Sealed};
 use crate::frame::Boundary;
-use crate::quorum::{Quorum, Seating};
+use crate::quorum::{Quorum, VoteLayout};
 use crate::register::{Cut, Heard, Register};
 use crate::ring::{Places, RETRY_PAUSE, Ring};
 use crate::seal::{self, Doubt};
@@ -171,7 +171,7 @@ impl Registrar {
         epoch: Epoch,
         request: Request,
     ) -> Result<Vec<u8>, Error> {
-        // It lasts through the next attempt, so that no seat moves in between.
+        // It lasts through the next attempt, so that no vote slot moves in between.
         let mut _waiting = None;
         loop {
             let before = self.quorum_from(epoch).await?;
@@ -187,7 +187,7 @@ impl Registrar {
                         .timeout(RETRY_PAUSE, self.group.view_after(before.epoch))
                         .await;
                 }
-                Err(Error::Corrupt { .. }) if now.has_changed_since(before.seating()) => {}
+                Err(Error::Corrupt { .. }) if now.has_changed_since(before.vote_layout()) => {}
                 Err(error @ Error::Corrupt { .. }) if !away.is_empty() => {
                     self.runtime.probe("redo: sealing waits for a disk");
                     tracing::warn!(%error, "waiting for the vote disks that are away");
@@ -245,8 +245,8 @@ impl Registrar {
         })
     }
 
-    /// Writes every directory again when the seats change. No resync does, and each change since a
-    /// directory was written leaves fewer seats that can vouch for it.
+    /// Writes every directory again when the vote slots change. No resync does, and each change since a
+    /// directory was written leaves fewer vote slots that can vouch for it.
     async fn renew_after_changes(self: Arc<Self>) {
         let mut epoch = Epoch(0);
         while let Ok(view) = self.group.view_after(epoch).await {
@@ -312,11 +312,11 @@ impl Registrar {
             self.seal(ring, &mut directory).await?;
             // The new log can then be sealed even if its writer never writes.
             let first = Places::Log(directory.next_start.block..directory.next_start.block + 1);
-            ring.on_all_seats(|seat| {
-                ring.write(seat, first.clone(), ring.filler(), Priority::Redo)
+            ring.on_all_vote_slots(|vote_slot| {
+                ring.write(vote_slot, first.clone(), ring.filler(), Priority::Redo)
             })
             .await?;
-            directory.open = Some((member.incarnation, ring.quorum()?.seating()));
+            directory.open = Some((member.incarnation, ring.quorum()?.vote_layout()));
             kept.store(directory).await?;
             self.runtime.probe("redo: a log has been opened");
         }
@@ -367,18 +367,18 @@ impl Registrar {
     /// The last control node may have died while writing the directory, and left a later version on a disk that
     /// is away. So whichever is taken now is written above that before it is used (invariant 4).
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
-        let Heard { newest, is_certain, has_failed_seat } =
-            ring.read_register::<Directory>(Seating::default()).await?;
+        let Heard { newest, is_certain, has_failed_vote_slot } =
+            ring.read_register::<Directory>(VoteLayout::default()).await?;
         let mut directory = match newest {
             Some(directory) => directory,
-            None if has_failed_seat => return Err(conclave_storage::Error::Unreadable.into()),
+            None if has_failed_vote_slot => return Err(conclave_storage::Error::Unreadable.into()),
             None => return Err(ring.damage("no copy of its directory is sound".into())),
         };
         if !is_certain {
             let [epoch, writes] = directory.label().order;
             let name = LogEnd::new(format!("directory-{}-{epoch}", ring.format.node), writes);
             let flaw = "too few vote disks can tell whether its directory lists every log".into();
-            Doubt { name, flaw, has_failed_seat }.overrule(&ring, self.given_up())?;
+            Doubt { name, flaw, has_failed_vote_slot }.overrule(&ring, self.given_up())?;
         }
         if !self.runtime.planted(Bug("SealerTellsWhatItOnlyRead")) {
             ring.write_register(&mut directory).await?;
@@ -392,7 +392,7 @@ impl Registrar {
 
     async fn seal(&self, ring: &Ring, directory: &mut Directory) -> Result<(), Error> {
         let Some(open @ (member, _)) = directory.open_log(ring.format.node) else { return Ok(()) };
-        // The seats are judged by a view that is later than any which the writer had.
+        // The vote slots are judged by a view that is later than any which the writer had.
         let view = crate::reach(&self.group, self.membership.view().epoch).await?;
         assert!(!view.contains(member), "redo invariant 4: {member} is not fenced");
         self.runtime.probe("redo: sealing begins");
@@ -409,9 +409,9 @@ impl Registrar {
 }
 
 impl Kept {
-    /// Writes `directory`, unless both it and the seats are as they were at the last write.
+    /// Writes `directory`, unless both it and the vote slots are as they were at the last write.
     async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
-        let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().seating)
+        let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().vote_layout)
             && !self.ring.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
         if directory != self.directory || is_reseated {
             self.ring.write_register(&mut directory).await?;

@@ -1,4 +1,4 @@
-//! One node's ring: a file with a copy on each vote disk, which is read and written seat by seat.
+//! One node's ring: a file with a copy on each vote disk, which is read and written vote slot by vote slot.
 //!
 //! ```text
 //! ring: directory directory cut-mark cut-mark reach (log-block | filler)*
@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_cluster::VoteSeat;
+use conclave_cluster::VoteSlot;
 use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, File, Options, Priority, is_untouched};
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use crate::Error;
 use crate::block::{Format, Label, Testimony};
 use crate::directory::Directory;
-use crate::quorum::{Quorum, SeatSet, Seating, seat_set};
+use crate::quorum::{Quorum, VoteLayout, VoteSlotSet, vote_slot_set};
 use crate::register::CutMark;
 
 const NAME_PREFIX: &str = "db/redo-";
@@ -29,10 +29,10 @@ const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub(crate) const LEADING_BLOCKS: u64 = conclave_storage::RING_HEAD_BLOCKS;
 const FEWEST_BLOCKS: u64 = 17;
 
-/// Each seat has its own; see `ahead`.
+/// Each vote slot has its own; see `ahead`.
 pub(crate) const REACH: Places = Places::Leading(4..5);
 
-/// A disk that fails soon leaves its seat. One that cannot be spared is tried again so often.
+/// A disk that fails soon leaves its vote slot. One that cannot be spared is tried again so often.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Whose ring the file of this name is, if it is one.
@@ -93,7 +93,7 @@ impl Ring {
             biased;
             unfinished.write_register(&mut directory),
             unfinished.write_register(&mut cut_mark),
-            unfinished.on_all_seats(|seat| unfinished.write_reach(seat, Incarnation(0), 0)),
+            unfinished.on_all_vote_slots(|vote_slot| unfinished.write_reach(vote_slot, Incarnation(0), 0)),
         )?;
         group.raise_stamp().await?;
         group.extend(&name, file.size() + BLOCK_BYTES).await?;
@@ -165,14 +165,14 @@ impl Ring {
         places: Places,
         priority: Priority,
     ) -> Result<Option<Bytes>, Error> {
-        let read = |(offset, length)| self.file.read_seat(disk, offset, length, priority);
+        let read = |(offset, length)| self.file.read_vote_slot(disk, offset, length, priority);
         let pieces = try_join_all(self.pieces(places).map(read)).await?;
         let join =
             |mut all: Vec<Bytes>| if all.len() == 1 { all.remove(0) } else { all.concat().into() };
         Ok(pieces.into_iter().collect::<Option<_>>().map(join))
     }
 
-    /// The copy of each seat of a quorum that did not change meanwhile.
+    /// The copy of each vote slot of a quorum that did not change meanwhile.
     pub(crate) async fn read_all(
         &self,
         places: Places,
@@ -180,68 +180,71 @@ impl Ring {
     ) -> Result<(Quorum, Vec<Option<Bytes>>), Error> {
         loop {
             let quorum = self.quorum()?;
-            let read = |seat: &VoteSeat| self.read(seat.disk, places.clone(), priority);
-            let copies = try_join_all(quorum.seats.iter().map(read)).await?;
-            if !self.quorum()?.has_changed_since(quorum.seating()) {
+            let read = |vote_slot: &VoteSlot| self.read(vote_slot.disk, places.clone(), priority);
+            let copies = try_join_all(quorum.vote_slots.iter().map(read)).await?;
+            if !self.quorum()?.has_changed_since(quorum.vote_layout()) {
                 return Ok((quorum, copies));
             }
         }
     }
 
-    /// The copies on the disks that have no seat, which are kept until the log is whole without them. They can have a
-    /// block, but deny none alone. Call it after reading the seats, so that one which moves in between is not left out.
-    pub(crate) async fn read_unseated(
+    /// The copies on the disks that have no vote slot, which are kept until the log is whole without them. They can have a
+    /// block, but deny none alone. Call it after reading the vote slots, so that one which moves in between is not left out.
+    pub(crate) async fn read_vacated(
         &self,
         places: Places,
         priority: Priority,
     ) -> Result<Vec<Option<Bytes>>, Error> {
         let read = |disk| self.read(disk, places.clone(), priority);
-        try_join_all(self.file.unseated_disks()?.into_iter().map(read)).await
+        try_join_all(self.file.vacated_disks()?.into_iter().map(read)).await
     }
 
-    /// The seats of `quorum` that have moved or been added `since`, and all of whose disks deny a write to some `places`. A new
+    /// The vote slots of `quorum` that have moved or been added `since`, and all of whose disks deny a write to some `places`. A new
     /// one does if it has yet to be written at the `first` places, where any such write begins. An old one does if its copy `denies` it.
-    pub(crate) async fn denials_of_new_seats(
+    pub(crate) async fn denials_of_new_vote_slots(
         &self,
-        (quorum, since): (&Quorum, Seating),
+        (quorum, since): (&Quorum, VoteLayout),
         (first, places): (Places, Places),
         denies: impl Fn(&Bytes) -> bool,
-    ) -> Result<SeatSet, Error> {
+    ) -> Result<VoteSlotSet, Error> {
         let (view, mut so_far) = (self.group.view()?, quorum.added_since(since));
-        if let [former] = self.file.unseated_disks()?[..]
+        if let [former] = self.file.vacated_disks()?[..]
             && view.disks.contains_key(&former)
-            && let Some(index) = quorum.last_moved_since(since, view.seat_group_of(former))
+            && let Some(index) = quorum.last_moved_since(since, view.vote_slot_group_of(former))
         {
             let old = self.read(former, places, Priority::Redo).await?;
-            so_far |= SeatSet::from(old.as_ref().is_some_and(denies)) << index;
+            so_far |= VoteSlotSet::from(old.as_ref().is_some_and(denies)) << index;
         }
         let mut deny = 0;
-        for (index, seat) in quorum.seats.iter().enumerate().filter(|it| so_far >> it.0 & 1 == 1) {
-            let new = self.read(seat.disk, first.clone(), Priority::Redo).await?;
-            deny |= SeatSet::from(new.is_some_and(|it| is_untouched(&it))) << index;
+        for (index, vote_slot) in
+            quorum.vote_slots.iter().enumerate().filter(|it| so_far >> it.0 & 1 == 1)
+        {
+            let new = self.read(vote_slot.disk, first.clone(), Priority::Redo).await?;
+            deny |= VoteSlotSet::from(new.is_some_and(|it| is_untouched(&it))) << index;
         }
-        Ok(if self.quorum()?.seats == quorum.seats { deny } else { 0 })
+        Ok(if self.quorum()?.vote_slots == quorum.vote_slots { deny } else { 0 })
     }
 
-    /// The seats that have had one disk `since`, and whose `copies` of some leading blocks are as they were before it got
-    /// its vote. Any write by that seating or a later one has gone to that disk, so it denies them all.
-    pub(crate) fn untouched_seats(
+    /// The vote slots that have had one disk `since`, and whose `copies` of some leading blocks are as they were before it got
+    /// its vote. Any write by that vote layout or a later one has gone to that disk, so it denies them all.
+    pub(crate) fn untouched_vote_slots(
         &self,
-        (quorum, since): (&Quorum, Seating),
+        (quorum, since): (&Quorum, VoteLayout),
         copies: &[Option<Bytes>],
-    ) -> SeatSet {
-        let untouched = seat_set(copies.iter().map(|it| it.as_deref().is_some_and(is_untouched)));
-        let deny = untouched & quorum.those(|seat| seat.moved <= since.epoch);
+    ) -> VoteSlotSet {
+        let untouched =
+            vote_slot_set(copies.iter().map(|it| it.as_deref().is_some_and(is_untouched)));
+        let deny = untouched & quorum.those(|vote_slot| vote_slot.moved <= since.epoch);
         if deny != 0 {
             self.runtime.probe("redo: a seat is untouched since before a log's opening");
         }
         if self.runtime.planted(Bug("UntouchedSeatDeniesNothing")) { 0 } else { deny }
     }
 
-    /// Writes one copy durably. Returns false, and perhaps does not, if the seat changes first.
+    /// Writes one copy durably. Returns false, and perhaps does not, if the vote slot changes first.
     pub(crate) async fn write(
         &self,
-        seat: VoteSeat,
+        vote_slot: VoteSlot,
         places: Places,
         blocks: Bytes,
         priority: Priority,
@@ -249,58 +252,59 @@ impl Ring {
         loop {
             let (epoch, mut rest) = (self.group.view()?.epoch, blocks.clone());
             let write = |(offset, length)| {
-                self.file.write_seat(seat.disk, offset, rest.split_to(length), priority)
+                self.file.write_vote_slot(vote_slot.disk, offset, rest.split_to(length), priority)
             };
             if !try_join_all(self.pieces(places.clone()).map(write)).await?.contains(&false) {
                 return Ok(true);
             }
-            if self.quorum()?.seats.contains(&seat) {
+            if self.quorum()?.vote_slots.contains(&vote_slot) {
                 self.runtime.probe("redo: a write has failed on a disk that is online");
                 self.before_retry(epoch).await?;
             }
-            if !self.quorum()?.seats.contains(&seat) {
+            if !self.quorum()?.vote_slots.contains(&vote_slot) {
                 return Ok(false);
             }
         }
     }
 
-    /// Lets one seat be sent the blocks of `life` before number `end`.
+    /// Lets one vote slot be sent the blocks of `life` before number `end`.
     pub(crate) async fn write_reach(
         &self,
-        seat: VoteSeat,
+        vote_slot: VoteSlot,
         life: Incarnation,
         end: u64,
     ) -> Result<bool, Error> {
         let block = self.format.encode(Label::of_reach(life, end), &[]);
-        self.write(seat, REACH, block.into(), Priority::Redo).await
+        self.write(vote_slot, REACH, block.into(), Priority::Redo).await
     }
 
     /// Writes log blocks, which come in order of number, to one copy. Neighbours go together.
     pub(crate) async fn write_each(
         &self,
-        seat: VoteSeat,
+        vote_slot: VoteSlot,
         blocks: &[(u64, Bytes)],
         priority: Priority,
     ) -> Result<bool, Error> {
         let write = |run: &[(u64, Bytes)]| {
             let bytes = Vec::from_iter(run.iter().map(|(_, block)| &block[..])).concat();
             let numbers = run[0].0..run[0].0 + run.len() as u64;
-            self.write(seat, Places::Log(numbers), bytes.into(), priority)
+            self.write(vote_slot, Places::Log(numbers), bytes.into(), priority)
         };
         let writes = Vec::from_iter(blocks.chunk_by(|a, b| a.0 + 1 == b.0).map(write));
         Ok(!try_join_all(writes).await?.contains(&false))
     }
 
-    /// Repeats `write` until it has succeeded on all online seats of one view, and those are enough.
-    pub(crate) async fn on_all_seats<F: Future<Output = Result<bool, Error>>>(
+    /// Repeats `write` until it has succeeded on all online vote slots of one view, and those are enough.
+    pub(crate) async fn on_all_vote_slots<F: Future<Output = Result<bool, Error>>>(
         &self,
-        write: impl Fn(VoteSeat) -> F,
+        write: impl Fn(VoteSlot) -> F,
     ) -> Result<(), Error> {
         loop {
             let quorum = self.quorum()?;
             if !quorum.may_write() {
                 self.quorum_after(quorum.epoch).await?;
-            } else if !try_join_all(quorum.online_seats().map(&write)).await?.contains(&false) {
+            } else if !try_join_all(quorum.online_vote_slots().map(&write)).await?.contains(&false)
+            {
                 return Ok(());
             }
         }

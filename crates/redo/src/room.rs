@@ -19,7 +19,7 @@ pub(crate) fn thread_slot() -> usize {
     OWN.with(|it| *it)
 }
 
-pub(crate) struct Room {
+pub(crate) struct FreeBlocks {
     stock: Arc<Stock>,
     pockets: [Arc<CachePadded<Pocket>>; THREAD_SLOTS],
 }
@@ -68,7 +68,7 @@ impl Stock {
     }
 }
 
-impl Room {
+impl FreeBlocks {
     pub(crate) fn new() -> Self {
         let (spare, in_pockets, waiting) = Default::default();
         let stock = Arc::new(Stock { spare, in_pockets, waiting, queue: Semaphore::new(0) });
@@ -144,7 +144,7 @@ impl Reservation {
     }
 
     /// Gives back all but the blocks that its record has `opened` in the log of `room`.
-    pub(crate) fn spend(mut self, room: &Room, opened: usize) {
+    pub(crate) fn spend(mut self, room: &FreeBlocks, opened: usize) {
         assert!(
             Arc::ptr_eq(&self.pocket.stock, &room.stock),
             "redo invariant 6: a reservation is for another log"
@@ -178,7 +178,11 @@ mod tests {
 
     const BLOCKS: usize = 12;
 
-    async fn reserve_again_and_again(runtime: Runtime, room: Arc<Room>, out: Arc<AtomicUsize>) {
+    async fn reserve_again_and_again(
+        runtime: Runtime,
+        room: Arc<FreeBlocks>,
+        out: Arc<AtomicUsize>,
+    ) {
         for _ in 0..4000 {
             let most = if runtime.random_in(0..20) == 0 { BLOCKS } else { 2 };
             let blocks = 1 + runtime.random_in(0..most as u64) as usize;
@@ -199,7 +203,7 @@ mod tests {
 
     #[test]
     fn threads_neither_lose_nor_double_a_block_and_none_waits_for_ever() {
-        let room = Arc::new(Room::new());
+        let room = Arc::new(FreeBlocks::new());
         room.give(BLOCKS);
         Runtime::run(8, async |runtime| {
             let out = Arc::<AtomicUsize>::default();

@@ -1,6 +1,6 @@
 //! Reading the durable blocks of a log from whichever vote disk has them.
 //!
-//! Any whole copy is right (invariant 2). The seat that has least to do for this reader is asked first. If it falls silent
+//! Any whole copy is right (invariant 2). The vote slot that has least to do for this reader is asked first. If it falls silent
 //! or lacks the block, all are. It then counts as busy, until it is the first to have a block that another lacks.
 
 use std::ops::Range;
@@ -16,13 +16,13 @@ use futures::stream::FuturesUnordered;
 
 use crate::Error;
 use crate::block::{Label, Testimony};
-use crate::quorum::SEATS_MAX;
+use crate::quorum::VOTE_SLOTS_MAX;
 use crate::ring::{Places, Ring, block_at};
 
 /// The most blocks that are read at once.
 const READ_BLOCKS: u64 = 512;
 
-/// The others are asked too once the first seat has taken this long.
+/// The others are asked too once the first vote slot has taken this long.
 const PATIENCE: Duration = Duration::from_millis(30);
 
 /// And this long for each block that the reader is waiting for, which is 200 MB a second. Otherwise a recovery that
@@ -32,20 +32,20 @@ const PATIENCE_PER_BLOCK: Duration = Duration::from_micros(20);
 const LONG_READ_BLOCKS: u64 = 64;
 /// For so long, answers to later reads excuse one that has none.
 const OVERTAKEN_MAX: Duration = Duration::from_millis(500);
-/// How often a seat that is online and gives no answer is asked, if no other will do.
+/// How often a vote slot that is online and gives no answer is asked, if no other will do.
 const ATTEMPTS: u32 = 4;
 
 pub(crate) struct Source {
     pub(crate) ring: Ring,
     pub(crate) member: Member,
-    first_seat: AtomicUsize,
-    seats: [SeatLoad; SEATS_MAX as usize],
+    first_vote_slot: AtomicUsize,
+    vote_slots: [VoteSlotLoad; VOTE_SLOTS_MAX as usize],
     /// What the last long read took, in nanoseconds for each block that was awaited.
     block_nanos: AtomicU64,
 }
 
 #[derive(Default)]
-struct SeatLoad {
+struct VoteSlotLoad {
     awaited_blocks: AtomicU64,
     has_let_down: AtomicBool,
     answers: AtomicU64,
@@ -54,9 +54,9 @@ struct SeatLoad {
     latest_answered: AtomicU64,
 }
 
-impl SeatLoad {
-    /// Nothing, if the seat is slow and has answered no other read either, or later ones long ago. Behind a full link
-    /// every seat is slow, and asking the others would fill it the more.
+impl VoteSlotLoad {
+    /// Nothing, if the vote slot is slow and has answered no other read either, or later ones long ago. Behind a full link
+    /// every vote slot is slow, and asking the others would fill it the more.
     async fn while_it_answers<T>(
         &self,
         runtime: &Runtime,
@@ -87,8 +87,14 @@ impl SeatLoad {
 
 impl Source {
     pub(crate) fn new(ring: Ring, member: Member) -> Self {
-        let first_seat = AtomicUsize::new(ring.runtime.random() as usize);
-        Self { ring, member, first_seat, seats: Default::default(), block_nanos: 0.into() }
+        let first_vote_slot = AtomicUsize::new(ring.runtime.random() as usize);
+        Self {
+            ring,
+            member,
+            first_vote_slot,
+            vote_slots: Default::default(),
+            block_nanos: 0.into(),
+        }
     }
 
     /// Block `first`, and up to `count` in all of those that follow it on the same copy.
@@ -121,22 +127,25 @@ impl Source {
         })
     }
 
-    fn idlest_of(&self, seats: usize) -> usize {
-        let preferred = self.first_seat.load(Ordering::Relaxed) % seats;
+    fn idlest_of(&self, vote_slots: usize) -> usize {
+        let preferred = self.first_vote_slot.load(Ordering::Relaxed) % vote_slots;
         let load = |&index: &usize| {
-            let SeatLoad { awaited_blocks, has_let_down, .. } = &self.seats[index];
+            let VoteSlotLoad { awaited_blocks, has_let_down, .. } = &self.vote_slots[index];
             (has_let_down.load(Ordering::Relaxed), awaited_blocks.load(Ordering::Relaxed))
         };
-        (preferred..seats).chain(0..preferred).min_by_key(load).expect("some disk votes")
+        (preferred..vote_slots).chain(0..preferred).min_by_key(load).expect("some disk votes")
     }
 
     fn prefer(&self, index: usize) {
-        self.first_seat.store(index, Ordering::Relaxed);
-        self.seats[index].has_let_down.store(false, Ordering::Relaxed);
+        self.first_vote_slot.store(index, Ordering::Relaxed);
+        self.vote_slots[index].has_let_down.store(false, Ordering::Relaxed);
     }
 
     fn awaited_blocks(&self) -> u32 {
-        self.seats.iter().map(|seat| seat.awaited_blocks.load(Ordering::Relaxed) as u32).sum()
+        self.vote_slots
+            .iter()
+            .map(|vote_slot| vote_slot.awaited_blocks.load(Ordering::Relaxed) as u32)
+            .sum()
     }
 
     fn patience(&self) -> Duration {
@@ -162,15 +171,16 @@ impl Source {
         loop {
             let quorum = ring.quorum()?;
             let read = |index: usize| {
-                let (disk, places) = (quorum.seats[index].disk, Places::Log(numbers.clone()));
+                let (disk, places) = (quorum.vote_slots[index].disk, Places::Log(numbers.clone()));
                 async move { (index, ring.read(disk, places, Priority::Read).await) }
             };
-            let (first, count) = (self.idlest_of(quorum.seats.len()), numbers.end - numbers.start);
-            let load = &self.seats[first];
+            let (first, count) =
+                (self.idlest_of(quorum.vote_slots.len()), numbers.end - numbers.start);
+            let load = &self.vote_slots[first];
             load.awaited_blocks.fetch_add(count, Ordering::Relaxed);
             scopeguard::defer!(load.awaited_blocks.fetch_sub(count, Ordering::Relaxed););
             let mut reads = FuturesUnordered::from_iter([read(first)]);
-            let mut answers = vec![None; quorum.seats.len()];
+            let mut answers = vec![None; quorum.vote_slots.len()];
             let began = ring.runtime.now();
             let mut hear = |(index, copy): (usize, Result<Option<Bytes>, Error>), asked_at| {
                 let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
@@ -187,24 +197,24 @@ impl Source {
             }
             ring.runtime.probe("redo: a reader turns to the other copies");
             load.has_let_down.store(true, Ordering::Relaxed);
-            reads.extend((0..quorum.seats.len()).filter(|&index| index != first).map(read));
+            reads.extend((0..quorum.vote_slots.len()).filter(|&index| index != first).map(read));
             let turned_at = ring.runtime.now();
             while let Some(answer) = reads.next().await {
                 if let found @ (Ok(Some(_)) | Err(_)) = hear(answer, turned_at) {
                     return found;
                 }
             }
-            let unseated = ring.read_unseated(Places::Log(numbers.clone()), Priority::Read).await?;
-            if let found @ Some(_) = unseated.iter().flatten().find_map(&mut look) {
+            let vacated = ring.read_vacated(Places::Log(numbers.clone()), Priority::Read).await?;
+            if let found @ Some(_) = vacated.iter().flatten().find_map(&mut look) {
                 ring.runtime.probe("redo: a reader turns to a disk that has lost its seat");
                 return Ok(found);
             }
-            if quorum.has_failed_seat(&answers) {
+            if quorum.has_failed_vote_slot(&answers) {
                 ring.before_retry(quorum.epoch).await?;
             }
             if ring.quorum()?.epoch > quorum.epoch {
                 continue;
-            } else if !quorum.has_failed_seat(&answers) {
+            } else if !quorum.has_failed_vote_slot(&answers) {
                 return Ok(None);
             }
             failures += 1;
@@ -220,18 +230,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_read_that_hangs_is_given_up_although_its_seat_answers_all_others() {
+    fn a_read_that_hangs_is_given_up_although_its_vote_slot_answers_all_others() {
         conclave_simulator::simulate(0..1, |world| async move {
-            let (runtime, seat) = (world.runtime(), SeatLoad::default());
+            let (runtime, vote_slot) = (world.runtime(), VoteSlotLoad::default());
             let others = async {
                 for _ in 0..100 {
                     let read = runtime.sleep(PATIENCE / 3);
-                    assert!(seat.while_it_answers(&runtime, || PATIENCE, read).await.is_some());
+                    assert!(
+                        vote_slot.while_it_answers(&runtime, || PATIENCE, read).await.is_some()
+                    );
                 }
             };
             tokio::select! {
                 biased;
-                _ = seat.while_it_answers(&runtime, || PATIENCE, std::future::pending::<()>()) => {}
+                _ = vote_slot.while_it_answers(&runtime, || PATIENCE, std::future::pending::<()>()) => {}
                 () = others => panic!("the read is still waited for"),
             }
         });

@@ -11,14 +11,14 @@ use conclave_types::Member;
 use crate::Lsn;
 use crate::directory::{MOST_UNRETIRED, Sealed};
 use crate::frame::{Boundary, Frame};
-use crate::quorum::Seating;
+use crate::quorum::VoteLayout;
 use crate::register::Cut;
 
 /// The end of a durable frame.
 #[derive(Clone, Copy)]
 struct FrameEnd {
     boundary: Boundary,
-    seating: Seating,
+    vote_layout: VoteLayout,
     /// The number that the next block would have if this log had packed nothing.
     unpacked: u64,
 }
@@ -38,8 +38,8 @@ pub(crate) struct Space {
 
 impl Space {
     pub(crate) fn new(ring_blocks: u64, opening: Cut, predecessors: Vec<Sealed>) -> Self {
-        let Cut { position: cut, boundary, seating } = opening;
-        let ends = [FrameEnd { boundary, seating, unpacked: boundary.block }].into();
+        let Cut { position: cut, boundary, vote_layout } = opening;
+        let ends = [FrameEnd { boundary, vote_layout, unpacked: boundary.block }].into();
         Self { ring_blocks, predecessors, cut, ends, limit: boundary.block, writes: 0 }
     }
 
@@ -86,7 +86,11 @@ impl Space {
         assert_eq!(frame.start, self.last().boundary, "redo invariant 1: a frame is passed over");
         let before = self.last().unpacked;
         let unpacked = before + frame.unpacked_blocks();
-        self.ends.push_back(FrameEnd { boundary: frame.end(), seating: frame.seating, unpacked });
+        self.ends.push_back(FrameEnd {
+            boundary: frame.end(),
+            vote_layout: frame.vote_layout,
+            unpacked,
+        });
         self.writes += 1;
         (before, unpacked)
     }
@@ -95,8 +99,8 @@ impl Space {
     pub(crate) fn cut_at(&self, position: Lsn) -> Cut {
         let position = position.max(self.cut);
         let released = self.ends.partition_point(|end| end.boundary.lsn <= position);
-        let FrameEnd { boundary, seating, .. } = self.ends[released - 1];
-        Cut { position, boundary, seating }
+        let FrameEnd { boundary, vote_layout, .. } = self.ends[released - 1];
+        Cut { position, boundary, vote_layout }
     }
 
     pub(crate) fn release(&mut self, cut: Cut) {

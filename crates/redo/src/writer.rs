@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use conclave_cluster::{Membership, VoteSeat};
+use conclave_cluster::{Membership, VoteSlot};
 use conclave_runtime::{Bug, Instant};
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
@@ -23,7 +23,7 @@ use crate::log::{Log, Progress};
 use crate::pacing::Pacer;
 use crate::packing::Packing;
 use crate::queue::{LOOK_INTERVAL, Queue};
-use crate::quorum::{Quorum, Seating};
+use crate::quorum::{Quorum, VoteLayout};
 use crate::register::Cut;
 use crate::ring::Places;
 
@@ -46,7 +46,7 @@ pub(crate) fn run(
         quorum,
         queues: Vec::new(),
         busy: Vec::new(),
-        seating: opening.seating,
+        vote_layout: opening.vote_layout,
         settled: opening.boundary.block,
         log,
     };
@@ -68,12 +68,12 @@ struct Writer {
     packing: Packing,
     backlog: Backlog,
     quorum: Quorum,
-    /// One for each seat that is online.
+    /// One for each vote slot that is online.
     queues: Vec<Queue>,
-    /// For each job that is under way, its seat as it was at the beginning.
-    busy: Vec<VoteSeat>,
+    /// For each job that is under way, its vote slot as it was at the beginning.
+    busy: Vec<VoteSlot>,
     /// Of the last frame.
-    seating: Seating,
+    vote_layout: VoteLayout,
     /// Every queue has had the blocks before this one answered.
     settled: u64,
 }
@@ -87,9 +87,9 @@ enum Next {
     Wait,
 }
 
-/// A write to one seat.
+/// A write to one vote slot.
 struct Job {
-    seat: VoteSeat,
+    vote_slot: VoteSlot,
     numbers: Range<u64>,
     contents: Contents,
 }
@@ -143,15 +143,15 @@ impl Writer {
         }
     }
 
-    /// A seat that comes online is sent all that is not yet durable. It gets the rest from `mend`.
+    /// A vote slot that comes online is sent all that is not yet durable. It gets the rest from `repair`.
     fn make_queues(&mut self) {
         let Self { log, quorum, queues, backlog, .. } = self;
         let lead = log.settings.fillers_ahead_bytes / BLOCK_SIZE as u64;
-        queues.retain(|queue| quorum.seats.contains(&queue.seat));
-        for seat in quorum.online_seats() {
-            if queues.iter().all(|queue| queue.seat != seat) {
+        queues.retain(|queue| quorum.vote_slots.contains(&queue.vote_slot));
+        for vote_slot in quorum.online_vote_slots() {
+            if queues.iter().all(|queue| queue.vote_slot != vote_slot) {
                 let ahead = Ahead::new(backlog.durable, log.ring.blocks, lead);
-                queues.push(Queue::new(seat, backlog.durable, ahead));
+                queues.push(Queue::new(vote_slot, backlog.durable, ahead));
             }
         }
         self.tell_progress();
@@ -180,9 +180,9 @@ impl Writer {
     fn make_frames(&mut self) {
         while let Some(packed) = self.packing.take() {
             let (stretch, log) = (&packed.stretch, (self.log.ring.format, self.log.me));
-            self.seating = self.quorum.seating();
+            self.vote_layout = self.quorum.vote_layout();
             let Backlog { end, durable, .. } = self.backlog;
-            let (frame, blocks) = packed.frame(log, end, self.seating, durable);
+            let (frame, blocks) = packed.frame(log, end, self.vote_layout, durable);
             assert!(
                 frame.end().block < self.log.free_end(),
                 "redo invariant 5: {frame:?} is not free"
@@ -197,8 +197,9 @@ impl Writer {
     fn next(&self, now: Instant) -> Next {
         let (log, awaited) = (&self.log, self.backlog.awaited() + self.packing.len());
         let (limit, end) = (self.limit(), self.backlog.end + self.packing.blocks);
-        // What is being packed will name the seats as they are then.
-        let is_reseated = self.packing.len() == 0 && self.quorum.has_changed_since(self.seating);
+        // What is being packed will name the vote slots as they are then.
+        let is_reseated =
+            self.packing.len() == 0 && self.quorum.has_changed_since(self.vote_layout);
         let mut appended = log.appended.lock();
         appended.untouched = end;
         let limit = limit.min(appended.held_at.unwrap_or(u64::MAX));
@@ -209,7 +210,7 @@ impl Writer {
         }
         let (due, blocks) = (self.pacer.due(log.write_interval()), log.intake.blocks());
         let is_due = match blocks {
-            // An empty frame tells a sealer that the seats are as they are now.
+            // An empty frame tells a sealer that the vote slots are as they are now.
             0 => is_reseated && log.open_empty_block(),
             _ => blocks > log.write_blocks() || now >= due || appended.is_hurried,
         };
@@ -247,32 +248,33 @@ impl Writer {
     fn begin_jobs(&mut self, mut begin: impl FnMut(Job)) {
         let (end, free_end) = (self.backlog.end, self.log.free_end());
         let (blocks_max, writes_max) = (self.log.write_blocks() as u64, self.writes_max());
-        let turn = self.queues.iter().min_by_key(|queue| queue.ahead.rank()).map(|it| it.seat);
+        let turn = self.queues.iter().min_by_key(|queue| queue.ahead.rank()).map(|it| it.vote_slot);
         for queue in &mut self.queues {
-            let seat = queue.seat;
+            let vote_slot = queue.vote_slot;
             // A write from before the disk left could land on top of a new one.
-            if self.busy.iter().any(|other| other.disk == seat.disk && *other != seat) {
+            if self.busy.iter().any(|other| other.disk == vote_slot.disk && *other != vote_slot) {
                 continue;
             }
             let mut begin = |numbers, contents| {
-                self.busy.push(seat);
-                begin(Job { seat, numbers, contents });
+                self.busy.push(vote_slot);
+                begin(Job { vote_slot, numbers, contents });
             };
             while let Some(numbers) = queue.begin(end, blocks_max, writes_max) {
                 begin(numbers.clone(), Contents::Blocks(self.backlog.blocks(numbers)));
             }
-            if let Some(numbers) = queue.ahead.begin(end, free_end, turn == Some(seat)) {
+            if let Some(numbers) = queue.ahead.begin(end, free_end, turn == Some(vote_slot)) {
                 let reach = queue.ahead.reach(numbers.end);
                 begin(numbers, Contents::Fillers { reach });
             }
         }
     }
 
-    fn end_job(&mut self, (Job { seat, numbers, contents }, is_done): (Job, bool)) {
-        let index = self.busy.iter().position(|it| *it == seat).expect("it was begun");
+    fn end_job(&mut self, (Job { vote_slot, numbers, contents }, is_done): (Job, bool)) {
+        let index = self.busy.iter().position(|it| *it == vote_slot).expect("it was begun");
         self.busy.swap_remove(index);
-        // A job fails only if its seat has changed, and then its queue is about to go.
-        let Some(queue) = self.queues.iter_mut().find(|it| it.seat == seat && is_done) else {
+        // A job fails only if its vote slot has changed, and then its queue is about to go.
+        let Some(queue) = self.queues.iter_mut().find(|it| it.vote_slot == vote_slot && is_done)
+        else {
             return;
         };
         if let Contents::Blocks(_) = contents {
@@ -284,15 +286,16 @@ impl Writer {
         }
     }
 
-    /// Reports what is durable, and forgets what every seat has.
+    /// Reports what is durable, and forgets what every vote slot has.
     fn acknowledge(&mut self) {
         let Self { log, quorum, queues, backlog, pacer, .. } = self;
-        let is_durable = |frame: &frame::Frame| {
-            let has = |queue: &&Queue| queue.answered >= frame.end().block;
-            quorum.is_durable(
-                quorum.those(|seat| queues.iter().filter(has).any(|it| it.seat == *seat)),
-            )
-        };
+        let is_durable =
+            |frame: &frame::Frame| {
+                let has = |queue: &&Queue| queue.answered >= frame.end().block;
+                quorum.is_durable(quorum.those(|vote_slot| {
+                    queues.iter().filter(has).any(|it| it.vote_slot == *vote_slot)
+                }))
+            };
         while let Some((frame, last_end)) = backlog.advance(is_durable) {
             log.note_durable(&frame, last_end);
             pacer.finish(log.runtime.now());
@@ -313,7 +316,7 @@ impl Writer {
             }
             if queue.look(*durable, queue.answered + most <= *end) {
                 self.log.runtime.probe("redo: a vote disk lags too far");
-                self.log.ring.group.report_lagging(queue.seat.disk);
+                self.log.ring.group.report_lagging(queue.vote_slot.disk);
             }
         }
     }
@@ -330,10 +333,10 @@ async fn perform(log: &Log, job: Job) -> Result<(Job, bool), Error> {
     let (ring, numbers) = (&log.ring, job.numbers.clone());
     let is_done = match job.contents.clone() {
         Contents::Blocks(blocks) => {
-            ring.write(job.seat, Places::Log(numbers), blocks, Priority::Redo).await?
+            ring.write(job.vote_slot, Places::Log(numbers), blocks, Priority::Redo).await?
         }
         Contents::Fillers { reach } => {
-            Box::pin(ahead::fill(ring, (log.me, job.seat), numbers, reach)).await?
+            Box::pin(ahead::fill(ring, (log.me, job.vote_slot), numbers, reach)).await?
         }
     };
     Ok((job, is_done))

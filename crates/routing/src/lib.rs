@@ -51,4 +51,4 @@ pub use forward::{
 pub use placement::{PlacedGroup, Restraint};
 pub use proposal::{Proposed, ProposedLocks, Verdict};
 pub use router::{Home, Router, Statistics};
-pub use settings::{Settings, StandbyPolicy};
+pub use settings::{Settings, WarmSparePolicy};

@@ -314,8 +314,8 @@ impl Router {
     }
 
     /// For an instance that is about to drain: waits until another is ready to be the hub.
-    pub async fn await_standby(&self) {
-        self.placement.await_standby().await;
+    pub async fn await_warm_spare(&self) {
+        self.placement.await_warm_spare().await;
     }
 
     /// For one that does not drain after all.
@@ -325,7 +325,7 @@ impl Router {
 
     pub fn statistics(&self) -> Statistics {
         let Counts { commits, checks, conflicts, .. } = self.database.counts();
-        let home = |member| Home { member, standby: self.placement.standby_of(member) };
+        let home = |member| Home { member, standby: self.placement.warm_spare_of(member) };
         let homes = Vec::from_iter(self.placement.homes().into_iter().map(home));
         Statistics {
             commits,

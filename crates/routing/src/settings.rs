@@ -10,9 +10,9 @@ pub struct Settings {
     pub always_spread: bool,
     /// On only in tests: ranges that have been found keep their homes, however badly they fare there.
     pub always_divide: bool,
-    pub standby: StandbyPolicy,
-    /// The most commits a second at which the hub names a second standby.
-    pub second_standby_rate_max: Option<u32>,
+    pub standby: WarmSparePolicy,
+    /// The most commits a second at which the hub names a second warm spare.
+    pub second_warm_spare_rate_max: Option<u32>,
     /// How often traffic is reported to the hub, and the hot trees announced.
     pub placement_interval: Duration,
     /// How long a transaction waits for its leaves before it asks again where it should run. Until
@@ -35,9 +35,9 @@ pub struct Settings {
     pub shed_rate: Option<u32>,
 }
 
-/// When a home has a standby.
+/// When a home has a warm spare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StandbyPolicy {
+pub enum WarmSparePolicy {
     Never,
     /// While it runs a heavy load from its cache.
     UnderLoad,
@@ -50,8 +50,8 @@ impl Default for Settings {
             forwarding: true,
             always_spread: false,
             always_divide: false,
-            standby: StandbyPolicy::UnderLoad,
-            second_standby_rate_max: None,
+            standby: WarmSparePolicy::UnderLoad,
+            second_warm_spare_rate_max: None,
             placement_interval: Duration::from_millis(250),
             first_recheck: Duration::from_millis(2),
             queued_report_interval: Duration::from_secs(2),

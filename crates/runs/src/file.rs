@@ -66,7 +66,7 @@ pub(crate) fn storage_error(run: RunId, error: storage::Error) -> Error {
 #[derive(Clone, Debug, Default)]
 pub struct Flaws {
     pub checked: u64,
-    /// Blocks that are bad on some copies. They have been mended, if that was asked for.
+    /// Blocks that are bad on some copies. They have been repaired, if that was asked for.
     pub damaged: u64,
     /// Blocks that are bad on every copy.
     pub lost: Vec<u64>,
@@ -77,8 +77,8 @@ pub(crate) struct RunFile {
     pub id: RunId,
     pub file: File,
     pub runtime: Runtime,
-    /// How many blocks [`RunFile::read`] has found damaged on some copy, and mended.
-    pub mended: Arc<AtomicU64>,
+    /// How many blocks [`RunFile::read`] has found damaged on some copy, and repaired.
+    pub repaired: Arc<AtomicU64>,
 }
 
 impl RunFile {
@@ -94,10 +94,10 @@ impl RunFile {
         if self.runtime.planted(Bug("DamagedRunReadsAsEmpty")) {
             return Ok(vec![0; length].into());
         }
-        let (mended, flaws) = Box::pin(self.compare_copies(blocks, true, priority)).await?;
-        self.mended.fetch_add(flaws.damaged, Ordering::Relaxed);
+        let (repaired, flaws) = Box::pin(self.compare_copies(blocks, true, priority)).await?;
+        self.repaired.fetch_add(flaws.damaged, Ordering::Relaxed);
         match flaws.lost.first() {
-            None => Ok(mended),
+            None => Ok(repaired),
             Some(place) => {
                 Err(Error::Damaged(self.id, format!("no copy of block {place} is sound")))
             }
@@ -116,12 +116,12 @@ impl RunFile {
         Ok(bytes.into())
     }
 
-    /// Reads every copy, and returns the blocks that are sound on any. Mending needs no lock: a
+    /// Reads every copy, and returns the blocks that are sound on any. Repairing needs no lock: a
     /// block only ever has one content.
     pub async fn compare_copies(
         &self,
         blocks: Range<u64>,
-        mends: bool,
+        repairs: bool,
         priority: Priority,
     ) -> Result<(Bytes, Flaws)> {
         let (offset, length) = extent_of(&blocks);
@@ -140,15 +140,15 @@ impl RunFile {
             };
             if versions.clone().any(|block| block != good) {
                 flaws.damaged += 1;
-                if mends {
-                    self.mend(place, good, priority).await?;
+                if repairs {
+                    self.repair(place, good, priority).await?;
                 }
             }
         }
         Ok((sound.into(), flaws))
     }
 
-    async fn mend(&self, place: u64, block: &[u8], priority: Priority) -> Result<()> {
+    async fn repair(&self, place: u64, block: &[u8], priority: Priority) -> Result<()> {
         self.runtime.probe("runs: a block was mended from its mirror");
         tracing::warn!(run = %self.id, block = place, "a damaged block is mended from its mirror");
         let write = self.file.write(place * BLOCK, Bytes::copy_from_slice(block), priority);

@@ -16,14 +16,14 @@
 //! | `expiry` | rows that count as tombstones from some time on |
 //! | `store`, `residency`, `share` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup, or for the change stream |
-//! | `verify` | checking and mending a run |
+//! | `verify` | checking and repairing a run |
 //!
 //! # Invariants
 //!
 //! 1. **A run never changes, and its id is never used again.** So anything cached is current. A
 //!    [`NewRun`] exists only once every copy of the run is durable.
 //! 2. **Failure never means "absent".** Each block's checksum covers the run's id and the block's
-//!    place. A bad copy is read from its mirror and mended, or else is an error. A filter or a list of
+//!    place. A bad copy is read from its mirror and repaired, or else is an error. A filter or a list of
 //!    prefix ends that is not in memory says "maybe".
 //! 3. **A deleted run is never read as something else.** Each is a file of its own, and the storage
 //!    manager reuses a file's space only when every member has stopped reading it or has been fenced.

@@ -24,7 +24,7 @@ use crate::{Error, Result, Settings};
 const CACHE_ENTRY_BYTES: u64 = 160;
 
 /// How many blocks of every copy are compared at once.
-const MENDED_BLOCKS: usize = 256;
+const REPAIRED_BLOCKS: usize = 256;
 
 /// A run's number, and the first block of what is cached: a block of rows, or a block index.
 pub(crate) type BlockKey = (u64, u64);
@@ -165,17 +165,17 @@ impl Store {
 
     /// Copies each block that is sound somewhere over its other copies. The run may still be being
     /// written, so a block that is sound nowhere means nothing, and its file may shrink or go.
-    pub async fn mend_unlisted(&self, id: RunId) -> Result<()> {
-        let mend = async {
+    pub async fn repair_unlisted(&self, id: RunId) -> Result<()> {
+        let repair = async {
             let file = self.open_file(id).await?;
             let end = file.file.size() / conclave_types::BLOCK_SIZE as u64;
-            for first in (0..end).step_by(MENDED_BLOCKS) {
-                let blocks = first..end.min(first + MENDED_BLOCKS as u64);
+            for first in (0..end).step_by(REPAIRED_BLOCKS) {
+                let blocks = first..end.min(first + REPAIRED_BLOCKS as u64);
                 file.compare_copies(blocks, true, Priority::Background).await?;
             }
             Ok(())
         };
-        match mend.await {
+        match repair.await {
             Err(Error::Deleted(_) | Error::Damaged(..)) => Ok(()),
             outcome => outcome,
         }
@@ -189,7 +189,7 @@ impl Store {
     pub(crate) async fn open_file(&self, id: RunId) -> Result<RunFile> {
         let file = self.0.group.open_file(&id.file_name()).await;
         let file = file.map_err(|error| storage_error(id, error))?;
-        Ok(RunFile { id, file, runtime: self.0.runtime.clone(), mended: Arc::default() })
+        Ok(RunFile { id, file, runtime: self.0.runtime.clone(), repaired: Arc::default() })
     }
 
     pub fn statistics(&self) -> Statistics {

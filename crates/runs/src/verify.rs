@@ -30,13 +30,13 @@ impl From<Malformed> for &'static str {
 
 impl Run {
     /// Reads every copy of these blocks, as far as the run has them.
-    pub async fn check_copies(&self, blocks: Range<u64>, mends: bool) -> Result<Flaws> {
+    pub async fn check_copies(&self, blocks: Range<u64>, repairs: bool) -> Result<Flaws> {
         let blocks = blocks.start..blocks.end.min(self.meta().blocks);
         if blocks.is_empty() {
             return Ok(Flaws::default());
         }
         let file = self.open_file().await?;
-        Ok(file.compare_copies(blocks, mends, Priority::Background).await?.1)
+        Ok(file.compare_copies(blocks, repairs, Priority::Background).await?.1)
     }
 
     /// Checks that every row can be found through the directory, the index, the prefix ends and the
@@ -59,16 +59,16 @@ impl Run {
     }
 
     /// The same for the segments that begin among these blocks, each by itself. Returns how many blocks
-    /// were mended on the way, since the last segment may reach beyond them.
+    /// were repaired on the way, since the last segment may reach beyond them.
     pub async fn verify_part(&self, blocks: Range<u64>) -> Result<u64> {
         let directory = self.directory().await?;
-        let mended = || directory.file.mended.load(Ordering::Relaxed);
-        let before = mended();
+        let repaired = || directory.file.repaired.load(Ordering::Relaxed);
+        let before = repaired();
         for segment in directory.segments.iter().filter(|it| blocks.contains(&it.blocks.start)) {
             let verdict = self.verify_segment(directory, segment).await?;
             verdict.map_err(|problem| Error::Damaged(self.meta().id, problem.to_owned()))?;
         }
-        Ok(mended() - before)
+        Ok(repaired() - before)
     }
 
     async fn verify_segment(

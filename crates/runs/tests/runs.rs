@@ -287,7 +287,7 @@ fn nothing_is_read_again_under_steady_demand_or_none() {
     });
 }
 
-async fn damage_is_mended_or_reported(world: World) {
+async fn damage_is_repaired_or_reported(world: World) {
     let settings = Settings { memory_bytes: 0, ..Settings::default() };
     let (cluster, mut tree) = start(&world, settings).await;
     tree.flush(entries_of(1, 0..9)).await;
@@ -313,8 +313,8 @@ async fn damage_is_mended_or_reported(world: World) {
 
 #[test]
 fn a_damaged_or_deleted_run_never_reads_as_absent() {
-    simulate(0..4, damage_is_mended_or_reported);
-    catch_bug(Bug("DamagedRunReadsAsEmpty"), 0..4, damage_is_mended_or_reported);
+    simulate(0..4, damage_is_repaired_or_reported);
+    catch_bug(Bug("DamagedRunReadsAsEmpty"), 0..4, damage_is_repaired_or_reported);
 }
 
 /// A block of the filter, which lies just before the directory, is garbled under a sound checksum.

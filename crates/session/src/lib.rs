@@ -57,7 +57,7 @@ use conclave_execute::statement::Statement;
 pub use conclave_execute::statistics::snake_case;
 use conclave_execute::work::Work;
 pub use conclave_execute::{
-    Admission, Blockage, Busy, Canceller, Engine, LockWait, Login, Pace, Pid, Report, Settings,
+    Blockage, Busy, Canceller, Engine, LockWait, Login, LoginDefaults, Pace, Pid, Report, Settings,
     Stage,
 };
 use conclave_locks::Release;
@@ -139,7 +139,7 @@ impl Session {
     pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
         Self::admitted(
             user,
-            &Admission { database: database.into(), ..Admission::default() },
+            &LoginDefaults { database: database.into(), ..LoginDefaults::default() },
             options,
         )
     }
@@ -148,10 +148,10 @@ impl Session {
     /// such as `application_name` and `options`.
     pub fn admitted(
         user: User,
-        admission: &Admission,
+        admission: &LoginDefaults,
         options: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let Admission { database, is_for_maintenance, .. } = admission;
+        let LoginDefaults { database, is_for_maintenance, .. } = admission;
         let configuration = Arc::new(admission.configuration_for(&user, options)?);
         let canceller = Canceller::default();
         let activity = Activity::new(&user, database, &canceller);
@@ -636,8 +636,8 @@ impl Session {
         }
         self.identity.drawn.absorb(take(&mut work.attempt.drawn));
         self.identity.keep_cursors(work, has_committed);
-        // Its holds may linger, but nobody waits for this session then.
-        self.identity.activity.note_hold(None);
+        // Its table locks may linger, but nobody waits for this session then.
+        self.identity.activity.note_table_lock(None);
         if self.identity.locks.is_mistaken() {
             self.identity.canceller.terminate();
         }
@@ -709,8 +709,8 @@ impl Session {
         let own = self.current_configuration().idle_timeout;
         match &self.state {
             State::Idle => None,
-            State::Open(engine, script) if script.work.tape.has_holds() => {
-                own.into_iter().chain([engine.settings().holds.holder_silence_limit]).min()
+            State::Open(engine, script) if script.work.tape.has_table_locks() => {
+                own.into_iter().chain([engine.settings().table_locks.holder_silence_limit]).min()
             }
             _ => own,
         }

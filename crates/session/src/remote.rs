@@ -184,9 +184,9 @@ pub(super) type Name = (Member, u64);
 
 /// The transactions of other instances that are between two statements.
 #[derive(Default)]
-pub(crate) struct HostedSessions(Mutex<HashMap<Name, Room>>);
+pub(crate) struct HostedSessions(Mutex<HashMap<Name, HostedSession>>);
 
-struct Room {
+struct HostedSession {
     since: Instant,
     /// Absent if the origin has said farewell while a statement was still running.
     hosted: Option<Box<Script>>,
@@ -202,15 +202,15 @@ impl HostedSessions {
 
     /// Keeps the remote session, unless its origin has said farewell.
     pub(super) fn keep(&self, name: Name, hosted: Box<Script>, now: Instant) {
-        self.meet(name, Room { since: now, hosted: Some(hosted) });
+        self.meet(name, HostedSession { since: now, hosted: Some(hosted) });
     }
 
     pub(super) fn dismiss(&self, name: Name, now: Instant) {
-        self.meet(name, Room { since: now, hosted: None });
+        self.meet(name, HostedSession { since: now, hosted: None });
     }
 
     /// A remote session and a farewell cancel out, whichever comes first.
-    fn meet(&self, name: Name, room: Room) {
+    fn meet(&self, name: Name, room: HostedSession) {
         // Dropped after the lock, since that releases its locks.
         let _gone = match self.0.lock().entry(name) {
             Entry::Occupied(other) => Some((other.remove(), room)),
@@ -223,7 +223,8 @@ impl HostedSessions {
 
     /// Lets go of those whose origins are dead, or whose clients are idle.
     pub fn expire(&self, now: Instant, limit: Duration, is_alive: impl Fn(Member) -> bool) {
-        let is_old = |name: &Name, room: &mut Room| now > room.since + limit || !is_alive(name.0);
+        let is_old =
+            |name: &Name, room: &mut HostedSession| now > room.since + limit || !is_alive(name.0);
         let _gone: Vec<_> = self.0.lock().extract_if(is_old).collect();
     }
 }

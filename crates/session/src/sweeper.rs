@@ -1,4 +1,4 @@
-//! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the drafts of
+//! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the bulk transactions of
 //! dead instances have announced. After an upgrade it also stores the vintages of routines.
 
 use std::sync::Arc;

@@ -74,7 +74,7 @@ pub(crate) async fn answer(database: &Database, question: Question) -> Result<Op
     if id != TreeId::ROOT && !database.is_kept(id).await.map_err(for_now)? {
         return Ok(None);
     }
-    // A patch changes rows without touching a leaf.
+    // An ingested run changes rows without touching a leaf.
     database.read_manifest(id).await.map_err(for_now)?;
     let is_ignored = |key: &[u8]| {
         id == TreeId::ROOT

@@ -85,7 +85,7 @@ pub enum Extent {
     Hole,
     Equal,
     Repaired,
-    /// A copy is damaged, and has not been mended.
+    /// A copy is damaged, and has not been repaired.
     Unequal,
 }
 

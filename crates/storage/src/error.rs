@@ -13,7 +13,7 @@ pub enum Error {
     #[error("this instance has been evicted from the cluster")]
     Evicted,
     #[error("the disk group is out of space: {}", place.shortage(*needed, *free))]
-    NoSpace { needed: u64, place: Room, free: u64 },
+    NoSpace { needed: u64, place: SearchedSpace, free: u64 },
     #[error("no file is named {0:?}")]
     NotFound(String),
     #[error("a file named {0:?} exists already")]
@@ -51,7 +51,7 @@ pub enum Error {
 
 /// Where space was looked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Room {
+pub enum SearchedSpace {
     Pairs {
         copies: u8,
     },
@@ -60,7 +60,7 @@ pub enum Room {
     VoteDisk(DiskId),
 }
 
-impl Room {
+impl SearchedSpace {
     fn shortage(self, needed: u64, free: u64) -> String {
         let (copies, place) = match self {
             Self::Pairs { copies } => {

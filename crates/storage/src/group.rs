@@ -158,10 +158,13 @@ impl DiskGroup {
         self.node.disks.give_up_laggards();
     }
 
-    /// A seat arrives without its copies of the rings, so a few moves in a row could blank a log. Each therefore
-    /// waits for `hook` on every member, which returns once its logs are whole on every seat that is online.
-    pub fn before_a_seat_moves(&self, hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static) {
-        *self.node.before_a_seat_moves.lock() = Some(Box::new(hook));
+    /// A vote slot arrives without its copies of the rings, so a few moves in a row could blank a log. Each therefore
+    /// waits for `hook` on every member, which returns once its logs are whole on every vote slot that is online.
+    pub fn before_a_vote_slot_moves(
+        &self,
+        hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static,
+    ) {
+        *self.node.before_a_vote_slot_moves.lock() = Some(Box::new(hook));
     }
 
     /// A lost write leaves a block that looks sound, or unwritten. So the copies of a database file
@@ -269,12 +272,12 @@ impl DiskGroup {
         check::run(&self.node, repair).await
     }
 
-    /// Verifies the metadata alone, and mends its copies.
+    /// Verifies the metadata alone, and repairs its copies.
     pub async fn scrub_metadata(&self) -> Result<Vec<Problem>, Error> {
         self.node.ask_control(ControlRequest::Check { repair: true }).await
     }
 
-    /// Verifies the copies of one extent of a plain file, and mends what has a sound one.
+    /// Verifies the copies of one extent of a plain file, and repairs what has a sound one.
     pub async fn scrub_extent(&self, map: &FileMap, index: u64) -> Result<Extent, Error> {
         let file = File::from_id(&self.node, map.id).await?;
         let Some(map) = file.access().await.map(|access| access.map) else {
@@ -286,15 +289,15 @@ impl DiskGroup {
 
     /// For a member that is about to leave. Its writes from now on never end, and the others learn
     /// where it has written, so that a disk that is away need not be compared in full.
-    pub async fn bequeath(&self) -> Result<(), Error> {
-        let (view, bequests) = self.node.disks.bequeath()?;
-        if let Some(estate) = Estate::of(&view, &bequests) {
+    pub async fn hand_over(&self) -> Result<(), Error> {
+        let (view, handovers) = self.node.disks.hand_over()?;
+        if let Some(estate) = Estate::of(&view, &handovers) {
             self.node.ask_control::<()>(ControlRequest::Leave(estate)).await?;
         }
-        let tell = |(disk, bequest)| {
-            self.node.ask_all::<()>(&view, MemberRequest::Bequeath { disk, bequest })
+        let tell = |(disk, handover)| {
+            self.node.ask_all::<()>(&view, MemberRequest::HandOver { disk, handover })
         };
-        futures::future::try_join_all(bequests.into_iter().map(tell)).await.map(drop)
+        futures::future::try_join_all(handovers.into_iter().map(tell)).await.map(drop)
     }
 
     /// From the return on, a disk that comes back without some write that ended before the call is

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileMap, Kind, Location, Placement};
-use crate::{Error, Room};
+use crate::{Error, SearchedSpace};
 
 /// Begins the name of each file that is freed by being written anew.
 pub const RUN_FILE_PREFIX: &str = "db/runs/";
@@ -104,7 +104,7 @@ pub(crate) fn leave_headroom(
             let needed = count * geometry.extent_size;
             Error::NoSpace {
                 needed,
-                place: Room::Pairs { copies },
+                place: SearchedSpace::Pairs { copies },
                 free: free.saturating_sub(kept),
             }
         }

@@ -20,7 +20,7 @@
 //!    last online disk of a mirror pair offline, and every extent's first two copies are on a pair.
 //! 4. **Only online disks are read, and a disk comes online only when it equals its mirrors.** Each
 //!    member remembers where it has written since it last raised the stamp, and a resync compares
-//!    those places, and those where the mirrors saw a member write that has died (`mirror::bequests`).
+//!    those places, and those where the mirrors saw a member write that has died (`mirror::handovers`).
 //!    It compares everything if the disk is older than the stamp, or if a member has gone
 //!    without handing that memory on, and may have written without the disk. A copy that a write may
 //!    have raced with is done again. The metadata is not copied, but written anew from memory. A vote disk
@@ -44,7 +44,7 @@
 //!    A disk that has failed loses its copies only by 13, unless it was offline at the operator's order and ever since.
 //! 9. **There is no lone copy of what vouches for the rest.** The metadata and the registers, such as the checksums of
 //!    plain files, have a copy on each vote disk. A write of them ends only once all that are not offline have it, and
-//!    those are a majority in at least two failure groups (`mirror::seats`). Only a minority that an operator has opened
+//!    those are a majority in at least two failure groups (`mirror::vote_slots`). Only a minority that an operator has opened
 //!    has fewer than three, and it takes more at once.
 //! 10. **Two failure groups must be heard.** So one that returns sound but earlier contents hides nothing. A register
 //!     reads as the newest of at least two sound copies, also to a resync or a move, or else is in doubt. The metadata log
@@ -56,11 +56,11 @@
 //!     such write that skips a disk, before the write ends and before that disk's resync begins (`metadata::absences`).
 //!     It also lists what a resync overwrites, which may undo a write that races with it.
 //! 12. **Only its owner writes a ring.** No resync, move or check copies a block of one. A vote that moves arrives with
-//!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::seats`).
-//!     The old disk keeps its rings until they are whole on the new seats too. The new one can show that it has taken no write of a ring yet
-//!     ([`is_untouched`]), so between them the two can speak for the seat.
+//!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::vote_slots`).
+//!     The old disk keeps its rings until they are whole on the new vote slots too. The new one can show that it has taken no write of a ring yet
+//!     ([`is_untouched`]), so between them the two can speak for the vote slot.
 //! 13. **No timer gives up the last copy of anything.** A disk that stays away loses its vote, and later its copies, but only
-//!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
+//!     those that the online disks are seen to have whole and current (`control::repair`). It stays in the cluster.
 //! 14. **If there are zones, every new pair spans two.** Copies never leave a zone that is away as a whole. Its votes do,
 //!     and come back (`reshape::votes`).
 //! 15. **Nothing changes for a member that anybody has seen evicted.** Its request is dropped at the door of the log,
@@ -103,7 +103,7 @@ pub use blocks::{
 };
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::{Priority, WHOLE_BATCH_BLOCKS};
-pub use error::{Error, Room};
+pub use error::{Error, SearchedSpace};
 pub use file::{Copies, File, Flaws, Records, Verdict, room_for_record};
 pub use group::{DiskGroup, format};
 pub use headroom::{Purpose, RUN_FILE_PREFIX};

@@ -24,10 +24,10 @@ use crate::mirror::{Disks, Grain, IsLastWrite, Stamps};
 use crate::protocol::{ControlRequest, MemberRequest, Piece, Request};
 use crate::{Error, FileMap, Settings};
 
-/// How long a member is given to make the logs whole, before the move of a seat is put off.
-const SEAT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a member is given to make the logs whole, before the move of a vote slot is put off.
+const VOTE_SLOT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
 
-type SeatHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
+type VoteSlotHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
 type VouchHook = Box<dyn Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send>;
 type DropHook = Arc<dyn Fn(Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
 
@@ -45,7 +45,7 @@ pub(crate) struct Node {
     /// See [`crate::File::note_loss`].
     pub losses: Mutex<BTreeSet<(String, u64)>>,
     pub plain_writes: Semaphore,
-    pub before_a_seat_moves: Mutex<Option<SeatHook>>,
+    pub before_a_vote_slot_moves: Mutex<Option<VoteSlotHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
     pub last_writes: Mutex<BTreeMap<FileId, IsLastWrite>>,
     /// See [`crate::File::look_for_dropped_writes`].
@@ -93,7 +93,7 @@ impl Drop for Running {
         self.0.disks.close();
         self.0.stamps.close();
         // They may hold this node.
-        self.0.before_a_seat_moves.lock().take();
+        self.0.before_a_vote_slot_moves.lock().take();
         self.0.last_writes.lock().clear();
         self.0.dropped_writes.update(std::mem::take);
         self.0.voucher.lock().take();
@@ -124,7 +124,7 @@ impl Node {
             errands: Errands::default(),
             losses: Mutex::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
-            before_a_seat_moves: Mutex::default(),
+            before_a_vote_slot_moves: Mutex::default(),
             last_writes: Mutex::default(),
             dropped_writes: Watched::default(),
             voucher: Mutex::default(),
@@ -150,19 +150,20 @@ impl Node {
         // for it: it cannot have missed that member, who needed maps from it to write at all.
         self.disks.adopt(view.clone(), members_left && view.control == self.membership.me())?;
         self.tell_all(view, MemberRequest::Adopted(view.epoch));
-        for (disk, bequest) in self.disks.make_wills()? {
-            self.tell_all(view, MemberRequest::Bequeath { disk, bequest });
+        for (disk, handover) in self.disks.make_wills()? {
+            self.tell_all(view, MemberRequest::HandOver { disk, handover });
         }
         Ok(())
     }
 
-    /// Not while the old seat may be the one that can tell where a dead member's log ends.
-    pub async fn may_a_seat_move(&self) -> bool {
+    /// Not while the old vote slot may be the one that can tell where a dead member's log ends.
+    pub async fn may_a_vote_slot_move(&self) -> bool {
         let awaits_a_log =
             || self.membership.disk_waits().iter().any(|it| it.need != Need::SoundData);
-        let hook = OptionFuture::from(self.before_a_seat_moves.lock().as_ref().map(|hook| hook()));
+        let hook =
+            OptionFuture::from(self.before_a_vote_slot_moves.lock().as_ref().map(|hook| hook()));
         !awaits_a_log()
-            && self.runtime.timeout(SEAT_HOOK_PATIENCE, hook).await.is_ok()
+            && self.runtime.timeout(VOTE_SLOT_HOOK_PATIENCE, hook).await.is_ok()
             && !awaits_a_log()
     }
 

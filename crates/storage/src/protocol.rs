@@ -13,7 +13,7 @@ use crate::metadata::attested::Attestation;
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
-use crate::mirror::{Bequest, Blocks, Chunks, Estate};
+use crate::mirror::{Blocks, Chunks, Estate, Handover};
 use crate::{BlockFormat, Purpose, Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,9 +83,9 @@ pub(crate) enum MemberRequest {
     /// `Option<Chunks>`: those that were written. `None` if the watch has been replaced.
     Unwatch { disk: DiskId, watch: WatchId },
     /// `()`. What the receiver is to answer for once the sender has gone.
-    Bequeath { disk: DiskId, bequest: Bequest },
-    /// `bool`: whether, as far as this member knows, every log can do without one more seat.
-    SeatMayMove,
+    HandOver { disk: DiskId, handover: Handover },
+    /// `bool`: whether, as far as this member knows, every log can do without one more vote slot.
+    VoteSlotMayMove,
     /// `Option<bool>`: see `Node::run_errand`.
     Copy(crate::errand::Errand),
 }

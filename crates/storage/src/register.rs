@@ -87,8 +87,8 @@ pub(crate) struct Answers {
     /// Each with the failure group of its disk.
     pub copies: SmallVec<[(u16, Bytes); 5]>,
     pub groups_needed: usize,
-    /// A seat that is online can read nothing. That may pass, so nothing is given up for it.
-    pub has_failed_seat: bool,
+    /// A vote slot that is online can read nothing. That may pass, so nothing is given up for it.
+    pub has_failed_vote_slot: bool,
     pub has_copy_away: bool,
 }
 
@@ -222,7 +222,7 @@ impl<'a> Register<'a> {
         answers: &Answers,
     ) -> Result<Vec<Heard>, Error> {
         let heard = Vec::from_iter((0..count).map(|it| self.judge(first + it as u64, answers, it)));
-        let may_pass = answers.has_failed_seat && heard.iter().any(|it| !it.is_certain);
+        let may_pass = answers.has_failed_vote_slot && heard.iter().any(|it| !it.is_certain);
         if may_pass { Err(Error::Unreadable) } else { Ok(heard) }
     }
 

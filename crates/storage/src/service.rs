@@ -68,10 +68,10 @@ impl Service {
 async fn answer_as_member(node: &Arc<Node>, from: Member, request: MemberRequest) -> Vec<u8> {
     match request {
         MemberRequest::Adopted(epoch) => node.disks.note_adoption(from, epoch),
-        MemberRequest::Bequeath { disk, bequest } => {
-            node.disks.bequests.receive(from, disk, bequest)
+        MemberRequest::HandOver { disk, handover } => {
+            node.disks.handovers.receive(from, disk, handover)
         }
-        MemberRequest::SeatMayMove => return reply(Ok(node.may_a_seat_move().await)),
+        MemberRequest::VoteSlotMayMove => return reply(Ok(node.may_a_vote_slot_move().await)),
         MemberRequest::Grown(state) => node.maps.update(&state),
         MemberRequest::Remapped(state) => node.maps.remap(&state).await,
         MemberRequest::Changes { disk, since } => {

@@ -1,4 +1,4 @@
-//! The rows of large work, which never went through a log.
+//! The rows of a bulk transaction, which never went through a log.
 //!
 //! A segment only names their runs, so that no load holds up the collector. A reader fetches them in *slices*.
 //! Each is a frame, whose body is rows as the redo has them.

@@ -6,7 +6,7 @@
 //! wrong the transaction conflicts, and its next run assumes nothing and finds the error.
 //!
 //! The member that imports a batch may have run nothing for a long time. So it first checks the reads of
-//! the root tree, which say that the other trees still exist, and then heeds all patches (`patch`, rule 3).
+//! the root tree, which say that the other trees still exist, and then heeds all ingested runs (`ingested_run`, rule 3).
 
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
@@ -140,7 +140,7 @@ impl Transaction {
         self.will_write = true;
         self.settle_assumptions().await?;
         if !self.database.0.runtime.planted(Bug("ImportIgnoresPatches")) {
-            self.heed_all_patches().await?;
+            self.heed_all_ingested_runs().await?;
         }
         self.attempt.proposal.assumptions = others;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
@@ -157,13 +157,13 @@ impl Transaction {
         self.account_for_memory()
     }
 
-    /// Its commit fails if another patch comes first.
-    async fn heed_all_patches(&mut self) -> Result<()> {
-        let count = self.patch_count().await?;
-        if !self.database.0.patching.has_heeded(count) {
+    /// Its commit fails if another ingested run comes first.
+    async fn heed_all_ingested_runs(&mut self) -> Result<()> {
+        let count = self.ingested_run_count().await?;
+        if !self.database.0.ingestion.has_heeded(count) {
             self.let_go();
         }
-        self.database.heed_patches(count).await
+        self.database.heed_ingested_runs(count).await
     }
 
     /// Does the disk reads that the assumptions need, in order of key, so that nobody else has to.
@@ -221,7 +221,7 @@ impl Transaction {
     async fn settle_last(&mut self, near: Option<conclave_pages::PageId>) -> Result<()> {
         let last = self.attempt.proposal.assumptions.last().expect("one is left");
         let (tree, key, agrees_with) = (last.tree, last.key.clone(), last.agrees_with);
-        // As with findings, a generation that has not arrived here is not trusted, nor one before a patch.
+        // As with findings, a generation that has not arrived here is not trusted, nor one before an ingested run.
         let is_current = |it: &Manifest| (it.floor()..=it.generation()).contains(&agrees_with);
         let is_trusted = self.database.0.manifests.with_known(tree, is_current) == Some(true);
         let is_free = |leaf: &Leaf| {

@@ -1,4 +1,4 @@
-//! Bulk loads: any number of rows, in any order, into a fresh tree or a patch.
+//! Bulk loads: any number of rows, in any order, into a fresh tree or an ingested run.
 //!
 //! This is an external merge sort that writes runs. Nothing lists them until the end, so a crash leaks
 //! none. Rows that arrive in order are never merged. A result that would fit well into the cache
@@ -14,8 +14,8 @@ use conclave_tree::Builder;
 use conclave_types::BLOCK_SIZE;
 
 use crate::cold::{TOMBSTONE, unless_tombstone};
+use crate::ingested_run::{IngestedRun, IngestedRunReader};
 use crate::overflow::{self, Header};
-use crate::patch::{Patch, PatchReader};
 use crate::retention::{RowAge, with_age};
 use crate::rows::Rows;
 use crate::transaction::check_key;
@@ -46,7 +46,7 @@ struct Sorter {
     purpose: Purpose,
     growing: Option<Output>,
     /// Each with how often its rows have been merged.
-    finished: Vec<(u32, Patch)>,
+    finished: Vec<(u32, IngestedRun)>,
 }
 
 /// Takes entries in ascending order.
@@ -97,7 +97,7 @@ impl BulkLoad {
         self.replace(key, 0, Some(value), None).await
     }
 
-    /// For a patch: deletes a row that has this value.
+    /// For an ingested run: deletes a row that has this value.
     pub async fn remove(&mut self, key: &[u8], value: &[u8], age: Option<RowAge>) -> Result<()> {
         self.replace(
             key,
@@ -108,7 +108,7 @@ impl BulkLoad {
         .await
     }
 
-    /// For a patch: replaces or deletes a row that has so many pieces. See [`crate::Transaction::pieces_of`].
+    /// For an ingested run: replaces or deletes a row that has so many pieces. See [`crate::Transaction::pieces_of`].
     /// A value has an `age` exactly if the tree is aged.
     pub async fn replace(
         &mut self,
@@ -160,7 +160,7 @@ impl BulkLoad {
         let tree = database.create_tree().await?;
         if self.bytes > cache_bytes / 2 || database.0.runtime.buggify("bulk load: small runs") {
             database.0.runtime.probe("bulk load: a fresh tree was given runs");
-            database.list_first_runs(tree.id(), &self.into_patch().await?).await?;
+            database.list_first_runs(tree.id(), &self.into_ingested_run().await?).await?;
             return Ok(tree);
         }
         let mut output = Output::to_leaves(&database, database.0.forest.builder(tree.id()));
@@ -173,24 +173,24 @@ impl BulkLoad {
         output.finish().await.map(|_| tree)
     }
 
-    pub async fn into_patch(mut self) -> Result<Patch> {
+    pub async fn into_ingested_run(mut self) -> Result<IngestedRun> {
         let mut sorter = self.idle().await?;
         let mut inputs = sorter.finish(&self.unsorted).await?;
-        let patch = match inputs.len() {
+        let ingested_run = match inputs.len() {
             1 => inputs.remove(0),
             _ => merge_into(inputs, sorter.output(true)).await?,
         };
-        self.database.runs().stamp(patch.runs()).await?;
-        Ok(patch)
+        self.database.runs().stamp(ingested_run.runs()).await?;
+        Ok(ingested_run)
     }
 
-    /// In place of any rows of its own: one patch that has the effect of `patches`, which are newest first.
-    pub(crate) async fn overlay(mut self, patches: Vec<Patch>) -> Result<Patch> {
+    /// In place of any rows of its own: one ingested run that has the effect of `ingested_runs`, which are newest first.
+    pub(crate) async fn overlay(mut self, ingested_runs: Vec<IngestedRun>) -> Result<IngestedRun> {
         let mut output = self.idle().await?.output(true);
-        merge(patches, &mut output, Twins::KeepFirst).await?;
-        let patch = output.finish().await?;
-        self.database.runs().stamp(patch.runs()).await?;
-        Ok(patch)
+        merge(ingested_runs, &mut output, Twins::KeepFirst).await?;
+        let ingested_run = output.finish().await?;
+        self.database.runs().stamp(ingested_run.runs()).await?;
+        Ok(ingested_run)
     }
 }
 
@@ -246,32 +246,34 @@ impl Sorter {
             && let tier = self.finished[first].0
             && self.finished.last().is_some_and(|last| last.0 == tier)
         {
-            let inputs = self.finished.drain(first..).map(|(_, patch)| patch).collect();
+            let inputs =
+                self.finished.drain(first..).map(|(_, ingested_run)| ingested_run).collect();
             let merged = merge_into(inputs, self.output(false)).await?;
             self.finished.push((tier + 1, merged));
         }
         Ok(())
     }
 
-    async fn finish(&mut self, last: &Rows) -> Result<Vec<Patch>> {
+    async fn finish(&mut self, last: &Rows) -> Result<Vec<IngestedRun>> {
         self.add(last).await?;
         let last = self.growing.take().expect("adding leaves an output growing").finish().await?;
-        Ok(self.finished.drain(..).map(|(_, patch)| patch).chain([last]).collect())
+        Ok(self.finished.drain(..).map(|(_, ingested_run)| ingested_run).chain([last]).collect())
     }
 }
 
-async fn merge_into(inputs: Vec<Patch>, mut output: Output) -> Result<Patch> {
+async fn merge_into(inputs: Vec<IngestedRun>, mut output: Output) -> Result<IngestedRun> {
     merge(inputs, &mut output, Twins::Refuse).await?;
     output.finish().await
 }
 
 /// Frees the inputs afterwards.
-async fn merge(inputs: Vec<Patch>, output: &mut Output, twins: Twins) -> Result<()> {
+async fn merge(inputs: Vec<IngestedRun>, output: &mut Output, twins: Twins) -> Result<()> {
     let database = output.database.clone();
     if inputs.len() > 1 {
         database.0.runtime.probe("bulk load: runs were merged");
     }
-    let (mut sources, mut heads) = (Vec::<(PatchReader, Rows, usize)>::new(), BinaryHeap::new());
+    let (mut sources, mut heads) =
+        (Vec::<(IngestedRunReader, Rows, usize)>::new(), BinaryHeap::new());
     for (number, input) in inputs.iter().enumerate() {
         let mut reader = input.reader();
         let rows = reader.next(&database).await?;
@@ -349,14 +351,14 @@ impl Output {
     }
 
     /// Returns when all is written, with the runs if there are any.
-    pub async fn finish(self) -> Result<Patch> {
+    pub async fn finish(self) -> Result<IngestedRun> {
         let (runs, purpose) = match self.sink {
             Sink::Leaves(builder) => builder.finish().await.map(|_| Default::default())?,
             Sink::Runs(mut files) => {
                 files.end_run().await.map(|()| (files.written, files.purpose))?
             }
         };
-        Ok(Patch::new(&self.database, runs, purpose))
+        Ok(IngestedRun::new(&self.database, runs, purpose))
     }
 }
 

@@ -8,7 +8,7 @@ use conclave_runtime::Bug;
 use conclave_types::codec;
 
 use crate::commit::Proposal;
-use crate::{BulkLoad, Database, Patch, Result, Savepoint, Transaction};
+use crate::{BulkLoad, Database, IngestedRun, Result, Savepoint, Transaction};
 
 // What begins each kind of part. An [`crate::Attachment`] begins with 0.
 const INLINE: u8 = 1;
@@ -66,7 +66,7 @@ pub struct ChangeSpiller {
 /// What a [`ChangeSpiller`] has written.
 #[derive(Clone)]
 pub struct SpilledChanges {
-    patch: Option<Patch>,
+    ingested_run: Option<IngestedRun>,
     length: u64,
 }
 
@@ -100,17 +100,18 @@ impl ChangeSpiller {
 
     pub async fn finish(mut self) -> Result<SpilledChanges> {
         self.end_chunk().await?;
-        let patch = match self.load {
-            Some(load) => Some(load.into_patch().await?),
+        let ingested_run = match self.load {
+            Some(load) => Some(load.into_ingested_run().await?),
             None => None,
         };
-        Ok(SpilledChanges { patch, length: self.length })
+        Ok(SpilledChanges { ingested_run, length: self.length })
     }
 }
 
 impl SpilledChanges {
     fn attachment(&self) -> Vec<u8> {
-        let runs = Vec::from_iter(self.patch.iter().flat_map(|it| it.runs()).map(|run| &run.meta));
+        let runs =
+            Vec::from_iter(self.ingested_run.iter().flat_map(|it| it.runs()).map(|run| &run.meta));
         codec::encode(&(SPILLED, self.length, runs))
     }
 }
@@ -169,10 +170,10 @@ impl Proposal {
         }
     }
 
-    /// For the transaction that commits a draft's writes.
-    pub(crate) fn adopt_change_log(&mut self, draft: &Self) {
-        self.attachments.extend_from_slice(&draft.attachments);
-        self.change_log.spills.clone_from(&draft.change_log.spills);
+    /// For the transaction that commits a bulk transaction's writes.
+    pub(crate) fn adopt_change_log(&mut self, bulk_transaction: &Self) {
+        self.attachments.extend_from_slice(&bulk_transaction.attachments);
+        self.change_log.spills.clone_from(&bulk_transaction.change_log.spills);
     }
 }
 

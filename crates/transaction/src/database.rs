@@ -15,13 +15,13 @@ use crate::clutter::ClutterMeter;
 use crate::commit::{Committer, Committing};
 use crate::fresh::FreshTrees;
 use crate::growth::GrowthMeter;
+use crate::ingested_run::Ingestion;
 use crate::lookups::LookupMeter;
 use crate::manifest::Manifests;
 use crate::memory::{Budget, Share};
-use crate::patch::Patching;
+use crate::priorities::Priorities;
 use crate::proxy::Proxies;
 use crate::snapshot::Snapshots;
-use crate::turns::Turns;
 use crate::{Error, Hooks, KeyBuffer, LockCheck, Result, Settings, Transaction};
 
 const CONGESTION_WAIT: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub forest: Forest,
     pub settings: Settings,
     pub memory: Budget,
-    pub turns: Turns,
+    pub priorities: Priorities,
     pub snapshots: Snapshots,
     pub lock_check: OnceLock<Box<dyn LockCheck>>,
     pub committing: Committing,
@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     pub fresh: FreshTrees,
     pub manifests: Manifests,
     pub meters: Meters,
-    pub patching: Patching,
+    pub ingestion: Ingestion,
     pub proxies: Proxies,
     pub counters: Counters,
     unique_keys: AtomicU64,
@@ -117,7 +117,7 @@ impl Database {
             pages: pages.clone(),
             forest: forest.clone(),
             memory: Budget::new(settings.transaction_memory_bytes),
-            turns: Turns::new(runtime.clone()),
+            priorities: Priorities::new(runtime.clone()),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             committing: Committing::default(),
             lock_check: OnceLock::new(),
@@ -127,7 +127,7 @@ impl Database {
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),
             meters: Meters::default(),
-            patching: Patching::default(),
+            ingestion: Ingestion::default(),
             proxies: Proxies::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),

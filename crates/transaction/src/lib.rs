@@ -15,10 +15,10 @@
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set`, `wants` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
-//! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
+//! | `bulk_transaction`, `ingested_run` | a bulk transaction, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups`, `dirt` | noticing which rows had better be in leaves, and which in runs |
-//! | `turns` | fairness to those that keep losing |
+//! | `priorities` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `copy` | what differs in a cluster that is not the primary |
@@ -48,7 +48,7 @@
 //!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
 //!    alone, a key that was inserted and flushed meanwhile would still look absent. Of the flushes that have a key
 //!    and run together, one at most is published. (`cold`, `reads`, `manifest::rivals`)
-//! 6. **Every change goes through a leaf,** or is a patch, which has its own argument (`patch`). From the time
+//! 6. **Every change goes through a leaf,** or is an ingested run, which has its own argument (`ingested_run`). From the time
 //!    that a flush has copied it, a delete leaves a tombstone there, unless no run can hold the row.
 //!    Before-images hold what a row was, wherever it lay, so flushes and compactions are
 //!    invisible to snapshots, which pin no run. (`commit`, `scan`)
@@ -57,11 +57,12 @@
 //! 8. **A row below its tree's horizon is absent,** whether or not it is still stored. A horizon only rises, and
 //!    merges apply it only once nobody can confirm a read that went by a lower one. (`retention`)
 //!
-//! Access sets, hooks and turns make things quick or fair. No invariant rests on them.
+//! Access sets, hooks and priorities make things quick or fair. No invariant rests on them.
 
 mod access_set;
 mod batch;
 mod bulk;
+mod bulk_transaction;
 mod change_log;
 mod clutter;
 mod cold;
@@ -69,20 +70,20 @@ mod commit;
 mod copy;
 mod database;
 mod dirt;
-mod draft;
 mod error;
 mod findings;
 mod footprints;
 mod fresh;
 mod growth;
 mod hooks;
+mod ingested_run;
 mod lock;
 mod lookups;
 mod manifest;
 mod memory;
 mod notes;
 mod overflow;
-mod patch;
+mod priorities;
 mod proxy;
 mod reads;
 mod retention;
@@ -96,12 +97,12 @@ mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
-mod turns;
 mod wants;
 mod writes;
 
 pub use access_set::{AccessSet, Indexed, Intent};
 pub use bulk::BulkLoad;
+pub use bulk_transaction::{Changed, Changes, Merge, Merged, Round};
 pub use change_log::{ChangePart, ChangeSpiller, SpilledChanges};
 pub use clutter::{Clutter, ClutterMeter};
 pub use cold::unless_tombstone;
@@ -113,18 +114,17 @@ pub use conclave_types::{Direction, KeyBuffer, KeyRange};
 pub use copy::{ReplayPause, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, tree_kept_by};
 pub use database::{Counts, Database, Meters};
 pub use dirt::{Dirt, DirtMeter};
-pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};
 pub use footprints::{Footprint, FootprintMeter, RowSample, SampledRow};
 pub use fresh::FreshTree;
 pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
+pub use ingested_run::{FlushRequest, IngestedRun, IngestedRunReader};
 pub use lock::{Lock, LockKind, LockMode, SessionId};
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::{Coverage, Manifest};
-pub use notes::{Admission, Claimant, LockCheck, Note, Notes, Tenure, Watch};
+pub use notes::{Claimant, LockCheck, LockVerdict, Note, Notes, Tenure, Watch};
 pub use overflow::{RowMap, cut_long_values, join_long_values};
-pub use patch::{FlushRequest, Patch, PatchReader};
 pub use proxy::Readers;
 pub use reads::ReadMark;
 pub use retention::{Horizons, RowAge, SettledHorizons};
@@ -132,7 +132,7 @@ pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
-pub use snapshot::{Bequest, Cut, Departure, ExportedSnapshot, StoredCut, era_of};
+pub use snapshot::{Cut, Departure, ExportedSnapshot, Handover, StoredCut, era_of};
 pub use stream::{Attachment, LoggedCommit, commits_of};
 pub use transaction::{Aside, KeptSnapshot, Premise, Transaction};
 pub use writes::Savepoint;

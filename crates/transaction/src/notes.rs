@@ -71,7 +71,7 @@ pub struct Notes {
     pub claimant: Option<Claimant>,
 }
 
-pub enum Admission {
+pub enum LockVerdict {
     Admitted,
     /// Another may hold one of the locks.
     Locked,
@@ -85,7 +85,7 @@ pub enum Admission {
 pub trait LockCheck: Send + Sync {
     /// Called under all the transaction's latches, so it must be quick. It may be called again for the
     /// same commit.
-    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission;
+    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> LockVerdict;
 }
 
 impl Notes {
@@ -214,12 +214,12 @@ impl Notes {
         undone.for_each(|note| note.tenure = Tenure::Past);
     }
 
-    pub(crate) fn check(&mut self, table: Option<&dyn LockCheck>) -> Admission {
+    pub(crate) fn check(&mut self, table: Option<&dyn LockCheck>) -> LockVerdict {
         match self.claimant {
             Some(claimant) if !self.list.is_empty() || claimant.principal.is_some() => {
                 table.expect("whoever claims locks has set their table").admit(claimant, self)
             }
-            _ => Admission::Admitted,
+            _ => LockVerdict::Admitted,
         }
     }
 }

@@ -7,7 +7,7 @@
 //! A row below the horizon is absent for readers, and a tombstone for merges. All in between, from the leaves to
 //! the before-images, take it for any other row. No reader misses a row that its own horizon keeps, because:
 //!
-//! 1. **Transactions under way notice a rise.** The layer above changes a row that they have all read, as for a patch.
+//! 1. **Transactions under way notice a rise.** The layer above changes a row that they have all read, as for an ingested run.
 //!    It also tells each of them the horizons that go with that row, so that none has to read its own.
 //! 2. **A merge applies only a [`SettledHorizons`]:** committed, and seen by every snapshot that its member still
 //!    keeps. A snapshot that this member has given up fails at its next read.

@@ -49,7 +49,7 @@ impl Transaction {
         if let Some(snapshot) =
             self.attempt.snapshot.clone().filter(|_| !self.has_changed(cursor.tree))
         {
-            let may_write = cursor.intent == Intent::Write && self.is_draft();
+            let may_write = cursor.intent == Intent::Write && self.is_bulk_transaction();
             for (key, value) in stored.iter().filter(|_| may_write) {
                 Header::parse(value).inspect(|&header| self.note_pieces(cursor.tree, key, header));
             }
@@ -86,7 +86,7 @@ impl Transaction {
         intent: Intent,
         as_of: Option<Savepoint>,
     ) -> Result<Vec<u8>> {
-        if !self.is_on_snapshot() || self.is_draft() {
+        if !self.is_on_snapshot() || self.is_bulk_transaction() {
             self.note_pieces(tree, key, header);
         }
         let mut cursor = header.pieces(tree, key, intent).as_of(as_of);

@@ -8,7 +8,7 @@ use conclave_runs::Purpose;
 use conclave_types::{Direction, KeyRange};
 
 use crate::bulk::Output;
-use crate::{Database, FreshTree, Patch, Result, Rows};
+use crate::{Database, FreshTree, IngestedRun, Result, Rows};
 
 const LEAVES_AT_ONCE: usize = 128;
 
@@ -26,7 +26,7 @@ pub struct Scratch {
 
 enum Place {
     Tree(FreshTree),
-    File(Patch),
+    File(IngestedRun),
 }
 
 impl Database {

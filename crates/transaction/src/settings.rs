@@ -21,8 +21,8 @@ pub struct Settings {
     pub snapshot_patience: Duration,
     /// How long a request may be blocked by a failure, or go on meeting conflicts.
     pub blocked_limit: Duration,
-    /// How long others wait for a transaction that has taken a turn.
-    pub turn_limit: Duration,
+    /// How long others wait for a transaction that has taken a priority.
+    pub priority_limit: Duration,
     /// How long a commit waits for room for its before-images.
     pub commit_wait_limit: Duration,
     /// How often trees that nobody keeps are looked for.
@@ -47,7 +47,7 @@ impl Default for Settings {
             long_read_leaves: 32,
             snapshot_patience: Duration::from_millis(50),
             blocked_limit: Duration::from_millis(8500),
-            turn_limit: Duration::from_secs(1),
+            priority_limit: Duration::from_secs(1),
             commit_wait_limit: Duration::from_secs(3),
             reclaim_interval: Duration::from_secs(10),
             notice_patience: Duration::from_millis(500),

@@ -430,8 +430,8 @@ mod tests {
                     pairs.push((caller, listener.accept().await.unwrap()));
                 }
                 let greet = |(_caller, (stream, peer)): (_, (_, String))| async move {
-                    let greeted = lobby.seat(&peer, |mut seat| async move {
-                        seat.greet(runtime, ours, stream, &[Purpose::Mesh]).await
+                    let greeted = lobby.with_permit(&peer, |mut permit| async move {
+                        permit.greet(runtime, ours, stream, &[Purpose::Mesh]).await
                     });
                     matches!(runtime.timeout(Duration::from_secs(1), greeted).await, Ok(Ok(_)))
                 };

@@ -32,7 +32,7 @@ use conclave_types::codec::Malformed;
 pub use credentials::{Credentials, Secret, Tls, TlsError};
 pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, append_frame};
 pub use handshake::{Incoming, Purpose, Refusal, accept, connect};
-pub use lobby::{Lobby, Seat};
+pub use lobby::{Lobby, Permit};
 pub use outbox::Outbox;
 pub use redial::{HANDSHAKE_TIME_MAX, Redialer};
 pub use release::{Offer, OtherRelease, Outdated, PROTOCOL_VERSION};

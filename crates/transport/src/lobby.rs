@@ -48,7 +48,7 @@ enum Party {
 }
 
 /// A caller's place, which is given back when this is dropped.
-pub struct Seat {
+pub struct Permit {
     lobby: Lobby,
     party: Party,
     ticket: Ticket,
@@ -83,25 +83,25 @@ impl Lobby {
         peer: &str,
         handshake: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let keeping = |seat| async move {
-            let _seat = seat;
+        let keeping = |permit| async move {
+            let _permit = permit;
             handshake.await
         };
-        self.seat(peer, keeping).await
+        self.with_permit(peer, keeping).await
     }
 
-    /// The same for a handshake that can earn a better place. It must keep the seat until it ends.
-    pub async fn seat<T, F: Future<Output = Result<T, Error>>>(
+    /// The same for a handshake that can earn a better place. It must keep the permit until it ends.
+    pub async fn with_permit<T, F: Future<Output = Result<T, Error>>>(
         &self,
         peer: &str,
-        handshake: impl FnOnce(Seat) -> F,
+        handshake: impl FnOnce(Permit) -> F,
     ) -> Result<T, Error> {
         let party = Party::Host(peer.rsplit_once(':').map_or(peer, |(host, _)| host).to_owned());
         let (dismiss, dismissed) = oneshot::channel();
         let ticket = self.0.lock().enter(party.clone(), 0, dismiss);
         tokio::select! {
             biased;
-            outcome = handshake(Seat { lobby: self.clone(), party, ticket }) => outcome,
+            outcome = handshake(Permit { lobby: self.clone(), party, ticket }) => outcome,
             _ = dismissed => Err(Error::Closed),
         }
     }
@@ -117,7 +117,7 @@ impl Lobby {
     }
 }
 
-impl Seat {
+impl Permit {
     /// Reads the caller's greeting, and turns it away unless it wants one of `served`.
     pub async fn greet(
         &mut self,
@@ -213,7 +213,7 @@ impl Places {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.lobby.0.lock().leave(&self.party, self.ticket);
     }

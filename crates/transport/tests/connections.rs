@@ -2,7 +2,7 @@
 
 use conclave_runtime::Runtime;
 use conclave_transport::{
-    Connection, Credentials, Error, Lobby, Outbox, Purpose, Refusal, Seat, Tls, accept, connect,
+    Connection, Credentials, Error, Lobby, Outbox, Permit, Purpose, Refusal, Tls, accept, connect,
 };
 use conclave_types::ClusterId;
 use futures::FutureExt;
@@ -140,15 +140,15 @@ fn a_flood_from_a_members_own_host_does_not_keep_it_out() {
         let (listener, lobby) = (runtime.listen("127.0.0.1:0").unwrap(), Lobby::new(4));
         let (runtime, lobby, credentials) = (&runtime, &lobby, &plain());
         let handshake = |(stream, peer): (_, String)| async move {
-            let greet_and_flood = |mut seat: Seat| async move {
-                let incoming = seat.greet(runtime, credentials, stream, &[Purpose::Mesh]).await?;
+            let greet_and_flood = |mut permit: Permit| async move {
+                let incoming = permit.greet(runtime, credentials, stream, &[Purpose::Mesh]).await?;
                 let stranger = || lobby.admit("127.0.0.1:1", std::future::pending::<Outcome>());
                 let mut flood = Vec::from_iter((0..100).map(|_| Box::pin(stranger())));
                 assert!(flood.iter_mut().all(|it| it.now_or_never().is_none()));
                 runtime.yield_now().await;
                 incoming.authenticate(runtime, credentials).await
             };
-            lobby.seat(&peer, greet_and_flood).await
+            lobby.with_permit(&peer, greet_and_flood).await
         };
         let (changing, guess) = ([[2; 32], [1; 32]], [[2; 32]; 2]);
         for (secrets, is_member) in [(changing, true), (guess, false)] {

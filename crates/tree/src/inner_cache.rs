@@ -221,7 +221,7 @@ impl InnerNodeCache {
         for ((want, hint), descent) in wants.iter_mut().zip(hints).zip(&descents) {
             if let Some(hint) = hint {
                 let leaf = descent.as_ref().and_then(Descent::finish).map(|leaf| leaf.page);
-                want.near = leaf.or_else(|| self.glimpse_and_mend(want, hint));
+                want.near = leaf.or_else(|| self.glimpse_and_repair(want, hint));
             }
         }
     }
@@ -242,7 +242,7 @@ impl InnerNodeCache {
     }
 
     #[inline(never)]
-    fn glimpse_and_mend(&self, want: &Want, hint: &AtomicU16) -> Option<PageId> {
+    fn glimpse_and_repair(&self, want: &Want, hint: &AtomicU16) -> Option<PageId> {
         let (parent, set) = (want.near?, self.set_of(want.near?));
         let number = set.dense[set.way_of(parent)?].load(Relaxed);
         if hint.load(Relaxed) != number {

@@ -11,7 +11,7 @@
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
-//! | `mend` | doing without lost pages that hold no rows |
+//! | `repair` | doing without lost pages that hold no rows |
 //! | `registry`, `roots`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
 //!
 //! # Invariants
@@ -58,11 +58,11 @@ mod latched;
 mod latches;
 mod leaf;
 mod marks;
-mod mend;
 mod muster;
 mod node;
 mod pursuit;
 mod registry;
+mod repair;
 mod roots;
 mod row;
 mod sample;

@@ -148,12 +148,12 @@ fn all_is_whole_again_once_the_tree_of_a_lost_page_is_dropped() {
                 let lost = Vec::from_iter(check().await.problems.iter().map(|it| it.page));
                 for entry in forest.trees().await.unwrap() {
                     if !forest.check(entry.id).await.unwrap().problems.is_empty() {
-                        assert_eq!(forest.mend_space(&lost).await, Ok(0));
+                        assert_eq!(forest.repair_space(&lost).await, Ok(0));
                         forest.destroy(entry.id).await.unwrap();
                         kept.retain(|tree| *tree != entry.id);
                     }
                 }
-                forest.mend_space(&lost).await.unwrap();
+                forest.repair_space(&lost).await.unwrap();
                 assert!(check().await.is_sound());
                 assert_sound(&forest).await;
             }

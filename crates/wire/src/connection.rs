@@ -30,8 +30,8 @@ pub(crate) async fn serve(
 ) {
     let shared = registration.shared.clone();
     // Boxed, or every connection would keep the room that a TLS handshake needs.
-    let login = Box::pin(shared.lobby.seat(&peer, |seat| async {
-        let login = pin!(log_in(&runtime, &mut registration, stream, (&peer, seat)));
+    let login = Box::pin(shared.lobby.with_permit(&peer, |permit| async {
+        let login = pin!(log_in(&runtime, &mut registration, stream, (&peer, permit)));
         Ok(runtime.timeout(shared.settings.login_timeout, shared.strangers.run(None, login)).await)
     }));
     let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));

@@ -3,7 +3,7 @@
 use bytes::{BufMut, Bytes};
 use conclave_runtime::{Runtime, Stream};
 use conclave_session::{Client, Login, Session, TransactionStatus, User};
-use conclave_transport::Seat;
+use conclave_transport::Permit;
 use conclave_value::{SqlError, SqlState, client_text};
 
 use crate::decode::{Body, violation};
@@ -33,7 +33,7 @@ pub(crate) async fn log_in(
     runtime: &Runtime,
     registration: &mut Registration,
     stream: Stream,
-    (peer, mut seat): (&str, Seat),
+    (peer, mut permit): (&str, Permit),
 ) -> Result<(Socket, Session), End> {
     let shared = registration.shared.clone();
     let mut socket = Socket::new(runtime.clone(), shared.clone(), crate::tls::Link::Plain(stream));
@@ -69,7 +69,7 @@ pub(crate) async fn log_in(
                     .into());
             }
             _ => {
-                break start_session(&mut socket, registration, (peer, &mut seat), version, body)
+                break start_session(&mut socket, registration, (peer, &mut permit), version, body)
                     .await;
             }
         }
@@ -93,7 +93,7 @@ fn cancel(shared: &Shared, mut body: Body) -> Result<(), End> {
 async fn start_session(
     socket: &mut Socket,
     registration: &mut Registration,
-    (peer, seat): (&str, &mut Seat),
+    (peer, permit): (&str, &mut Permit),
     version: u32,
     body: Body,
 ) -> Result<Session, End> {
@@ -122,10 +122,10 @@ async fn start_session(
     let database = take("database").unwrap_or_else(|| name.clone());
     let replication = take("replication");
 
-    seat.advance().map_err(|_| End::Closed)?;
+    permit.advance().map_err(|_| End::Closed)?;
     let is_administrator = name == registration.shared.administrator;
     let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;
-    authenticate(socket, &registration.shared, (peer, seat), &name, verifier).await?;
+    authenticate(socket, &registration.shared, (peer, permit), &name, verifier).await?;
     assert!(login.is_some() || is_administrator, "a password has matched a decoy");
     let engine = registration.shared.standing().0.ok_or_else(not_serving)?;
     let admission = engine.admit(&database, login.as_ref().map(|login| login.oid)).await?;
@@ -204,7 +204,7 @@ async fn find_verifier(
 async fn authenticate(
     socket: &mut Socket,
     shared: &Shared,
-    (peer, seat): (&str, &mut Seat),
+    (peer, permit): (&str, &mut Permit),
     user: &str,
     verifier: Verifier,
 ) -> Result<(), End> {
@@ -220,7 +220,7 @@ async fn authenticate(
     );
     let exchange = exchange.ok_or_else(|| violation("malformed SCRAM message"))?;
 
-    seat.advance().map_err(|_| End::Closed)?;
+    permit.advance().map_err(|_| End::Closed)?;
     let proof = ask(socket, SASL_CHALLENGE, &exchange.challenge).await?;
     let refusal = || {
         shared.audit.wrong_password(socket.runtime.now(), user, peer);

@@ -58,7 +58,7 @@ claims! {
     Parts: "A routine that commits leaves its first parts once each, and none if told to try again",
     Opened: "The disks that were given up when a site was opened return only blank",
     Planned: "An operator's command leaves no outcome unknown, and only what it stops refuses",
-    Mended: "A scrub mends every damaged copy, and a disk that is swapped under its server stops it",
+    Repaired: "A scrub mends every damaged copy, and a disk that is swapped under its server stops it",
     Answered: "Every request is answered, and with no error that it did not earn",
     Earned: "Only a failure earns 57P03 or 08007, and only a changed answer 40001 or 40P01",
     Prompt: "No stall, answer, return or release of space takes longer than its bound",

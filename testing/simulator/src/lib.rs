@@ -69,7 +69,7 @@ pub use executor::Simulation;
 pub use fuzz::fuzz;
 pub use mayhem::{Fault, Mayhem};
 pub use medium::Snapshot;
-pub use network::{Lane, LinkQuality};
+pub use network::{LinkQuality, NetworkPath};
 pub use process::Process;
 pub use seeds::{Coverage, catch_bug, catch_bug_by, simulate};
 pub use world::{Origin, Probe, Settings, World};

@@ -44,15 +44,15 @@ impl Default for LinkQuality {
 
 /// The connections that are made for one purpose, as a firewall or a queue might single them out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum NetworkPath {
     DiskControl = 1,
     DiskData = 2,
     Mesh = 3,
     Heartbeat = 5,
 }
 
-/// Which byte of a caller's greeting names its lane.
-const LANE_AT: usize = 10;
+/// Which byte of a caller's greeting names its path.
+const PATH_AT: usize = 10;
 
 /// One end of one connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,7 +82,7 @@ pub(crate) struct Socket {
     /// Oldest first. If it is not empty, either an arrival is scheduled or `stalled` is set.
     approaching: VecDeque<(Instant, Segment)>,
     stalled: bool,
-    /// The first bytes that this end has sent, as far as they are needed to tell its lane.
+    /// The first bytes that this end has sent, as far as they are needed to tell its path.
     greeting: Vec<u8>,
     pub(crate) received: VecDeque<Bytes>,
     /// Bytes written to the peer that it has not yet read.
@@ -155,9 +155,9 @@ pub(crate) struct Network {
     pub(crate) ports: BTreeMap<String, Port>,
     cuts: HashSet<(usize, usize)>,
     qualities: HashMap<(usize, usize), LinkQuality>,
-    /// By sender, receiver and lane: the added delay, or `None` for a cut.
-    harmed_lanes: HashMap<(usize, usize, u8), Option<Range<Duration>>>,
-    /// By lane: the packets of data so far, and their bytes.
+    /// By sender, receiver and path: the added delay, or `None` for a cut.
+    harmed_paths: HashMap<(usize, usize, u8), Option<Range<Duration>>>,
+    /// By path: the packets of data so far, and their bytes.
     carried: HashMap<u8, (u64, u64)>,
     /// By process.
     wires: HashMap<(usize, Direction), Wire>,
@@ -174,11 +174,11 @@ impl Network {
         socket.ok_or(io::ErrorKind::ConnectionReset.into())
     }
 
-    /// What has been done to the lane of the packets that go to `end`.
+    /// What has been done to the path of the packets that go to `end`.
     fn harm_towards(&self, end: End) -> Option<Option<Range<Duration>>> {
         let sockets = self.connections.get(&end.connection)?;
         let (from, to) = (sockets[end.peer().side].process, sockets[end.side].process);
-        self.harmed_lanes.get(&(from, to, *sockets[0].greeting.get(LANE_AT)?)).cloned()
+        self.harmed_paths.get(&(from, to, *sockets[0].greeting.get(PATH_AT)?)).cloned()
     }
 
     /// Takes the next segment for `end`, if it has arrived. Data that must cross a link of limited speed first
@@ -236,9 +236,9 @@ impl State {
         let Some(sockets) = self.network.connections.get_mut(&from.connection) else { return };
         if let Segment::Data(bytes) = &segment {
             let greeting = &mut sockets[from.side].greeting;
-            greeting.extend(bytes.iter().take(LANE_AT + 1 - greeting.len()));
-            if let Some(&lane) = sockets[0].greeting.get(LANE_AT) {
-                let carried = self.network.carried.entry(lane).or_default();
+            greeting.extend(bytes.iter().take(PATH_AT + 1 - greeting.len()));
+            if let Some(&path) = sockets[0].greeting.get(PATH_AT) {
+                let carried = self.network.carried.entry(path).or_default();
                 *carried = (carried.0 + 1, carried.1 + bytes.len() as u64);
             }
         }
@@ -346,9 +346,9 @@ impl State {
 }
 
 impl World {
-    /// How many packets of data have been sent on lanes of this kind, and their bytes.
-    pub fn carried(&self, lane: Lane) -> (u64, u64) {
-        self.lock().network.carried.get(&(lane as u8)).copied().unwrap_or_default()
+    /// How many packets of data have been sent on paths of this kind, and their bytes.
+    pub fn carried(&self, path: NetworkPath) -> (u64, u64) {
+        self.lock().network.carried.get(&(path as u8)).copied().unwrap_or_default()
     }
 
     /// Stops all packets from `from` to `to`, but not the other way.
@@ -395,20 +395,32 @@ impl World {
         }
     }
 
-    /// Makes round trips on one lane between two processes longer by `delay`, half of it each way.
-    pub fn delay_lane(&self, one: &Process, other: &Process, lane: Lane, delay: Range<Duration>) {
-        self.harm_lane(one, other, lane, Some(delay.start / 2..delay.end / 2));
+    /// Makes round trips on one path between two processes longer by `delay`, half of it each way.
+    pub fn delay_path(
+        &self,
+        one: &Process,
+        other: &Process,
+        path: NetworkPath,
+        delay: Range<Duration>,
+    ) {
+        self.harm_path(one, other, path, Some(delay.start / 2..delay.end / 2));
     }
 
-    /// Stops all packets of one lane between two processes.
-    pub fn cut_lane(&self, one: &Process, other: &Process, lane: Lane) {
-        self.harm_lane(one, other, lane, None);
+    /// Stops all packets of one path between two processes.
+    pub fn cut_path(&self, one: &Process, other: &Process, path: NetworkPath) {
+        self.harm_path(one, other, path, None);
     }
 
-    fn harm_lane(&self, a: &Process, b: &Process, lane: Lane, delay: Option<Range<Duration>>) {
-        tracing::info!(?delay, "the lane {lane:?} between {a:?} and {b:?} is delayed or cut");
+    fn harm_path(
+        &self,
+        a: &Process,
+        b: &Process,
+        path: NetworkPath,
+        delay: Option<Range<Duration>>,
+    ) {
+        tracing::info!(?delay, "the lane {path:?} between {a:?} and {b:?} is delayed or cut");
         for (from, to) in [(a.index, b.index), (b.index, a.index)] {
-            self.lock().network.harmed_lanes.insert((from, to, lane as u8), delay.clone());
+            self.lock().network.harmed_paths.insert((from, to, path as u8), delay.clone());
         }
     }
 
@@ -433,7 +445,7 @@ impl World {
         for pair in [(one.index, other.index), (other.index, one.index)] {
             state.network.cuts.remove(&pair);
             state.network.qualities.remove(&pair);
-            state.network.harmed_lanes.retain(|&(from, to, _), _| (from, to) != pair);
+            state.network.harmed_paths.retain(|&(from, to, _), _| (from, to) != pair);
         }
         state.retransmit();
     }
@@ -444,7 +456,7 @@ impl World {
         let mut state = self.lock();
         state.network.cuts.clear();
         state.network.qualities.clear();
-        state.network.harmed_lanes.clear();
+        state.network.harmed_paths.clear();
         state.retransmit();
     }
 }

@@ -52,7 +52,7 @@ use tempfile::TempDir;
 
 pub use self::disks::Reshaping;
 pub use self::instances::Drain;
-pub use self::network::Lane;
+pub use self::network::NetworkPath;
 use self::network::{Delay, Network, Route};
 pub use self::standby::Running;
 
@@ -576,10 +576,16 @@ impl Testbed {
             .update(|delays| delays.insert((from, to, None), Delay::Always(delay)));
     }
 
-    /// The same for one lane of every link between the two sides, in both directions.
-    pub fn delay_lane(&self, one: &[Process], other: &[Process], lane: Lane, delay: Duration) {
+    /// The same for one path of every link between the two sides, in both directions.
+    pub fn delay_path(
+        &self,
+        one: &[Process],
+        other: &[Process],
+        path: NetworkPath,
+        delay: Duration,
+    ) {
         let links = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));
-        let late = links.map(|(from, to)| ((from, to, Some(lane)), Delay::Always(delay)));
+        let late = links.map(|(from, to)| ((from, to, Some(path)), Delay::Always(delay)));
         self.network().delays.update(|delays| delays.extend(late));
     }
 
@@ -588,7 +594,7 @@ impl Testbed {
         self.network().delays.update(|delays| delays.insert((from, to, None), Delay::Lossy(odds)));
     }
 
-    /// Mends every link.
+    /// Repairs every link.
     pub fn heal(&self) {
         self.network().delays.set(BTreeMap::new());
         self.network().change_cuts(|cuts| cuts.clear());

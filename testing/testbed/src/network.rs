@@ -3,7 +3,7 @@
 //! Each instance is given a configuration in which every other process seems to be on a loopback
 //! host of that instance's own. A relay listens there on the same port, and passes bytes on while
 //! the link is whole. A cut link holds its bytes, and any close, as TCP does while its packets are
-//! lost; they arrive once it is mended.
+//! lost; they arrive once it is repaired.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -34,8 +34,8 @@ pub(crate) struct Route {
 /// The (sender, receiver) pairs between which nothing passes.
 type Cuts = Watched<BTreeSet<(Process, Process)>>;
 
-/// For how long what a sender sends to a receiver is held up, on one lane or on all.
-type Delays = Watched<BTreeMap<(Process, Process, Option<Lane>), Delay>>;
+/// For how long what a sender sends to a receiver is held up, on one path or on all.
+type Delays = Watched<BTreeMap<(Process, Process, Option<NetworkPath>), Delay>>;
 
 /// Cuts `links` just before `marker` would pass over one of them.
 pub(crate) struct Tripwire {
@@ -48,7 +48,7 @@ type Tripwires = Watched<Option<Tripwire>>;
 
 /// One kind of connection between two processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum NetworkPath {
     /// To a disk: heartbeats, ballots and fences.
     DiskControl,
     DiskData,
@@ -60,7 +60,7 @@ pub enum Lane {
 /// Where a caller's greeting has its purpose; see `conclave_transport`'s handshake.
 const PURPOSE_AT: usize = 10;
 
-impl Lane {
+impl NetworkPath {
     fn of(greeting: &[u8]) -> Option<Self> {
         match greeting.get(PURPOSE_AT)? {
             1 => Some(Self::DiskControl),
@@ -177,12 +177,12 @@ async fn relay(route: Route, caller: TcpStream, faults: Faults) -> std::io::Resu
     let callee = TcpStream::connect(route.target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
-    let lane = OnceLock::new();
+    let path = OnceLock::new();
     let ((from_caller, to_caller), (from_callee, to_callee)) =
         (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(from_caller, to_callee, (route.caller, route.callee), &lane, &faults),
-        pump(from_callee, to_caller, (route.callee, route.caller), &lane, &faults),
+        pump(from_caller, to_callee, (route.caller, route.callee), &path, &faults),
+        pump(from_callee, to_caller, (route.callee, route.caller), &path, &faults),
     );
     Ok(())
 }
@@ -191,7 +191,7 @@ async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     link: (Process, Process),
-    lane: &OnceLock<Option<Lane>>,
+    path: &OnceLock<Option<NetworkPath>>,
     (cuts, delays, tripwire): &Faults,
 ) {
     // Reading goes on while a chunk is held up, so that delays do not add up.
@@ -201,9 +201,9 @@ async fn pump(
         for number in 1.. {
             let length = from.read(&mut buffer).await.unwrap_or(0);
             // The caller speaks first, and writes its greeting in one piece.
-            let lane = *lane.get_or_init(|| Lane::of(&buffer[..length]));
-            let find = |lane| delays.read(|delays| delays.get(&(link.0, link.1, lane)).copied());
-            let delay = find(lane).or_else(|| find(None));
+            let path = *path.get_or_init(|| NetworkPath::of(&buffer[..length]));
+            let find = |path| delays.read(|delays| delays.get(&(link.0, link.1, path)).copied());
+            let delay = find(path).or_else(|| find(None));
             let delay = delay.and_then(|delay| delay.of_chunk(number));
             let due = delay.map(|delay| tokio::time::Instant::now() + delay);
             if sender.send((due, buffer[..length].to_vec())).await.is_err() || length == 0 {
@@ -214,8 +214,8 @@ async fn pump(
     let deliver = async move {
         while let Some((due, chunk)) = receiver.recv().await {
             if let Some(due) = due {
-                let mended = delays.wait_for(|delays| delays.is_empty().then_some(()));
-                let _ = tokio::time::timeout_at(due, mended).await;
+                let repaired = delays.wait_for(|delays| delays.is_empty().then_some(()));
+                let _ = tokio::time::timeout_at(due, repaired).await;
             }
             let is_tripped = |wire: &Tripwire| {
                 wire.links.contains(&link)

@@ -62,7 +62,7 @@ pub async fn take(
     let (settings, progress) = (settings.clone(), progress.clone());
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
     let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
-    job.mend_shared_runs().await?;
+    job.repair_shared_runs().await?;
     let (mut inherits, mut cold_starts, mut restarts) = (true, 0, 0);
     loop {
         let draft = match earlier.take() {

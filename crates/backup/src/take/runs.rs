@@ -53,7 +53,7 @@ impl Job {
 
     /// Reads the runs that this backup would share with earlier ones. If any of that
     /// has rotted, it reads each of them, and copies again what has.
-    pub(super) async fn mend_shared_runs(&self) -> Result<()> {
+    pub(super) async fn repair_shared_runs(&self) -> Result<()> {
         let files = self.store.list().await?;
         if files.keys().all(|name| of_file(name).is_none()) {
             return Ok(());

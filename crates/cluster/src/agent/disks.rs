@@ -161,7 +161,7 @@ impl Agent {
         let report = beat.then(|| self.know(|knowledge| knowledge.heartbeat())).flatten();
         let (header, slots) = match report {
             Some(report) => {
-                let (member, payload) = (report.seat.member, codec::encode(&report).into());
+                let (member, payload) = (report.member_info.member, codec::encode(&report).into());
                 let is_hurried = asked < self.alarm.get().hurry_until;
                 let answer = match self.know(|it| it.take_turn_at_slots(is_hurried)) {
                     true => client.beat(member, payload).await?,

@@ -37,7 +37,9 @@ impl Agent {
 
     async fn enforce(self: &Arc<Self>, record: &Record) {
         if self.decided_here.lock().is_none_or(|(epoch, _)| epoch != record.epoch()) {
-            let Some(rank) = record.seated().position(|seat| seat.token == self.token) else {
+            let Some(rank) =
+                record.admitted().position(|member_info| member_info.token == self.token)
+            else {
                 return;
             };
             self.runtime.sleep(self.turn(rank + 1)).await;
@@ -81,7 +83,7 @@ impl Agent {
         }
     }
 
-    /// After `patience`, it has the data lanes tried.
+    /// After `patience`, it has the data paths tried.
     pub(super) async fn until_carried_out(
         &self,
         target: Target,
@@ -97,7 +99,7 @@ impl Agent {
                 biased;
                 answer = request(target) => answer,
                 _ = self.detours.wait_until(has_changed) => continue,
-                never = self.keep_doubting_data_lanes(patience) => match never {},
+                never = self.keep_doubting_data_paths(patience) => match never {},
             };
             match answer {
                 Ok(header) if header.boot == target.boot => {
@@ -114,10 +116,10 @@ impl Agent {
     }
 
     /// Others wait for a stamp as they do for blocks, and a member that has lost its detours may have none of those.
-    async fn keep_doubting_data_lanes(&self, patience: Duration) -> Infallible {
+    async fn keep_doubting_data_paths(&self, patience: Duration) -> Infallible {
         self.runtime.sleep(patience).await;
         loop {
-            self.know(|knowledge| knowledge.doubt_data_lanes());
+            self.know(|knowledge| knowledge.doubt_data_paths());
             self.runtime.sleep(self.settings().suspicion / 2).await;
         }
     }

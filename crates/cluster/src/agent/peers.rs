@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use conclave_runtime::{Listener, Stream, Task};
-use conclave_transport::{Connection, Error, Lobby, Purpose, Seat};
+use conclave_transport::{Connection, Error, Lobby, Permit, Purpose};
 use conclave_types::NodeId;
 
 use super::Agent;
@@ -71,7 +71,7 @@ impl Agent {
             let Beat { report, settled } = answer.map_err(|_| Error::TimedOut)??;
             self.take_settled(settled.as_deref());
             let exchange = Exchange { asked, ended: self.runtime.now() };
-            let peer = report.as_ref().map(|report| report.seat.token);
+            let peer = report.as_ref().map(|report| report.member_info.token);
             self.know(|knowledge| knowledge.peer_answered(node, report, exchange));
             // At uneven times, or calls could keep step with a peer that runs in fits and starts.
             let pause = self.settings().beat_period * self.runtime.random_in(40..100) as u32 / 100;
@@ -132,14 +132,14 @@ impl Agent {
         lobby: &Lobby,
     ) -> Result<Infallible, Error> {
         let (runtime, credentials) = (&self.runtime, &self.config.credentials);
-        let handshake = |mut seat: Seat| async move {
-            seat.accept(runtime, credentials, stream, Purpose::Heartbeat).await
+        let handshake = |mut permit: Permit| async move {
+            permit.accept(runtime, credentials, stream, Purpose::Heartbeat).await
         };
-        let Connection { mut reader, mut writer } = lobby.seat(peer, handshake).await?;
+        let Connection { mut reader, mut writer } = lobby.with_permit(peer, handshake).await?;
         loop {
             let answer = async {
                 let Beat { report, settled } = reader.receive().await?;
-                let caller = report.as_ref().map(|report| report.seat.member.node);
+                let caller = report.as_ref().map(|report| report.member_info.member.node);
                 self.take_settled(settled.as_deref());
                 self.know(|knowledge| report.map(|report| knowledge.peer_called(report)));
                 writer.send(&self.beat_for(caller, true)).await

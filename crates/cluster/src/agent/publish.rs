@@ -8,7 +8,7 @@ use conclave_runtime::Listener;
 use conclave_types::Epoch;
 
 use super::Agent;
-use crate::record::{Record, Seat};
+use crate::record::{MemberInfo, Record};
 use crate::{Published, Stage, View};
 
 impl Agent {
@@ -59,8 +59,11 @@ impl Agent {
             (me, Mesh::new(self.workers.clone(), credentials.clone(), me, settings.clone()))
         });
         assert_eq!(*admitted, me, "invariant 2: one attempt to join has one life");
-        let peers: Vec<_> =
-            record.seats.values().map(|seat| self.peer(&record.view, seat)).collect();
+        let peers: Vec<_> = record
+            .member_infos
+            .values()
+            .map(|member_info| self.peer(&record.view, member_info))
+            .collect();
         mesh.set_members(&peers);
         if let Some(listener) = listener {
             mesh.listen(listener);
@@ -86,9 +89,10 @@ impl Agent {
         });
     }
 
-    fn peer(&self, view: &View, seat: &Seat) -> Peer {
-        let addresses = self.config.nodes.get(&seat.member.node).or(seat.addresses.as_ref());
+    fn peer(&self, view: &View, member_info: &MemberInfo) -> Peer {
+        let addresses =
+            self.config.nodes.get(&member_info.member.node).or(member_info.addresses.as_ref());
         let address = addresses.map(|addresses| addresses.mesh.clone()).unwrap_or_default();
-        Peer { member: seat.member, address, present: view.contains(seat.member) }
+        Peer { member: member_info.member, address, present: view.contains(member_info.member) }
     }
 }

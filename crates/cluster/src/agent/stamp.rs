@@ -38,7 +38,7 @@ impl Agent {
         let take = async {
             let mut stamp = match self.know(|it| it.stamp_raised_after(target, written_at)) {
                 Some(stamp) => stamp,
-                // The write before it has just shown that the data lane works.
+                // The write before it has just shown that the data path works.
                 None => {
                     self.until_carried_out(target, &advance, self.settings().disk_timeout)
                         .await

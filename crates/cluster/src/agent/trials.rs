@@ -1,4 +1,4 @@
-//! Probing the lanes that the knowledge wants tried.
+//! Probing the paths that the knowledge wants tried.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,13 +29,13 @@ impl Agent {
         trials.retain(|end, _| wanted.contains(end));
         for end in wanted {
             trials.entry(end).or_insert_with(|| match end {
-                FarEnd::Disk(disk) => self.runtime.spawn_owned(self.clone().try_data_lane(disk)),
+                FarEnd::Disk(disk) => self.runtime.spawn_owned(self.clone().try_data_path(disk)),
                 FarEnd::Peer(token) => self.runtime.spawn_owned(self.clone().try_mesh(token)),
             });
         }
     }
 
-    async fn try_data_lane(self: Arc<Self>, disk: DiskId) {
+    async fn try_data_path(self: Arc<Self>, disk: DiskId) {
         let Some(record) = self.record.get().filter(|it| it.view.disks.contains_key(&disk)) else {
             return;
         };

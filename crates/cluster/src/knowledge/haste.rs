@@ -68,9 +68,9 @@ impl Haste {
     /// Keeps the doubted node out until it could have been found slow.
     pub fn review(&mut self, nodes: &mut [NodeEvidence], now: Instant, settings: &Settings) {
         let Some(Doubted { node, met }) = &mut self.doubted else { return };
-        for life in nodes.iter_mut().filter(|it| it.seat.member.node == *node) {
-            met.take_if(|(token, _)| *token != life.seat.token);
-            let (_, since) = *met.get_or_insert((life.seat.token, now));
+        for life in nodes.iter_mut().filter(|it| it.member_info.member.node == *node) {
+            met.take_if(|(token, _)| *token != life.member_info.token);
+            let (_, since) = *met.get_or_insert((life.member_info.token, now));
             if now - since < 2 * settings.slow_patience {
                 life.limp.get_or_insert(Limp { slowness: Slowness::Late, lasted: Duration::ZERO });
             }

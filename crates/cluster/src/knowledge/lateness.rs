@@ -6,7 +6,7 @@
 //!
 //! - how late this link's answers have been;
 //! - how late those of two links have been, since a queue that they share will reach the others;
-//! - whether the disk answers on its data lane. Only that can show that a first late answer will come.
+//! - whether the disk answers on its data path. Only that can show that a first late answer will come.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,7 +20,7 @@ use crate::Settings;
 /// A quicker answer is not late.
 const LATE: Duration = Duration::from_millis(100);
 
-/// From here on it is worth asking whether the disk answers on its data lane.
+/// From here on it is worth asking whether the disk answers on its data path.
 const LAGGING: Duration = Duration::from_millis(400);
 
 /// A link that has been quick for this long is no longer expected to be late.
@@ -128,7 +128,7 @@ impl Knowledge {
         self.by_vote_majority(|it| if self.has_detour(it) { Duration::ZERO } else { self.lag(it) })
     }
 
-    /// The disks whose data lane is quick while their heartbeats are late.
+    /// The disks whose data path is quick while their heartbeats are late.
     pub fn detours(&self) -> BTreeSet<DiskId> {
         self.disks.iter().filter(|(_, watch)| self.has_detour(watch)).map(|(&id, _)| id).collect()
     }

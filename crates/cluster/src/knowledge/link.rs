@@ -6,7 +6,7 @@ use conclave_runtime::Instant;
 
 use super::pace::Delays;
 use crate::Settings;
-use crate::report::{Contact, Flow, Lane, SILENCE_MAX};
+use crate::report::{Contact, Flow, PathHealth, SILENCE_MAX};
 
 /// When a request was sent, and when it ended.
 #[derive(Clone, Copy, Debug)]
@@ -97,7 +97,7 @@ impl Link {
             least_delay_millis: self.delays.least().as_millis().try_into().unwrap_or(u16::MAX),
             lossy: self.delays.is_lossy(now),
             queued: false,
-            lane: Lane::Untried,
+            path: PathHealth::Untried,
             flow: Flow::Untried,
             closed: self.closed,
             prompt: !self.closed && self.is_heard(now, settings),

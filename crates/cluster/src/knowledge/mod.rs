@@ -21,7 +21,7 @@ use conclave_runtime::{Instant, ThreadUsage};
 use conclave_types::{DiskId, Epoch, Level, Member, NodeId, codec};
 
 use crate::evidence::Shown;
-use crate::record::{Record, Seat, Token};
+use crate::record::{MemberInfo, Record, Token};
 use crate::report::{Report, TIMINGS_MAX};
 use crate::view::majority;
 use crate::{Config, NodeAddresses, Settings, Slowness, Timing};
@@ -217,8 +217,8 @@ impl Knowledge {
                 }
             }
         }
-        for seat in record.seated() {
-            self.life(seat);
+        for member_info in record.admitted() {
+            self.life(member_info);
         }
         self.ousted |= self.settled.is_some() && record.member_with(self.token).is_none();
         (self.record, self.mostly_fenced_since) = (Some(Arc::new(record)), None);
@@ -244,8 +244,8 @@ impl Knowledge {
     pub fn settled_record_for(&self, node: NodeId) -> Option<Arc<Record>> {
         let is_old = self.now - self.settled_at >= self.settings.suspicion / 2;
         let settled = self.settled.as_ref()?;
-        let seat = settled.seated().find(|seat| seat.member.node == node)?;
-        let report = self.lives.get(&seat.token)?.report.as_ref()?;
+        let member_info = settled.admitted().find(|member_info| member_info.member.node == node)?;
+        let report = self.lives.get(&member_info.token)?.report.as_ref()?;
         let is_due = is_old || !report.vote_allowance.is_zero();
         (is_due && report.published < settled.epoch()).then(|| settled.clone())
     }
@@ -329,7 +329,7 @@ impl Knowledge {
     /// Takes the report with which `node`'s address answered a heartbeat.
     pub fn peer_answered(&mut self, node: NodeId, report: Option<Report>, exchange: Exchange) {
         // Whoever else was known at that address has given it up.
-        let token = report.as_ref().map(|report| report.seat.token);
+        let token = report.as_ref().map(|report| report.member_info.token);
         self.close_lives(node, exchange.asked, token);
         if let (Some(report), Some(token)) = (report, token) {
             self.hear(report);
@@ -412,8 +412,8 @@ impl Knowledge {
         self.rumoured = self.rumoured.max(report.published);
         report.timings.iter().for_each(|(&epoch, &timing)| self.note_timing(epoch, timing));
 
-        let (now, token) = (self.now, report.seat.token);
-        let known = self.life(&report.seat).report.clone();
+        let (now, token) = (self.now, report.member_info.token);
+        let known = self.life(&report.member_info).report.clone();
         self.alarmed |= known.as_ref().is_none_or(|known| {
             // Whether its losses are its own shows only if this node asks often enough to have some too.
             let loses_more =
@@ -429,10 +429,10 @@ impl Knowledge {
         life
     }
 
-    fn life(&mut self, seat: &Seat) -> &mut Life {
+    fn life(&mut self, member_info: &MemberInfo) -> &mut Life {
         let now = self.now;
-        self.lives.entry(seat.token).or_insert_with(|| Life {
-            node: seat.member.node,
+        self.lives.entry(member_info.token).or_insert_with(|| Life {
+            node: member_info.member.node,
             link: Link::new(now),
             trial: None,
             report: None,

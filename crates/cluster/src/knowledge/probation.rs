@@ -70,7 +70,7 @@ impl Probation {
             return self.worst_delays.clear();
         }
         for report in members.iter().filter_map(|node| node.report.as_ref()) {
-            let worst = self.worst_delays.entry(report.seat.member.node).or_default();
+            let worst = self.worst_delays.entry(report.member_info.member.node).or_default();
             *worst = report.vigour.delay.max(*worst);
             if report.opening {
                 self.note_recovery(now);
@@ -82,7 +82,9 @@ impl Probation {
     fn may_be_the_recovery(&self, node: &NodeEvidence, settings: &Settings) -> bool {
         let own = node.report.as_ref().map(|it| it.vigour.delay).unwrap_or_default();
         let alike = (own / 2).max(settings.slow_limit.unwrap_or_default());
-        self.worst_delays.iter().any(|(&it, &worst)| it != node.seat.member.node && worst >= alike)
+        self.worst_delays
+            .iter()
+            .any(|(&it, &worst)| it != node.member_info.member.node && worst >= alike)
     }
 
     /// Takes a record that has just been decided. Its history is the only memory that all share.
@@ -114,7 +116,7 @@ impl Probation {
         now: Instant,
         settings: &Settings,
     ) {
-        let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
+        let is_member = |node: &NodeEvidence| record.member_with(node.member_info.token).is_some();
         let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
         let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
         self.follow_recovery(&members, now);
@@ -123,14 +125,14 @@ impl Probation {
         let ends = settings.slow_limit.map(|limit| links.ends_to_drop(limit)).unwrap_or_default();
         let diagnose = |node: &NodeEvidence, limit| {
             let has_slow_link = match is_member(node) {
-                true => ends.contains(&node.seat.token),
+                true => ends.contains(&node.member_info.token),
                 false => links.is_slow_to_any(node, limit),
             };
             verdict::diagnose(node, &members, (limit, leeway))
                 .or(has_slow_link.then_some(Slowness::Late))
         };
         for node in &*nodes {
-            let token = node.seat.token;
+            let token = node.member_info.token;
             let spell = self.spells.get(&token).copied();
             // One that is slow must get well below the limit to be quick again.
             let limit =
@@ -148,18 +150,19 @@ impl Probation {
         let rest = self.rest.as_ref().filter(|rest| now < rest.until);
         let has_recovered = |rest: &Rest| {
             let mut its_lives =
-                nodes.iter().filter(|it| rest.nodes.contains_key(&it.seat.member.node));
-            its_lives.any(|it| !it.contact.closed && !self.spells.contains_key(&it.seat.token))
+                nodes.iter().filter(|it| rest.nodes.contains_key(&it.member_info.member.node));
+            its_lives
+                .any(|it| !it.contact.closed && !self.spells.contains_key(&it.member_info.token))
         };
         let may_be_the_load = rest.is_some_and(has_recovered);
         for node in nodes {
-            let spell = self.spells.get(&node.seat.token);
+            let spell = self.spells.get(&node.member_info.token);
             let limp = spell.map(|it| Limp { slowness: it.slowness, lasted: it.last - it.first });
             node.limp = if is_member(node) {
                 let is_excused = may_be_the_load || self.may_be_the_recovery(node, settings);
                 limp.filter(|limp| limp.slowness == Slowness::Stuck || !is_excused)
             } else {
-                let rest = rest.and_then(|rest| rest.nodes.get(&node.seat.member.node));
+                let rest = rest.and_then(|rest| rest.nodes.get(&node.member_info.member.node));
                 limp.or(rest.map(|&slowness| Limp { slowness, lasted: Duration::ZERO }))
             };
         }

@@ -11,8 +11,8 @@ use conclave_types::{DiskId, Member, NodeId};
 use super::pace::count_losses;
 use super::{DiskWatch, Knowledge, Life};
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
-use crate::record::{FORMATTER, Hindsight, Record, Seat, Token};
-use crate::report::{Contact, DISKS_MAX, Flow, Lane, NODES_MAX, Report};
+use crate::record::{FORMATTER, Hindsight, MemberInfo, Record, Token};
+use crate::report::{Contact, DISKS_MAX, Flow, NODES_MAX, PathHealth, Report};
 use crate::{EpochSummary, Settings};
 
 impl Knowledge {
@@ -32,7 +32,7 @@ impl Knowledge {
         let disks = record.view.disks.keys().take(DISKS_MAX);
         let latency = |watch: &DiskWatch| watch.link.latency().unwrap_or_default();
         let delay = |watch: &DiskWatch| self.disk_contact(watch).delay;
-        let others = record.seated().filter(|seat| seat.token != self.token);
+        let others = record.admitted().filter(|member_info| member_info.token != self.token);
         let to_peers = others.filter_map(|it| self.lives.get(&it.token)).map(|it| &it.link.delays);
         let to_disks = self.disks.values().map(|it| &it.link.delays);
         let losses = count_losses(&Vec::from_iter(to_peers), to_disks, self.now);
@@ -41,7 +41,7 @@ impl Knowledge {
         let mut vigour = self.threads.vigour(self.now, self.by_vote_majority(delay), losses);
         vigour.is_stuck |= self.is_at_an_impasse();
         Some(Report {
-            seat: self.seat(record),
+            member_info: self.member_info(record),
             sequence: self.reports_made,
             published: view.map(|view| view.epoch).unwrap_or_default(),
             members: view.map(|view| view.members.clone()).unwrap_or_default(),
@@ -50,7 +50,7 @@ impl Knowledge {
             overloaded: self.is_overloaded(),
             brisk: self.threads.are_brisk(self.now, self.settings.beat_period),
             pivotal: self.is_pivotal,
-            doubts_data_lanes: self.doubts_data_lanes(),
+            doubts_data_paths: self.doubts_data_paths(),
             doubts_mesh: self.doubts_mesh(),
             vote_silence: self.vote_silence(),
             vote_allowance: self.vote_allowance(),
@@ -79,7 +79,7 @@ impl Knowledge {
         let mut nodes: Vec<_> =
             others.filter_map(|(&token, life)| self.node_evidence(&record, token, life)).collect();
         nodes.push(NodeEvidence {
-            seat: own.seat.clone(),
+            member_info: own.member_info.clone(),
             known_for: Duration::MAX,
             contact: Contact { prompt: true, ..Contact::default() },
             vote_silence: own.vote_silence,
@@ -88,13 +88,13 @@ impl Knowledge {
             limp: None,
             is_resting: false,
         });
-        nodes.sort_by_key(|node| node.seat.member);
+        nodes.sort_by_key(|node| node.member_info.member);
         self.probation.review(&record, &mut nodes, self.now, &self.settings);
         self.haste.review(&mut nodes, self.now, &self.settings);
         // A moment's slowness is no news for an operator.
         let slowness = |node: &NodeEvidence| {
             let limp = node.limp.filter(|it| it.lasted >= self.settings.slow_patience)?;
-            Some((node.seat.member.node, limp.slowness))
+            Some((node.member_info.member.node, limp.slowness))
         };
         self.slow_nodes = nodes.iter().filter_map(slowness).take(NODES_MAX).collect();
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
@@ -139,7 +139,7 @@ impl Knowledge {
     /// has merely died is no sign of that, unless no other is left to compare it with.
     pub fn may_be_outside(&self) -> bool {
         let Some(record) = &self.record else { return false };
-        let others = record.seated().filter(|seat| seat.token != self.token);
+        let others = record.admitted().filter(|member_info| member_info.token != self.token);
         let contacts: Vec<_> =
             others.map(|it| self.peer_contact(record, it.token, &self.lives[&it.token])).collect();
         let hears_some = contacts.iter().any(|contact| contact.prompt);
@@ -149,7 +149,7 @@ impl Knowledge {
 
     pub fn misses_a_peer_or_a_disk(&self) -> bool {
         let Some(record) = &self.record else { return false };
-        let others = record.seated().filter(|seat| seat.token != self.token);
+        let others = record.admitted().filter(|member_info| member_info.token != self.token);
         let peers = others.map(|it| self.peer_contact(record, it.token, &self.lives[&it.token]));
         let online = self.disks.iter().filter(|(id, _)| record.view.is_online(**id));
         let disks = online.clone().map(|(_, watch)| self.disk_contact(watch));
@@ -177,10 +177,10 @@ impl Knowledge {
             return Vec::new();
         }
         let is_quick = |it: &Report| online().all(|(&id, _)| it.disk(id).flow < Flow::Strained);
-        let others = record.seated().filter(|seat| seat.token != self.token);
+        let others = record.admitted().filter(|member_info| member_info.token != self.token);
         let quick =
             others.filter(|it| self.lives[&it.token].report.as_deref().is_some_and(is_quick));
-        quick.map(|seat| seat.member).collect()
+        quick.map(|member_info| member_info.member).collect()
     }
 
     /// Whether the vote disks are late, or silent, for every member. No other would then do better, and
@@ -205,18 +205,21 @@ impl Knowledge {
 
     /// Whether each is heard, and `says` so.
     fn every_other_member(&self, says: impl Fn(&Report) -> bool) -> bool {
-        let seats = self.record.iter().flat_map(|record| record.seated());
-        seats.filter(|seat| seat.token != self.token).all(|seat| {
-            let life = &self.lives[&seat.token];
+        let member_infos = self.record.iter().flat_map(|record| record.admitted());
+        member_infos.filter(|member_info| member_info.token != self.token).all(|member_info| {
+            let life = &self.lives[&member_info.token];
             self.hears(life) && life.report.as_deref().is_some_and(&says)
         })
     }
 
     /// The heartbeat address of every other node that is configured, a member, or asking to be one.
     pub fn peer_addresses(&self) -> BTreeMap<NodeId, String> {
-        let reported = self.lives.values().filter_map(|life| Some(&life.report.as_ref()?.seat));
-        let seats = reported.chain(self.record.iter().flat_map(|record| record.seated()));
-        let learnt = seats.filter_map(|seat| Some((&seat.member.node, seat.addresses.as_ref()?)));
+        let reported =
+            self.lives.values().filter_map(|life| Some(&life.report.as_ref()?.member_info));
+        let member_infos = reported.chain(self.record.iter().flat_map(|record| record.admitted()));
+        let learnt = member_infos.filter_map(|member_info| {
+            Some((&member_info.member.node, member_info.addresses.as_ref()?))
+        });
         let others = learnt.chain(&self.configured_nodes).filter(|(node, _)| **node != self.node);
         others.map(|(&node, addresses)| (node, addresses.heartbeat.clone())).collect()
     }
@@ -225,9 +228,9 @@ impl Knowledge {
         self.now < self.overloaded_until
     }
 
-    fn seat(&self, record: &Record) -> Seat {
+    fn member_info(&self, record: &Record) -> MemberInfo {
         let admitted = self.settled.as_deref().unwrap_or(record).member_with(self.token);
-        Seat {
+        MemberInfo {
             member: admitted.unwrap_or_else(|| record.next_life(self.node)),
             token: self.token,
             addresses: self.configured_nodes.get(&self.node).cloned(),
@@ -251,7 +254,7 @@ impl Knowledge {
             || !self.lag(watch).is_zero()
             || watch.lateness.may_linger(self.now);
         let queued = is_late && !self.blocks_pass_the_queue();
-        Contact { lane: self.data_lane(watch), flow: self.data_flow(watch), queued, ..contact }
+        Contact { path: self.data_path(watch), flow: self.data_flow(watch), queued, ..contact }
     }
 
     fn peer_contact(&self, record: &Record, token: Token, life: &Life) -> Contact {
@@ -266,9 +269,9 @@ impl Knowledge {
             contact.silence = contact.silence.max(self.settings.node_timeout);
         }
         // An idle link never breaks, but if it would it must be judged together with those that have.
-        (contact.lane, contact.flow) = (self.mesh_lane(life), self.mesh_flow(life, contact));
+        (contact.path, contact.flow) = (self.mesh_path(life), self.mesh_flow(life, contact));
         contact.queued = contact.flow != Flow::Quick && self.mesh_carries(life);
-        if !is_excused && contact.lane >= Lane::Lost {
+        if !is_excused && contact.path >= PathHealth::Lost {
             contact.silence = contact.silence.max(self.settings.suspicion);
         }
         contact
@@ -277,8 +280,10 @@ impl Knowledge {
     /// `None` for a life that is neither a member nor heard asking to be one.
     fn node_evidence(&self, record: &Record, token: Token, life: &Life) -> Option<NodeEvidence> {
         let contact = self.peer_contact(record, token, life);
-        let asked_for = life.report.as_ref().map(|report| &report.seat).filter(|_| contact.prompt);
-        let seat = record.seated().find(|seat| seat.token == token).or(asked_for)?.clone();
+        let asked_for =
+            life.report.as_ref().map(|report| &report.member_info).filter(|_| contact.prompt);
+        let member_info =
+            record.admitted().find(|member_info| member_info.token == token).or(asked_for)?.clone();
         let has_closed = |disk: DiskId| {
             self.disks[&disk].connected.as_ref().is_some_and(|(asked, connected)| {
                 let allowance = self.disks[&disk].link.allowance;
@@ -288,7 +293,7 @@ impl Knowledge {
         };
         let own_word = life.report.as_ref().map(|report| report.vote_silence).unwrap_or_default();
         Some(NodeEvidence {
-            seat,
+            member_info,
             report: life.report.clone(),
             known_for: self.now - life.link.watched_since,
             contact,
@@ -332,7 +337,7 @@ impl Knowledge {
                 unfenced_for: (self.now - lagging_since)
                     .min(reached_for)
                     .saturating_sub(watch.link.allowance),
-                straggles: self.is_alone_in_lateness(watch) && !contact.lane.works(),
+                straggles: self.is_alone_in_lateness(watch) && !contact.path.works(),
             }
         };
         let mut evidence = DiskEvidence {

@@ -54,13 +54,14 @@ impl Knowledge {
     /// Between two looks at all the reports, while there is no alarm.
     pub fn judging_period(&self) -> Duration {
         let Some(record) = &self.record else { return self.settings.beat_period };
-        let follows = record.seated().skip(LEADERS).any(|seat| seat.token == self.token);
+        let follows =
+            record.admitted().skip(LEADERS).any(|member_info| member_info.token == self.token);
         let hears = |token| {
             token == self.token
                 || self.lives[&token].link.quiet_for(self.now, self.awake_since)
                     < self.settings.suspicion / 4
         };
-        let is_at_ease = follows && record.seated().all(|seat| hears(seat.token));
+        let is_at_ease = follows && record.admitted().all(|member_info| hears(member_info.token));
         self.settings.beat_period * if is_at_ease { self.stretch() } else { 1 }
     }
 

@@ -1,4 +1,4 @@
-//! Trials of the lanes that work takes: the mesh to a peer, and the data lane to a disk.
+//! Trials of the paths that work takes: the mesh to a peer, and the data path to a disk.
 //!
 //! A firewall, a wrong MTU or a full uplink can stop those and let heartbeats through, or the reverse.
 //! They are tried only while something hangs on the outcome, so a sound cluster pays nothing.
@@ -11,9 +11,9 @@ use conclave_types::{DiskId, Member};
 use super::{DiskWatch, Exchange, Knowledge, Life, Link};
 use crate::Settings;
 use crate::record::{Record, Token};
-use crate::report::{Contact, Flow, Lane, Report};
+use crate::report::{Contact, Flow, PathHealth, Report};
 
-/// A lane is clear once its round trips have been this quick for this long.
+/// A path is clear once its round trips have been this quick for this long.
 const QUICK: Duration = Duration::from_millis(200);
 const CLEAR_AFTER: Duration = Duration::from_secs(3);
 
@@ -28,10 +28,10 @@ const MESH_DOUBT: Duration = Duration::from_secs(3);
 const SWIFT: Duration = Duration::from_millis(80);
 const STRAIN: Duration = Duration::from_millis(400);
 
-/// A new connection takes this many round trips, so a late lane gets as many allowances.
+/// A new connection takes this many round trips, so a late path gets as many allowances.
 const ROUND_TRIPS: u32 = 3;
 
-/// Where a lane leads.
+/// Where a path leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FarEnd {
     Disk(DiskId),
@@ -41,12 +41,12 @@ pub(crate) enum FarEnd {
 /// Until when this node's own work gives it cause for trials.
 #[derive(Default)]
 pub(super) struct Doubts {
-    data_lanes: Instant,
+    data_paths: Instant,
     mesh: Instant,
     mesh_stalls: Vec<(Member, Duration)>,
 }
 
-/// One probe after another, over one lane.
+/// One probe after another, over one path.
 #[derive(Default)]
 pub(super) struct Trial {
     /// When the probe that is now awaited was first sent.
@@ -109,14 +109,14 @@ impl Trial {
 
 impl Knowledge {
     /// This node's blocks have waited for a while.
-    pub fn doubt_data_lanes(&mut self) {
-        self.doubts.data_lanes = self.now + DOUBT;
+    pub fn doubt_data_paths(&mut self) {
+        self.doubts.data_paths = self.now + DOUBT;
     }
 
     /// Takes the time for which each link of the mesh has made no progress.
     pub fn note_mesh_stalls(&mut self, stalls: Vec<(Member, Duration)>) {
-        let others = self.record.iter().flat_map(|record| record.seated());
-        let mut lives = others.filter_map(|seat| self.lives.get(&seat.token));
+        let others = self.record.iter().flat_map(|record| record.admitted());
+        let mut lives = others.filter_map(|member_info| self.lives.get(&member_info.token));
         if stalls.iter().any(|&(_, stall)| stall >= MESH_STALL)
             || lives.any(|life| !self.mesh_slow_for(life).is_zero())
         {
@@ -126,10 +126,10 @@ impl Knowledge {
     }
 
     /// A newcomer has no blocks yet, but needs to know whether the members fare any better.
-    pub(super) fn doubts_data_lanes(&self) -> bool {
+    pub(super) fn doubts_data_paths(&self) -> bool {
         let is_troubled =
-            |watch| self.data_lane(watch).is_troubled() || self.data_flow(watch) >= Flow::Strained;
-        self.now < self.doubts.data_lanes
+            |watch| self.data_path(watch).is_troubled() || self.data_flow(watch) >= Flow::Strained;
+        self.now < self.doubts.data_paths
             || self.settled.is_none() && self.disks.values().any(is_troubled)
     }
 
@@ -137,11 +137,11 @@ impl Knowledge {
         self.now < self.doubts.mesh
     }
 
-    /// The lanes that are to be tried now. Trials of all others end.
+    /// The paths that are to be tried now. Trials of all others end.
     pub fn review_trials(&mut self) -> Vec<FarEnd> {
         let Some(record) = self.record.clone() else { return Vec::new() };
-        let mut wanted = self.data_lanes_to_try(&record);
-        wanted.extend(self.mesh_lanes_to_try(&record));
+        let mut wanted = self.data_paths_to_try(&record);
+        wanted.extend(self.mesh_paths_to_try(&record));
         let disks = self.disks.iter_mut().map(|(&id, it)| (FarEnd::Disk(id), &mut it.trial));
         let peers = self.lives.iter_mut().map(|(&id, it)| (FarEnd::Peer(id), &mut it.trial));
         for (end, trial) in disks.chain(peers) {
@@ -164,10 +164,10 @@ impl Knowledge {
         })
     }
 
-    fn data_lanes_to_try(&self, record: &Record) -> Vec<FarEnd> {
+    fn data_paths_to_try(&self, record: &Record) -> Vec<FarEnd> {
         let tries_all = self.settled.is_none()
-            || self.doubts_data_lanes()
-            || self.any_peer_says(|report| report.doubts_data_lanes);
+            || self.doubts_data_paths()
+            || self.any_peer_says(|report| report.doubts_data_paths);
         let disks = record.view.disks.iter().filter(|(id, disk)| {
             let watch = &self.disks[id];
             if watch.link.is_closed() {
@@ -179,7 +179,7 @@ impl Knowledge {
         disks.map(|(&id, _)| FarEnd::Disk(id)).collect()
     }
 
-    fn mesh_lanes_to_try(&self, record: &Record) -> Vec<FarEnd> {
+    fn mesh_paths_to_try(&self, record: &Record) -> Vec<FarEnd> {
         let is_member = |token| record.member_with(token).is_some();
         let tries_all = self.doubts_mesh() || self.any_peer_says(|report| report.doubts_mesh);
         let peers = self.lives.iter().filter(|&(&token, life)| {
@@ -205,7 +205,8 @@ impl Knowledge {
     /// The configured address of a peer's mesh, or else the one that it gives.
     pub fn mesh_address(&self, token: Token) -> Option<String> {
         let life = self.lives.get(&token)?;
-        let reported = life.report.as_ref().and_then(|report| report.seat.addresses.as_ref());
+        let reported =
+            life.report.as_ref().and_then(|report| report.member_info.addresses.as_ref());
         Some(self.configured_nodes.get(&life.node).or(reported)?.mesh.clone())
     }
 
@@ -236,22 +237,26 @@ impl Knowledge {
         }
     }
 
-    /// For how long the data lane to `disk` has been tried and found quick.
-    pub fn data_lane_clear_for(&self, disk: DiskId) -> Duration {
+    /// For how long the data path to `disk` has been tried and found quick.
+    pub fn data_path_clear_for(&self, disk: DiskId) -> Duration {
         let trial = self.disks.get(&disk).and_then(|watch| watch.trial.as_ref());
         let trial = trial.filter(|_| !self.is_overloaded());
         trial.map(|trial| trial.clear_for(self.now)).unwrap_or_default()
     }
 
-    pub fn data_lane_works(&self, disk: DiskId) -> bool {
-        self.disks.get(&disk).is_some_and(|watch| self.data_lane(watch).works())
+    pub fn data_path_works(&self, disk: DiskId) -> bool {
+        self.disks.get(&disk).is_some_and(|watch| self.data_path(watch).works())
     }
 
-    pub(super) fn data_lane(&self, watch: &DiskWatch) -> Lane {
+    pub(super) fn data_path(&self, watch: &DiskWatch) -> PathHealth {
         let allowance = Some(ROUND_TRIPS * self.expected_allowance(watch))
             .filter(|it| !it.is_zero() && !self.blocks_pass_the_queue());
-        let lane = self.lane(watch.trial.as_ref(), &watch.link, allowance.unwrap_or_default());
-        if self.has_stopped_behind_late_heartbeats(watch) { lane.max(Lane::Lost) } else { lane }
+        let path = self.path(watch.trial.as_ref(), &watch.link, allowance.unwrap_or_default());
+        if self.has_stopped_behind_late_heartbeats(watch) {
+            path.max(PathHealth::Lost)
+        } else {
+            path
+        }
     }
 
     /// Late heartbeats say nothing of the last seconds. Where blocks pass them, the trial is what beats instead.
@@ -272,8 +277,8 @@ impl Knowledge {
         answered_at.is_some_and(|at| self.now - at < self.settings.node_timeout)
     }
 
-    pub(super) fn mesh_lane(&self, life: &Life) -> Lane {
-        self.lane(life.trial.as_ref(), &life.link, Duration::ZERO)
+    pub(super) fn mesh_path(&self, life: &Life) -> PathHealth {
+        self.path(life.trial.as_ref(), &life.link, Duration::ZERO)
     }
 
     pub(super) fn data_flow(&self, watch: &DiskWatch) -> Flow {
@@ -320,9 +325,9 @@ impl Knowledge {
             .min(self.now - self.awake_since)
     }
 
-    /// Only the time in which `heartbeats` got through counts against a lane. They decide the rest.
-    fn lane(&self, trial: Option<&Trial>, heartbeats: &Link, allowance: Duration) -> Lane {
-        let Some(trial) = trial else { return Lane::Untried };
+    /// Only the time in which `heartbeats` got through counts against a path. They decide the rest.
+    fn path(&self, trial: Option<&Trial>, heartbeats: &Link, allowance: Duration) -> PathHealth {
+        let Some(trial) = trial else { return PathHealth::Untried };
         let Settings { suspicion, cut_timeout, disk_timeout, .. } = self.settings;
         let reached_for = heartbeats.reached_for(self.now, &self.settings);
         let since = |moment: Instant| (self.now - moment.max(self.awake_since)).min(reached_for);
@@ -330,14 +335,14 @@ impl Knowledge {
         let slow_for = trial.slow.since.map_or(waited, since);
         let overdue = waited.saturating_sub(allowance);
         match trial.last_answer {
-            _ if overdue >= cut_timeout => Lane::Cut,
-            _ if overdue + disk_timeout >= cut_timeout => Lane::Lost,
-            _ if slow_for >= cut_timeout => Lane::Slow,
-            None if waited >= suspicion => Lane::Unanswered,
-            None => Lane::Untried,
-            Some(_) if slow_for >= suspicion || trial.slow.since.is_some() => Lane::Late,
-            Some(_) if trial.clear_for(self.now) >= CLEAR_AFTER => Lane::Clear,
-            Some(_) => Lane::Passable,
+            _ if overdue >= cut_timeout => PathHealth::Cut,
+            _ if overdue + disk_timeout >= cut_timeout => PathHealth::Lost,
+            _ if slow_for >= cut_timeout => PathHealth::Slow,
+            None if waited >= suspicion => PathHealth::Unanswered,
+            None => PathHealth::Untried,
+            Some(_) if slow_for >= suspicion || trial.slow.since.is_some() => PathHealth::Late,
+            Some(_) if trial.clear_for(self.now) >= CLEAR_AFTER => PathHealth::Clear,
+            Some(_) => PathHealth::Passable,
         }
     }
 }

@@ -12,7 +12,7 @@ fn full_record() -> Record {
     let first = fixture::first_record(2, 5, &[&[1, 2], &[3, 4]]);
     let mut record = first.successor(&fixture::hindsight(Stamp { epoch: Epoch(1), count: 9 }));
     record.view.level = Level(2);
-    record.seats.values_mut().for_each(|seat| seat.newest_level = Level(2));
+    record.member_infos.values_mut().for_each(|member_info| member_info.newest_level = Level(2));
     let address = "f:1".to_owned();
     for change in [
         Change::AddDisk { disk: DiskId(6), address, failure_group: 6, holds_data: false },
@@ -27,7 +27,11 @@ fn full_record() -> Record {
     (disk.capacity, disk.boot.0, disk.held.count, disk.failures) = (1 << 30, 77, 5, 3);
     disk.behind.as_mut().unwrap().lowest_stamp = Some(disk.held);
     let addresses = Some(NodeAddresses { mesh: "m:1".into(), heartbeat: "h:2".into() });
-    record.admit(Seat { addresses, newest_level: Level(3), ..fixture::seat(&record, 3) });
+    record.admit(MemberInfo {
+        addresses,
+        newest_level: Level(3),
+        ..fixture::member_info(&record, 3)
+    });
     let (member, other) = (record.view.members[0], record.view.members[1]);
     record.drain(other);
     record.view.timeline = Timeline { id: 0xabc, parent: Some(0xdef), since: Epoch(1) };
@@ -45,7 +49,7 @@ fn full_record() -> Record {
     for event in [away, [D::Returned, D::Restarted, D::Reopened, D::Resynced]].concat() {
         record.note(Event::Disk(DiskId(1), event));
     }
-    record.note(Event::Disk(DiskId(1), D::SeatResynced));
+    record.note(Event::Disk(DiskId(1), D::VoteSlotResynced));
     for event in [Event::ColdStart, Event::Formatted, Event::LevelRaised(Level(2))] {
         record.note(event);
     }
@@ -71,7 +75,10 @@ fn format_7_is_read_and_written_as_release_0_1_does() {
     assert!(view.disks.len() == 4 && view.disks.values().all(|disk| disk.holds_data));
     assert_eq!(view.disks[&DiskId(2)].address, "127.0.0.1:5634");
     assert_eq!(Vec::from_iter(view.disks_away()), [DiskId(4)]);
-    assert_eq!(Vec::from_iter(view.seats().iter().map(|seat| seat.disk.0)), [1, 2, 3]);
+    assert_eq!(
+        Vec::from_iter(view.vote_slots().iter().map(|vote_slot| vote_slot.disk.0)),
+        [1, 2, 3]
+    );
     assert_eq!(record.encode(), golden);
     let next = record.successor(&fixture::hindsight(Stamp::default()));
     assert_eq!(next.encode()[0], 7);

@@ -10,7 +10,7 @@ use conclave_disk::{BootId, Stamp};
 use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Record, Seat, Token};
+use super::{MemberInfo, Record, Token};
 use crate::lineage::Lineage;
 use crate::{Behind, Disk, DiskState, EpochSummary, NodeAddresses, Timeline, View};
 
@@ -19,7 +19,7 @@ pub(super) const FORMAT_VERSION: u8 = 7;
 #[derive(Serialize, Deserialize)]
 pub(super) struct LegacyRecord {
     view: LegacyView,
-    seats: BTreeMap<NodeId, (Member, Token, Option<NodeAddresses>)>,
+    member_infos: BTreeMap<NodeId, (Member, Token, Option<NodeAddresses>)>,
     former_vote_disks: Vec<DiskId>,
     former_mirror_sets: Vec<Vec<DiskId>>,
     formatted: bool,
@@ -117,15 +117,15 @@ convert! {
     [former_vote_disks, former_mirror_sets, formatted, is_restore, lineage, history],
     |old| {
         legacy: old.leftovers(),
-        view: with_seats(old.view.into()),
-        seats: map_values(old.seats, |(member, token, addresses)| {
-            Seat { member, token, addresses, newest_level: Level::LEGACY }
+        view: with_vote_slots(old.view.into()),
+        member_infos: map_values(old.member_infos, |(member, token, addresses)| {
+            MemberInfo { member, token, addresses, newest_level: Level::LEGACY }
         })
     },
     |new| {
         reopened_in: new.legacy.reopened_in,
         view: new.legacy.put_into(new.view.into()),
-        seats: map_values(new.seats, |seat| (seat.member, seat.token, seat.addresses))
+        member_infos: map_values(new.member_infos, |member_info| (member_info.member, member_info.token, member_info.addresses))
     }
 }
 
@@ -141,7 +141,7 @@ convert! {
         demotion: None,
         disks: map_values(old.disks, Disk::from),
         zones: Default::default(),
-        vote_seats: Vec::new()
+        vote_slots: Vec::new()
     },
     |new| {
         disks: map_values(new.disks, LegacyDisk::from),
@@ -158,8 +158,8 @@ convert! {
     |new| { behind: new.behind.map(|behind| (behind, [behind.since; 2])) }
 }
 
-fn with_seats(mut view: View) -> View {
-    view.found_seats();
+fn with_vote_slots(mut view: View) -> View {
+    view.found_vote_slots();
     view
 }
 

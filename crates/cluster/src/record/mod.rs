@@ -52,7 +52,7 @@ number_type! {
 
 /// One life of a node, as admitted or as asking to be.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct MemberInfo {
     pub member: Member,
     pub token: Token,
     pub addresses: Option<NodeAddresses>,
@@ -64,7 +64,7 @@ pub(crate) struct Seat {
 pub(crate) struct Record {
     pub view: View,
     /// The latest life that each node was ever admitted with, member or not.
-    pub seats: BTreeMap<NodeId, Seat>,
+    pub member_infos: BTreeMap<NodeId, MemberInfo>,
     /// The vote disks before they last changed, until an epoch is known to have been fenced on a
     /// majority of them. A member that has not heard of the change still asks those.
     pub former_vote_disks: Vec<DiskId>,
@@ -109,16 +109,17 @@ impl Record {
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
             zones: Default::default(),
-            vote_seats: Vec::new(),
+            vote_slots: Vec::new(),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
             storage_root: Bytes::new(),
         };
-        view.found_seats();
-        let (seats, former_vote_disks, former_mirror_sets, lineage, history) = Default::default();
+        view.found_vote_slots();
+        let (member_infos, former_vote_disks, former_mirror_sets, lineage, history) =
+            Default::default();
         Self {
             view,
-            seats,
+            member_infos,
             former_vote_disks,
             former_mirror_sets,
             formatted: false,
@@ -158,18 +159,20 @@ impl Record {
         FenceRecord { epoch: self.epoch(), members, payload: self.encode() }
     }
 
-    /// The seats of the members.
-    pub fn seated(&self) -> impl Iterator<Item = &Seat> {
-        self.view.members.iter().map(|member| &self.seats[&member.node])
+    /// The memberships of the members.
+    pub fn admitted(&self) -> impl Iterator<Item = &MemberInfo> {
+        self.view.members.iter().map(|member| &self.member_infos[&member.node])
     }
 
     pub fn member_with(&self, token: Token) -> Option<Member> {
-        self.seated().find(|seat| seat.token == token).map(|seat| seat.member)
+        self.admitted()
+            .find(|member_info| member_info.token == token)
+            .map(|member_info| member_info.member)
     }
 
     /// The name that the next life of `node` will have.
     pub fn next_life(&self, node: NodeId) -> Member {
-        let last = self.seats.get(&node).map(|seat| seat.member.incarnation);
+        let last = self.member_infos.get(&node).map(|member_info| member_info.member.incarnation);
         let last = last.max(self.view.latest_lives.get(&node).copied());
         Member { node, incarnation: last.unwrap_or_default().next() }
     }
@@ -211,7 +214,7 @@ impl Record {
     /// Of all but the history.
     pub fn lasting_bytes(&self) -> usize {
         let former = (&self.former_vote_disks, &self.former_mirror_sets);
-        codec::encode(&(&self.view, &self.seats, former, &self.lineage)).len()
+        codec::encode(&(&self.view, &self.member_infos, former, &self.lineage)).len()
     }
 
     /// Notes in a successor of `base` which stamps its disks are known to have held.
@@ -251,13 +254,13 @@ impl Record {
         self.members_changed();
     }
 
-    pub fn admit(&mut self, seat: Seat) {
-        assert_eq!(seat.member, self.next_life(seat.member.node));
-        self.view.members.push(seat.member);
+    pub fn admit(&mut self, member_info: MemberInfo) {
+        assert_eq!(member_info.member, self.next_life(member_info.member.node));
+        self.view.members.push(member_info.member);
         self.view.members.sort();
-        self.note(Event::Admitted(seat.member));
-        self.view.latest_lives.insert(seat.member.node, seat.member.incarnation);
-        self.seats.insert(seat.member.node, seat);
+        self.note(Event::Admitted(member_info.member));
+        self.view.latest_lives.insert(member_info.member.node, member_info.member.incarnation);
+        self.member_infos.insert(member_info.member.node, member_info);
         self.members_changed();
     }
 
@@ -284,8 +287,8 @@ impl Record {
         self.note(Event::Disk(disk, event));
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
-        if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInSeat) {
-            self.view.set_seat_online(disk, state == DiskState::Online);
+        if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInVoteSlot) {
+            self.view.set_vote_slot_online(disk, state == DiskState::Online);
         }
         let entry = self.view.disks.get_mut(&disk).expect("it was just found");
         match event {
@@ -309,7 +312,7 @@ impl Record {
             view.control == base.view.control || !view.contains(base.view.control),
             "invariant 7: the control node keeps its role while it is a member"
         );
-        assert!(view.each_vote_disk_has_one_seat(), "invariant 13");
+        assert!(view.each_vote_disk_has_one_vote_slot(), "invariant 13");
         assert!(view.level >= base.view.level, "invariant 14: the level never falls");
         for &member in &view.members {
             let is_new = member == base.next_life(member.node);
@@ -328,13 +331,13 @@ impl Record {
         }
     }
 
-    /// The disks that have restarted since `base`, and are online all the same, or whose seats are.
+    /// The disks that have restarted since `base`, and are online all the same, or whose vote slots are.
     pub fn reopened_since<'a>(&'a self, base: &'a Self) -> impl Iterator<Item = DiskId> + 'a {
         let has_restarted = |id: &DiskId| {
             base.view.disks.get(id).is_some_and(|it| it.boot != self.view.disks[id].boot)
         };
         self.view.disks.keys().copied().filter(move |id| {
-            (self.view.is_online(*id) || self.view.has_online_seat(*id)) && has_restarted(id)
+            (self.view.is_online(*id) || self.view.has_online_vote_slot(*id)) && has_restarted(id)
         })
     }
 }
@@ -375,7 +378,10 @@ mod tests {
         // More epochs than a century has tenths of seconds.
         let old = Stamp { epoch: Epoch(1 << 35), count: 1 << 35 };
         record.view.epoch = old.epoch;
-        record.seats.values_mut().for_each(|it| it.member.incarnation = Incarnation(1 << 35));
+        record
+            .member_infos
+            .values_mut()
+            .for_each(|it| it.member.incarnation = Incarnation(1 << 35));
         for _ in 0..2 * HISTORY_LENGTH {
             record = record.successor(&crate::fixture::hindsight(old));
             for member in record.view.members.clone() {
@@ -384,7 +390,7 @@ mod tests {
                     Reason::CutFromDisk(DiskId(200)),
                     Duration::new(3599, 1 << 29),
                 );
-                record.admit(crate::fixture::seat(&record, member.node.0));
+                record.admit(crate::fixture::member_info(&record, member.node.0));
             }
             for id in Vec::from_iter(record.view.disks.keys().copied()) {
                 let disk = record.move_disk(id, DiskState::Resyncing, DiskEvent::Returned);

@@ -7,7 +7,7 @@ use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown, Sighting};
 use crate::record::Record;
-use crate::report::Lane;
+use crate::report::PathHealth;
 use crate::view::majority;
 use crate::{Behind, Disk, DiskEvent, DiskState, Settings, View};
 
@@ -108,7 +108,7 @@ fn knows_stamps_before(base: &Record, evidence: &DiskEvidence, restarted: DiskId
 
 /// Whether a disk with mirrored data stays online through a restart, and `node` does not say that it has all its writes.
 ///
-/// It may have lost those since the last stamp, and no mirror has kept running to mend it from.
+/// It may have lost those since the last stamp, and no mirror has kept running to repair it from.
 /// They are in the logs, but only a cold start replays every log onto every copy.
 pub(super) fn reopens_a_mirror_unvouched(view: &View, moves: &[Move], node: &NodeEvidence) -> bool {
     let is_vouched_for = |it: &Move| {
@@ -231,16 +231,17 @@ impl Review<'_> {
     /// It answers heartbeats, but the blocks of most members get nowhere, or take it alone seconds.
     /// Members that have trouble with most disks have no say.
     fn takes_no_blocks(&self, id: DiskId) -> Outcome {
-        let worst = if self.evidence.sighting(id).straggles { Lane::Slow } else { Lane::Lost };
+        let worst =
+            if self.evidence.sighting(id).straggles { PathHealth::Slow } else { PathHealth::Lost };
         let lacks = |disk, worst| {
             let witnesses =
-                self.members.iter().filter(|it| !it.has_mostly(self.view, Lane::is_troubled));
-            let lacking = witnesses.clone().filter(|node| node.disk(disk).lane >= worst);
+                self.members.iter().filter(|it| !it.has_mostly(self.view, PathHealth::is_troubled));
+            let lacking = witnesses.clone().filter(|node| node.disk(disk).path >= worst);
             lacking.count() >= majority(witnesses.count())
         };
-        (self.evidence.sighting(id).contact.lane >= worst
+        (self.evidence.sighting(id).contact.path >= worst
             && lacks(id, worst)
-            && !self.mirrors(id).any(|mirror| lacks(mirror, Lane::Late))
+            && !self.mirrors(id).any(|mirror| lacks(mirror, PathHealth::Late))
             && self.has_unchanged_mirrors(id))
         .then_some((DiskState::Offline, DiskEvent::Failed))
     }
@@ -295,7 +296,7 @@ impl Review<'_> {
         } else if disk.state == DiskState::Resyncing
             || may_resync && self.view.is_mirrored(id) && self.view.has_mirrors(id, is_unchanged)
         {
-            Some((DiskState::Resyncing, DiskEvent::RestartedInSeat))
+            Some((DiskState::Resyncing, DiskEvent::RestartedInVoteSlot))
         } else {
             Some((DiskState::Online, DiskEvent::Reopened))
         }
@@ -331,28 +332,29 @@ impl Review<'_> {
     /// trading one silent disk for another gains nothing, and may throw away the one that returns.
     fn is_covered(&self, id: DiskId, is_good: impl Fn(Condition) -> bool) -> bool {
         let covers = |mirror| self.covers(mirror, &is_good);
-        // Two seats can refill the others. That is better than to wait for what will not come back.
+        // Two vote slots can refill the others. That is better than to wait for what will not come back.
         let is_lost = match self.evidence.condition(id, &self.view.disks[&id]) {
             None => self.evidence.gives_up_missing,
             Some(condition) => condition == Condition::RolledBack,
         };
-        let seats_needed = if is_lost { 2 } else { self.view.vote_majority() };
-        let keeps_seat = |other| {
-            let is_kept = |it: &Move| it.disk == other && it.event == DiskEvent::RestartedInSeat;
+        let vote_slots_needed = if is_lost { 2 } else { self.view.vote_majority() };
+        let keeps_vote_slot = |other| {
+            let is_kept =
+                |it: &Move| it.disk == other && it.event == DiskEvent::RestartedInVoteSlot;
             covers(other) || is_good(Condition::Restarted) && self.moves.iter().any(is_kept)
         };
-        let is_spare = self.view.can_spare_seat(id, seats_needed, keeps_seat)
-            || is_lost && self.may_trust_one_group(keeps_seat);
+        let is_spare = self.view.can_spare_vote_slot(id, vote_slots_needed, keeps_vote_slot)
+            || is_lost && self.may_trust_one_group(keeps_vote_slot);
         self.view.has_mirrors(id, covers) && is_spare
     }
 
-    /// Whether the seats that are `sound` may refill all others, even if they are in one failure group. At most one
+    /// Whether the vote slots that are `sound` may refill all others, even if they are in one failure group. At most one
     /// group lies, so that is safe if another is seen to have gone back. A blank disk proves nothing: it takes the operator's word.
     fn may_trust_one_group(&self, sound: impl Fn(DiskId) -> bool) -> bool {
         let Self { view, evidence, .. } = self;
         let is_replaced =
             |id| evidence.condition(id, &view.disks[&id]) == Some(Condition::RolledBack);
-        let online = view.vote_disks().filter(|&id| view.has_online_seat(id));
+        let online = view.vote_disks().filter(|&id| view.has_online_vote_slot(id));
         let (kept, lost): (Vec<_>, Vec<_>) = online.partition(|&id| sound(id));
         let group = |id| view.disks[&id].failure_group;
         let is_the_liar = |id| {

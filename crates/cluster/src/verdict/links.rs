@@ -43,7 +43,7 @@ impl<'a> Links<'a> {
             let Some((.., worst)) = staying.iter().enumerate().filter_map(blame).max() else {
                 return dropped;
             };
-            dropped.push(staying.remove(worst).seat.token);
+            dropped.push(staying.remove(worst).member_info.token);
         }
     }
 
@@ -51,7 +51,7 @@ impl<'a> Links<'a> {
         let delay = least(a.peer(b)).min(least(b.peer(a)));
         let is_small = |measure: Duration| measure <= delay / MARGIN;
         let crawls = delay >= limit * CRAWL;
-        // Short of a crawl, a seat is only lost by a node that the disks show to be the slow end.
+        // Short of a crawl, a membership is only lost by a node that the disks show to be the slow end.
         let is_remote = |node| pace_of_disks(node, least) >= limit;
         // If no link is any better, one node still does well alone.
         let is_better_alone = |node| crawls && is_small(pace_of_disks(node, pace));

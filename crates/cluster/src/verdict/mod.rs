@@ -15,7 +15,7 @@ use conclave_types::{Level, Member};
 
 use crate::ballot::has_restarted_voter;
 use crate::evidence::{Evidence, NodeEvidence};
-use crate::record::{Hindsight, Record, Seat};
+use crate::record::{Hindsight, MemberInfo, Record};
 use crate::report::NODES_MAX;
 use crate::{Event, Settings};
 pub(crate) use links::Links;
@@ -47,7 +47,7 @@ pub(crate) fn judge(
         nodes::call_roll(base, evidence, settings);
     // Members speak for the cluster. Newcomers do only when no member is left.
     let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
-    let rank = judges.iter().position(|node| node.seat.token == evidence.me)?;
+    let rank = judges.iter().position(|node| node.member_info.token == evidence.me)?;
     let mut moves = disks::review(base, &evidence.disks, judges, settings);
     moves.retain(|it| !contenders.iter().any(|node| it.takes_a_disk_from(node, settings)));
     // A judge that could not fence the epoch admits nobody. If it is the one that is cut off, the
@@ -82,7 +82,7 @@ pub(crate) fn judge(
     for eviction in others.into_iter().chain(control) {
         record.evict(eviction.member, eviction.reason, eviction.detection);
     }
-    admitted.into_iter().for_each(|node| admit_if_there_is_room(&mut record, &node.seat));
+    admitted.into_iter().for_each(|node| admit_if_there_is_room(&mut record, &node.member_info));
     moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
     let has_judge = record.member_with(evidence.me).is_some();
     (has_judge && !record.events().is_empty()).then_some(Verdict {
@@ -104,23 +104,23 @@ fn needs_cold_start(
         return Some(false);
     };
     let doubts = |token| {
-        let node = evidence.nodes.iter().find(|node| node.seat.token == token);
+        let node = evidence.nodes.iter().find(|node| node.member_info.token == token);
         node.is_none_or(|node| disks::reopens_a_mirror_unvouched(&base.view, moves, node))
     };
     // The fence that shut earlier members out was a stamp after their writes, if it is recorded.
     if doubts(evidence.me) || evidence.disks.recorded.epoch < base.view.members_since {
         return Some(true);
     }
-    let is_doubted = base.seated().any(|seat| doubts(seat.token));
+    let is_doubted = base.admitted().any(|member_info| doubts(member_info.token));
     (!is_doubted || waited >= settings.suspicion).then_some(is_doubted)
 }
 
-/// A node that returns to the seat that it had adds nothing to the record.
-fn admit_if_there_is_room(record: &mut Record, seat: &Seat) {
-    let last = record.seats.get(&seat.member.node);
-    let has_returned = last.is_some_and(|last| last.addresses == seat.addresses);
+/// A node that returns to the membership that it had adds nothing to the record.
+fn admit_if_there_is_room(record: &mut Record, member_info: &MemberInfo) {
+    let last = record.member_infos.get(&member_info.member.node);
+    let has_returned = last.is_some_and(|last| last.addresses == member_info.addresses);
     let mut draft = record.clone();
-    draft.admit(seat.clone());
+    draft.admit(member_info.clone());
     if draft.has_room() || has_returned && draft.view.members.len() <= NODES_MAX {
         *record = draft;
     }

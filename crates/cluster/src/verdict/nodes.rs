@@ -9,7 +9,7 @@ use super::disks::awaits_cold_start;
 use super::rules::{Detector, RULES, Rule};
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
-use crate::report::{Contact, Flow, Lane};
+use crate::report::{Contact, Flow, PathHealth};
 use crate::view::majority;
 use crate::{Reason, Settings, View};
 
@@ -44,7 +44,7 @@ pub(super) fn call_roll<'a>(
 ) -> Roll<'a> {
     let court = Court { base, evidence, settings };
     let (members, newcomers): (Vec<_>, Vec<_>) =
-        evidence.nodes.iter().partition(|node| base.member_with(node.seat.token).is_some());
+        evidence.nodes.iter().partition(|node| base.member_with(node.member_info.token).is_some());
     let mut roll = Roll { staying: members, ..Roll::default() };
     for Detector { rule, timeout, apply } in RULES {
         let Some(timeout) = timeout(settings) else { continue };
@@ -61,7 +61,7 @@ impl Roll<'_> {
     fn evict_where(&mut self, case: impl Fn(&NodeEvidence) -> Option<(Reason, Duration)>) {
         self.staying.retain(|node| {
             let Some((reason, detection)) = case(node) else { return true };
-            self.evicted.push(Eviction { member: node.seat.member, reason, detection });
+            self.evicted.push(Eviction { member: node.member_info.member, reason, detection });
             false
         });
     }
@@ -74,7 +74,7 @@ impl Roll<'_> {
 
     pub fn evict_the_dead(&mut self) {
         self.evict_where(|node| {
-            let is_formatter = node.seat.member.node == FORMATTER;
+            let is_formatter = node.member_info.member.node == FORMATTER;
             let reason = if is_formatter { Reason::Left } else { Reason::Died };
             (node.contact.closed && node.closed_on_disks).then_some((reason, node.contact.silence))
         });
@@ -96,7 +96,7 @@ fn is_alone_with(
     members: &[&NodeEvidence],
     view: &View,
 ) -> bool {
-    let clear = members.iter().filter(|it| it.disk(disk).lane == Lane::Clear);
+    let clear = members.iter().filter(|it| it.disk(disk).path == PathHealth::Clear);
     // When a queue ends, the heartbeats show that sooner than the trial does.
     let Contact { delay, queued, .. } = node.disk(disk);
     let is_queued = view.disks[&disk].vote && (queued || delay >= UNQUEUED);
@@ -109,12 +109,12 @@ fn is_pivotal(node: &NodeEvidence) -> bool {
 
 /// Whether `node` could not go on alone, whichever disks went offline.
 fn lacks_a_mirror_set(view: &View, node: &NodeEvidence) -> bool {
-    let lacks = |disk: &DiskId| !view.is_online(*disk) || node.disk(*disk).lane >= Lane::Slow;
+    let lacks = |disk: &DiskId| !view.is_online(*disk) || node.disk(*disk).path >= PathHealth::Slow;
     view.mirror_sets.iter().any(|set| set.iter().all(lacks))
 }
 
 fn waits_for_blocks(node: &NodeEvidence) -> bool {
-    node.report.as_ref().is_some_and(|report| report.doubts_data_lanes)
+    node.report.as_ref().is_some_and(|report| report.doubts_data_paths)
 }
 
 fn is_brisk(node: &NodeEvidence) -> bool {
@@ -141,7 +141,7 @@ fn is_overloaded(node: &NodeEvidence) -> bool {
 }
 
 fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
-    members.iter().any(|node| node.disk(disk).lane == Lane::Clear)
+    members.iter().any(|node| node.disk(disk).path == PathHealth::Clear)
 }
 
 pub(super) struct Court<'a> {
@@ -198,7 +198,8 @@ impl Court<'_> {
         roll.evict_where(|pivot| {
             let silence = self.believed(pivot.contact.silence).min(self.evidence.alert_for);
             pivot.report.as_ref().filter(|report| report.pivotal && silence >= limit)?;
-            let others = || members.iter().filter(|it| it.seat.token != pivot.seat.token);
+            let others =
+                || members.iter().filter(|it| it.member_info.token != pivot.member_info.token);
             let is_witness = |node: &&NodeEvidence| {
                 let worst_link = others().map(|other| node.peer(other).silence).max();
                 let own_silence = node.contact.silence.max(node.vote_silence);
@@ -231,14 +232,15 @@ impl Court<'_> {
         let linked = |a: &_, b: &_| silence_between(a, b) < self.settings.suspicion;
         let survivors = self.best_group(members.clone(), &linked);
         roll.evict_where(|node| {
-            let survives = survivors.iter().any(|other| other.seat.token == node.seat.token);
+            let survives =
+                survivors.iter().any(|other| other.member_info.token == node.member_info.token);
             let reason = if self.has_votes(node) { Reason::Partitioned } else { Reason::Silent };
             (!survives && !self.has_a_hiccup(node)).then(|| (reason, worst_link(node)))
         });
     }
 
     /// Beside a member that lags, a slow mesh proves little. But one that is clogged between two which do run
-    /// costs either its seat, and the rest can say which: the one whose mesh brings them nothing, while the
+    /// costs either its vote slot, and the rest can say which: the one whose mesh brings them nothing, while the
     /// other's does. That is true of one member at most.
     pub fn evict_the_meshless(&self, roll: &mut Roll<'_>, waited: Duration) {
         let members = roll.staying.clone();
@@ -246,7 +248,8 @@ impl Court<'_> {
             return;
         }
         roll.evict_where(|node| {
-            let others = || members.iter().filter(|it| it.seat.token != node.seat.token);
+            let others =
+                || members.iter().filter(|it| it.member_info.token != node.member_info.token);
             let is_witness = |witness: &&NodeEvidence| {
                 // Its tasks answer probes, but its own leave from the thread of its heartbeats.
                 let is_no_mere_lag = !is_overloaded(node)
@@ -254,8 +257,10 @@ impl Court<'_> {
                 keeps_up(witness, &members)
                     && mesh_between(node, witness) == Flow::Clogged
                     && is_no_mere_lag
-                    && others()
-                        .all(|it| it.seat.token == witness.seat.token || mesh_carries(witness, it))
+                    && others().all(|it| {
+                        it.member_info.token == witness.member_info.token
+                            || mesh_carries(witness, it)
+                    })
             };
             (!others().any(|it| mesh_carries(node, it)) && others().any(is_witness))
                 .then_some((Reason::Partitioned, waited))
@@ -296,9 +301,9 @@ impl Court<'_> {
     }
 
     fn merit(&self, group: &[&NodeEvidence]) -> impl Ord + use<> {
-        let all: Vec<_> = group.iter().map(|node| node.seat.member).collect();
+        let all: Vec<_> = group.iter().map(|node| node.member_info.member).collect();
         let voting = group.iter().filter(|node| self.has_votes(node));
-        let voting: Vec<_> = voting.map(|node| node.seat.member).collect();
+        let voting: Vec<_> = voting.map(|node| node.member_info.member).collect();
         let has_all_it_needs =
             self.minds_zones() && group.iter().all(|it| self.could_work_alone(it));
         (has_all_it_needs, voting.len(), Reverse(voting), all.len(), Reverse(all))
@@ -372,10 +377,10 @@ impl Court<'_> {
         let witnesses = Vec::from_iter(members.iter().copied().filter(is_witness));
         roll.evict_where(|node| {
             let is_missed = |&disk: &DiskId| {
-                let Contact { flow, lane, queued, .. } = node.disk(disk);
+                let Contact { flow, path, queued, .. } = node.disk(disk);
                 let quick = witnesses.iter().filter(|it| it.disk(disk).flow == Flow::Quick);
                 flow == Flow::Clogged
-                    && lane.is_troubled()
+                    && path.is_troubled()
                     && !(queued && view.disks[&disk].vote)
                     && 2 * quick.count() >= members.len()
             };
@@ -385,14 +390,14 @@ impl Court<'_> {
         });
     }
 
-    /// A member whose blocks wait, and whose data lanes are far worse than another's, holds up all. Had
-    /// most members lost a disk's lane, that would have gone offline by now, if it could.
+    /// A member whose blocks wait, and whose data paths are far worse than another's, holds up all. Had
+    /// most members lost a disk's path, that would have gone offline by now, if it could.
     pub fn evict_those_without_blocks(&self, roll: &mut Roll<'_>, waited: Duration) {
         let (members, view) = (roll.staying.clone(), &self.base.view);
-        let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).lane {
-            Lane::Cut => true,
-            Lane::Slow => {
-                is_so_throughout(view, |it| node.disk(it).lane >= Lane::Slow)
+        let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).path {
+            PathHealth::Cut => true,
+            PathHealth::Slow => {
+                is_so_throughout(view, |it| node.disk(it).path >= PathHealth::Slow)
                     || is_alone_with(node, disk, &members, view)
             }
             _ => false,
@@ -404,8 +409,9 @@ impl Court<'_> {
         // Members that each wait for a disk of their own must not all go, nor all stay. The best
         // stays, and its word then puts its disk out.
         let is_better = |other: &NodeEvidence, node: &NodeEvidence, disk| {
-            let handicap = |it| (lacks_a_mirror_set(view, it), is_held_up(it), it.seat.member);
-            other.disk(disk).lane == Lane::Clear && handicap(other) < handicap(node)
+            let handicap =
+                |it| (lacks_a_mirror_set(view, it), is_held_up(it), it.member_info.member);
+            other.disk(disk).path == PathHealth::Clear && handicap(other) < handicap(node)
         };
         roll.evict_where(|node| {
             if !waits_for_blocks(node) || self.believed(waited) < waited {
@@ -442,16 +448,18 @@ impl Court<'_> {
         }
         let in_touch = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).prompt && b.peer(a).prompt;
         newcomers.retain(|node| {
-            let is_other = |member: &NodeEvidence| member.seat.member.node != node.seat.member.node;
+            let is_other = |member: &NodeEvidence| {
+                member.member_info.member.node != node.member_info.member.node
+            };
             // A sick cluster is better than none.
-            let is_well = node.limp.is_none() && !node.is_resting && self.has_lanes(node, members);
+            let is_well = node.limp.is_none() && !node.is_resting && self.has_paths(node, members);
             self.is_fit(node)
                 && (is_well || members.is_empty())
                 && (members.is_empty() || self.has_seen_the_disks_of(node))
                 && members.iter().all(|it| is_other(it) && in_touch(node, it))
         });
         let go_together = |a: &NodeEvidence, b: &NodeEvidence| {
-            a.seat.member.node != b.seat.member.node && in_touch(a, b)
+            a.member_info.member.node != b.member_info.member.node && in_touch(a, b)
         };
         let group = self.best_group(newcomers, &go_together);
         if members.is_empty() && !self.may_found(group.len()) { Vec::new() } else { group }
@@ -459,18 +467,19 @@ impl Court<'_> {
 
     /// Whether the mesh works both ways between a newcomer and every member, and its blocks get to every
     /// disk that theirs do.
-    fn has_lanes(&self, node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
-        let has_answered = |lane: Lane| lane.works() || matches!(lane, Lane::Late | Lane::Slow);
+    fn has_paths(&self, node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
+        let has_answered =
+            |path: PathHealth| path.works() || matches!(path, PathHealth::Late | PathHealth::Slow);
         let is_meshed = |member: &&NodeEvidence| {
             let is_strained =
                 mesh_between(node, member) >= Flow::Strained && is_brisk(node) && is_brisk(member);
-            has_answered(node.peer(member).lane)
-                && has_answered(member.peer(node).lane)
+            has_answered(node.peer(member).path)
+                && has_answered(member.peer(node).path)
                 && !is_strained
         };
         let is_no_worse = |(disk, _)| {
-            let is_troubled = |member: &&NodeEvidence| member.disk(disk).lane.is_troubled();
-            node.disk(disk).lane.works()
+            let is_troubled = |member: &&NodeEvidence| member.disk(disk).path.is_troubled();
+            node.disk(disk).path.works()
                 || !self.evidence.disks.sighting(disk).contact.prompt
                 || members.iter().any(is_troubled)
         };
@@ -487,7 +496,7 @@ impl Court<'_> {
     /// Whether a newcomer asks for the right life, and could work if it were let in.
     fn is_fit(&self, node: &NodeEvidence) -> bool {
         let Some(report) = &node.report else { return false };
-        let member = node.seat.member;
+        let member = node.member_info.member;
         let sees_what_we_see = |(disk, _)| {
             report.disk(disk).prompt || !self.evidence.disks.sighting(disk).contact.prompt
         };
@@ -500,7 +509,7 @@ impl Court<'_> {
         };
         member == self.base.next_life(member.node)
             && is_its_time
-            && node.seat.newest_level >= self.base.view.level
+            && node.member_info.newest_level >= self.base.view.level
             && !report.leaving
             && node.contact.prompt
             && votes.count() >= self.base.view.vote_majority()

@@ -127,13 +127,13 @@ mod tests {
     use crate::evidence::{Evidence, Limp, NodeEvidence};
     use crate::fence::stamp_of;
     use crate::fixture::{self, AGES, PROMPT, SILENT};
-    use crate::record::{Record, Seat, Token};
-    use crate::report::{Contact, Flow, Lane, Report};
+    use crate::record::{MemberInfo, Record, Token};
+    use crate::report::{Contact, Flow, PathHealth, Report};
     use crate::verdict::nodes::call_roll;
     use crate::{Reason, Slowness};
 
     const QUICK: Contact = Contact { flow: Flow::Quick, ..PROMPT };
-    const CLOGGED: Contact = Contact { flow: Flow::Clogged, lane: Lane::Slow, ..PROMPT };
+    const CLOGGED: Contact = Contact { flow: Flow::Clogged, path: PathHealth::Slow, ..PROMPT };
 
     /// What ails the last of three members.
     #[derive(Clone, Copy)]
@@ -168,8 +168,8 @@ mod tests {
         let mut disks = fixture::disk_evidence([shown; 6]);
         disks.steady_for = lasted;
         disks.sightings.values_mut().for_each(|sighting| sighting.reached_for = AGES);
-        let node = |seat: &Seat| {
-            let from = u64::from(seat.member.node.0);
+        let node = |member_info: &MemberInfo| {
+            let from = u64::from(member_info.member.node.0);
             let peer = |to| (Token(to), if from == 3 || to == 3 { fault.peers } else { QUICK });
             let peers = (1..=3).filter(|&to| to != from).map(peer).collect();
             let disk = |disk| match (from, disk) {
@@ -177,17 +177,17 @@ mod tests {
                 (3, _) => fault.other_disks,
                 _ => QUICK,
             };
-            let mut node = fixture::healthy(seat.clone(), peers, &disks);
+            let mut node = fixture::healthy(member_info.clone(), peers, &disks);
             report(&mut node).disks = (1..=6).map(|it| (DiskId(it), disk(it))).collect();
             if from == 3 {
                 (node.contact, node.vote_silence) = (fault.peers, fault.vote_silence);
                 report(&mut node).pivotal = fault.is_pivotal;
-                report(&mut node).doubts_data_lanes = true;
+                report(&mut node).doubts_data_paths = true;
                 (fault.edit)(&mut node);
             }
             node
         };
-        let (me, nodes) = (Token(1), base.seated().map(node).collect());
+        let (me, nodes) = (Token(1), base.admitted().map(node).collect());
         Evidence { me, nodes, disks, expected_nodes: 0, alert_for: AGES, ignores_zones: false }
     }
 
@@ -214,7 +214,12 @@ mod tests {
             ("cut_from_disk", one_disk(SILENT), 7000, cut_from(4)),
             ("clogged_disks", clogged, 2000, cut_from(1)),
             ("missed_disk", one_disk(CLOGGED), 2000, cut_from(4)),
-            ("stalled_blocks", one_disk(Contact { lane: Lane::Cut, ..PROMPT }), 7000, cut_from(4)),
+            (
+                "stalled_blocks",
+                one_disk(Contact { path: PathHealth::Cut, ..PROMPT }),
+                7000,
+                cut_from(4),
+            ),
             ("slow", limps, 1000, Reason::Slow(Slowness::Late)),
         ];
         assert_eq!(RULES.map(|it| it.rule.to_string()), table.map(|(name, ..)| name));

@@ -37,7 +37,8 @@ pub(crate) fn diagnose(
     members: &[&NodeEvidence],
     (limit, leeway): (Duration, u32),
 ) -> Option<Slowness> {
-    let is_other = |other: &&NodeEvidence| other.seat.member.node != node.seat.member.node;
+    let is_other =
+        |other: &&NodeEvidence| other.member_info.member.node != node.member_info.member.node;
     let others = Vec::from_iter(members.iter().copied().filter(is_other));
     let own = vigour(node);
     if own.is_stuck && others.iter().any(|other| !vigour(other).is_stuck) {

@@ -2,7 +2,7 @@
 
 use conclave_cluster::Reason;
 use conclave_cluster::testing::Shape;
-use conclave_simulator::{Lane, World, simulate};
+use conclave_simulator::{NetworkPath, World, simulate};
 
 use crate::harness::*;
 use crate::slow::{LIMPS, during};
@@ -28,7 +28,8 @@ fn the_largest_cluster_forms_at_once_and_is_cheap_while_idle() {
         assert!(world.elapsed() < seconds(2), "took {:?}", world.elapsed());
         world.sleep(seconds(1)).await;
         let carried = || {
-            let [peers, disks] = [Lane::Heartbeat, Lane::DiskControl].map(|it| world.carried(it));
+            let [peers, disks] =
+                [NetworkPath::Heartbeat, NetworkPath::DiskControl].map(|it| world.carried(it));
             (peers.0 + disks.0, peers.1 + disks.1)
         };
         let (epoch, before) = (cluster.whole().await.epoch, carried());

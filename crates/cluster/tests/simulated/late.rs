@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_cluster::DiskState;
 use conclave_cluster::testing::Shape;
-use conclave_simulator::{Lane, LinkQuality, Process, World, simulate};
+use conclave_simulator::{LinkQuality, NetworkPath, Process, World, simulate};
 use conclave_types::DiskId;
 
 use self::Lateness::{OfAll, OfNode1};
@@ -34,17 +34,17 @@ impl Lateness {
 
 /// Returns the worst round trip.
 fn make_heartbeats_late(cluster: &Cluster, lateness: &Lateness) -> Duration {
-    make_late(cluster, lateness, Lane::DiskControl)
+    make_late(cluster, lateness, NetworkPath::DiskControl)
 }
 
-fn make_late(cluster: &Cluster, lateness: &Lateness, lane: Lane) -> Duration {
+fn make_late(cluster: &Cluster, lateness: &Lateness, path: NetworkPath) -> Duration {
     let (late, &Range { start, end }) = match lateness {
         OfAll(round_trips) => (cluster.nodes(), round_trips),
         OfNode1(round_trips) => (vec![cluster.node(1)], round_trips),
     };
     for (node, disk) in late.iter().flat_map(|node| (1..=3).map(move |disk| (node, disk))) {
         let delay = millis(start)..millis(end);
-        cluster.world.delay_lane(node, &cluster.disk(disk), lane, delay);
+        cluster.world.delay_path(node, &cluster.disk(disk), path, delay);
     }
     millis(end)
 }
@@ -109,7 +109,12 @@ fn a_vote_disk_whose_heartbeats_alone_are_late_stays_online() {
         let epoch = settle_in(&cluster).await;
         for node in cluster.nodes() {
             let least = seconds(world.seed() % 2 * 5);
-            world.delay_lane(&node, &cluster.disk(2), Lane::DiskControl, least..millis(5002));
+            world.delay_path(
+                &node,
+                &cluster.disk(2),
+                NetworkPath::DiskControl,
+                least..millis(5002),
+            );
         }
         world.sleep(world.random_duration(Duration::ZERO..seconds(15))).await;
         cluster.node(3).kill();
@@ -145,7 +150,7 @@ fn if_blocks_are_as_late_the_dead_are_still_evicted() {
                 let worst = make_heartbeats_late(&cluster, lateness).max(make_late(
                     &cluster,
                     lateness,
-                    Lane::DiskData,
+                    NetworkPath::DiskData,
                 ));
                 world.sleep(seconds(12)).await;
                 stop(&cluster.node(4));
@@ -161,7 +166,7 @@ fn a_confirmation_takes_one_late_round_trip_and_not_two() {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
         make_heartbeats_late(&cluster, &OfAll(WORST));
-        make_late(&cluster, &OfAll(WORST), Lane::DiskData);
+        make_late(&cluster, &OfAll(WORST), NetworkPath::DiskData);
         for _ in 0..5 {
             world.sleep(world.random_duration(Duration::ZERO..seconds(5))).await;
             world.within(seconds(6), membership(&cluster, 2).confirm()).await.unwrap();
@@ -245,7 +250,7 @@ fn heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
         make_heartbeats_late(&cluster, &OfAll(WORST));
-        make_late(&cluster, &OfAll(WORST), Lane::DiskData);
+        make_late(&cluster, &OfAll(WORST), NetworkPath::DiskData);
         demand_contact(&cluster, seconds(20)).await;
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use conclave_cluster::testing::Shape;
-use conclave_simulator::{Lane, LinkQuality, Process, World, simulate};
+use conclave_simulator::{LinkQuality, NetworkPath, Process, World, simulate};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -37,7 +37,7 @@ fn one_end_of_a_slow_link_goes() {
 }
 
 #[test]
-fn one_link_that_only_lengthens_a_payment_costs_no_seat() {
+fn one_link_that_only_lengthens_a_payment_costs_no_membership() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, Shape::new(3 + world.seed() as u16 % 2, 4)).await;
         let epoch = settle_in(&cluster).await;
@@ -94,10 +94,10 @@ fn a_node_whose_mesh_alone_is_slow_goes_and_stays_out() {
         settle_in(&cluster).await;
         let delay = millis([500, 800, 3000][world.seed() as usize % 3]);
         for other in [2, 3] {
-            world.delay_lane(
+            world.delay_path(
                 &cluster.node(1),
                 &cluster.node(other),
-                Lane::Mesh,
+                NetworkPath::Mesh,
                 delay..delay * 9 / 8,
             );
         }
@@ -110,7 +110,7 @@ fn a_node_whose_mesh_alone_is_slow_goes_and_stays_out() {
 
 /// The mesh runs among the ordinary tasks, so it is as slow as they are.
 #[test]
-fn a_mesh_that_is_slow_because_its_nodes_are_busy_costs_nobody_a_seat() {
+fn a_mesh_that_is_slow_because_its_nodes_are_busy_costs_nobody_a_membership() {
     simulate(0..12, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         let epoch = settle_in(&cluster).await;
@@ -141,7 +141,7 @@ async fn lose_a_mesh_beside_an_overloaded_node(world: &World, lag: Duration) {
         [[1, 2, 3], [1, 3, 2], [3, 2, 1], [2, 3, 1]][world.seed() as usize % 4];
     cluster.node(busy).overload(lag);
     for other in [busy, sound] {
-        world.cut_lane(&cluster.node(victim), &cluster.node(other), Lane::Mesh);
+        world.cut_path(&cluster.node(victim), &cluster.node(other), NetworkPath::Mesh);
     }
     let (caller, callee) = (membership(&cluster, sound), membership(&cluster, victim).me());
     let _ = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
@@ -168,7 +168,7 @@ async fn lose_the_mesh_of_an_overloaded_node(world: &World, lag: Duration) {
     settle_in(&cluster).await;
     cluster.node(1).overload(lag);
     for other in [2, 3] {
-        world.cut_lane(&cluster.node(1), &cluster.node(other), Lane::Mesh);
+        world.cut_path(&cluster.node(1), &cluster.node(other), NetworkPath::Mesh);
     }
     let (caller, callee) = (membership(&cluster, 2), membership(&cluster, 1).me());
     let _ = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;

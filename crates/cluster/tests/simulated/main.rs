@@ -11,6 +11,6 @@ mod links;
 mod nodes;
 mod operations;
 mod random;
-mod seats;
 mod sick;
 mod slow;
+mod vote_slots;

@@ -335,7 +335,7 @@ fn deep_data_queues_evict_nobody_and_delay_no_eviction() {
 }
 
 #[test]
-fn without_the_heartbeat_lane_deep_data_queues_stop_evictions() {
+fn without_the_heartbeat_path_deep_data_queues_stop_evictions() {
     catch_bug(Bug("NoHeartbeatLane"), SEEDS, kill_under_deep_queues);
 }
 

@@ -2,7 +2,7 @@
 
 use conclave_cluster::testing::Shape;
 use conclave_cluster::{Event, Reason, join};
-use conclave_simulator::{Lane, simulate};
+use conclave_simulator::{NetworkPath, simulate};
 use conclave_types::{Epoch, NodeId};
 
 use crate::harness::*;
@@ -19,7 +19,7 @@ fn a_node_without_a_mesh_goes_whatever_its_number_and_stays_out_until_it_has_one
         let victim = world.seed() as u16 % 3 + 1;
         let others = Vec::from_iter((1..=3).filter(|&it| it != victim));
         for &other in &others {
-            world.cut_lane(&cluster.node(victim), &cluster.node(other), Lane::Mesh);
+            world.cut_path(&cluster.node(victim), &cluster.node(other), NetworkPath::Mesh);
         }
         // Only one of its links has anything to carry.
         let (caller, callee) = (membership(&cluster, others[1]), membership(&cluster, victim).me());
@@ -36,7 +36,7 @@ fn a_node_without_a_mesh_is_out_within_four_seconds() {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
         for other in [1, 2] {
-            world.cut_lane(&cluster.node(3), &cluster.node(other), Lane::Mesh);
+            world.cut_path(&cluster.node(3), &cluster.node(other), NetworkPath::Mesh);
         }
         let (caller, callee) = (membership(&cluster, 1), membership(&cluster, 3).me());
         let call = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
@@ -51,9 +51,9 @@ fn a_node_whose_blocks_do_not_reach_a_disk_is_not_admitted() {
         let epoch = settle_in(&cluster).await;
         let (node, disk) = (cluster.node(3), cluster.disk(4));
         match world.seed() % 2 {
-            0 => world.cut_lane(&node, &disk, Lane::DiskData),
+            0 => world.cut_path(&node, &disk, NetworkPath::DiskData),
             _ => cluster.disks().iter().for_each(|disk| {
-                world.delay_lane(&node, disk, Lane::DiskData, seconds(3)..seconds(4));
+                world.delay_path(&node, disk, NetworkPath::DiskData, seconds(3)..seconds(4));
             }),
         }
         node.restart();
@@ -89,7 +89,7 @@ fn a_node_that_keeps_crashing_rests_for_longer_each_time() {
 }
 
 #[test]
-fn a_node_that_is_started_twice_does_not_cost_the_first_its_seat() {
+fn a_node_that_is_started_twice_does_not_cost_the_first_its_membership() {
     simulate(0..4, |world| async move {
         let count = [3, 1][world.seed() as usize % 2];
         let cluster = start(&world, Shape::new(count, 4)).await;
@@ -125,7 +125,7 @@ fn a_node_that_has_outlived_its_crash_loop_is_soon_back_after_its_next_death() {
 }
 
 #[test]
-fn a_hiccup_at_the_moment_that_a_link_times_out_costs_no_seat() {
+fn a_hiccup_at_the_moment_that_a_link_times_out_costs_no_membership() {
     simulate(0..8, |world| async move {
         let cluster = start(&world, Shape::new(4, 4)).await;
         let epoch = settle_in(&cluster).await;

@@ -20,7 +20,7 @@ const PACE_PER_GROWTH: f64 = 4.0;
 const TICKS_REMEMBERED: u32 = 20;
 
 /// The next hub hears of so many trees.
-const BEQUEATHED_MAX: usize = 16;
+const HANDED_OVER_MAX: usize = 16;
 
 /// How each tree has grown since its last flush.
 #[derive(Default)]
@@ -66,17 +66,17 @@ impl Budget {
     }
 
     /// What the next hub must know. Without it, hubs that change often enough would never flush.
-    pub fn bequest(&self) -> Vec<(TreeId, Growth)> {
+    pub fn handover(&self) -> Vec<(TreeId, Growth)> {
         let mut all = self.trees.clone();
         self.flushing.iter().for_each(|(&tree, &it)| *all.entry(tree).or_default() += it);
         let mut all = Vec::from_iter(all);
         all.sort_by_key(|(_, growth)| std::cmp::Reverse(growth.added + growth.promoted));
-        all.truncate(BEQUEATHED_MAX);
+        all.truncate(HANDED_OVER_MAX);
         all
     }
 
     /// Takes what an earlier hub had counted. That comes twice if the hub is still alive, as its
-    /// bequest and in its report, and a sum of the two would double with each change of hub.
+    /// handover and in its report, and a sum of the two would double with each change of hub.
     pub fn inherit(&mut self, counted: Vec<(TreeId, Growth)>) {
         for (tree, theirs) in counted {
             let own = self.trees.entry(tree).or_default();
@@ -172,10 +172,10 @@ mod tests {
         budget.add([(tree, Growth { added: 7, tombstones: 1, ..Growth::default() })], &settings);
         for _ in 0..100 {
             let mut old = std::mem::take(&mut budget);
-            budget.inherit(old.bequest());
+            budget.inherit(old.handover());
             budget.inherit(old.take_gone(|_| true));
         }
-        assert!(matches!(budget.bequest()[..], [(_, Growth { added: 7, tombstones: 1, .. })]));
+        assert!(matches!(budget.handover()[..], [(_, Growth { added: 7, tombstones: 1, .. })]));
     }
 
     #[test]
@@ -183,8 +183,8 @@ mod tests {
         let (settings, mut budget) = (Settings::default(), Budget::default());
         let tree: TreeId = conclave_types::codec::decode(&[100, 1]).unwrap();
         let mut live_a_while = |ends_its_flush: bool| {
-            let bequest = std::mem::take(&mut budget).bequest();
-            budget.inherit(bequest);
+            let handover = std::mem::take(&mut budget).handover();
+            budget.inherit(handover);
             let added = settings.delta_bytes / 2;
             budget.add([(tree, Growth { added, ..Growth::default() })], &settings);
             let due = budget.take_due(&settings, |_| true);

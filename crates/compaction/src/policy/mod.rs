@@ -135,8 +135,11 @@ impl Policy {
             self.flush_rate = self.budget.pace(&self.settings);
             let mut warm_trees = self.usage.close_tick();
             warm_trees.retain(|&tree| load.has_runs(tree));
-            plan.outlook =
-                Outlook { is_behind: self.is_behind(), warm_trees, bequest: self.budget.bequest() };
+            plan.outlook = Outlook {
+                is_behind: self.is_behind(),
+                warm_trees,
+                handover: self.budget.handover(),
+            };
         }
         let is_busy = |tree| self.busy.contains_key(&tree);
         let spare_bytes = self.crowding.spare_bytes(load, &self.budget, &self.settings, is_busy);

@@ -157,5 +157,5 @@ pub(crate) struct Outlook {
     /// In order.
     pub warm_trees: Vec<TreeId>,
     /// The trees' growth, for whoever is their next home.
-    pub bequest: Vec<(TreeId, Growth)>,
+    pub handover: Vec<(TreeId, Growth)>,
 }

@@ -17,7 +17,7 @@ use crate::{
     Ballot, BootId, Confirmation, Error, FenceRecord, Header, Settings, Slots, Stamp, Survey, Vote,
 };
 
-/// A connection to one disk's control lane, made when it is first needed and remade after a
+/// A connection to one disk's control path, made when it is first needed and remade after a
 /// failure. Cheap to clone. It works while the disk is closed, and for a node that is no member.
 ///
 /// Each method sends its request at once and never sends it again: when the connection fails, the
@@ -56,7 +56,7 @@ impl ControlClient {
     }
 
     fn over(
-        lane: Purpose,
+        path: Purpose,
         runtime: &Runtime,
         credentials: &Credentials,
         endpoint: Endpoint,
@@ -64,8 +64,8 @@ impl ControlClient {
     ) -> Self {
         let disk = endpoint.disk;
         let pipeline = Pipeline::new(runtime, settings);
-        let dialer = Dialer::new(runtime, credentials, &endpoint, lane, settings);
-        let task = runtime.spawn_owned(serve(dialer, lane, EndOnDrop(pipeline.clone())));
+        let dialer = Dialer::new(runtime, credentials, &endpoint, path, settings);
+        let task = runtime.spawn_owned(serve(dialer, path, EndOnDrop(pipeline.clone())));
         Self(Arc::new(Inner { disk, pipeline, _task: task }))
     }
 
@@ -150,12 +150,12 @@ pub(super) fn decode<T: DeserializeOwned>(payload: Bytes) -> Result<T, Error> {
     Ok(codec::decode(&payload).map_err(conclave_transport::Error::from)?)
 }
 
-async fn serve(mut dialer: Dialer, lane: Purpose, pipeline: EndOnDrop<ControlRequest>) {
+async fn serve(mut dialer: Dialer, path: Purpose, pipeline: EndOnDrop<ControlRequest>) {
     let (pipeline, runtime) = (&pipeline.0, dialer.runtime.clone());
     let Settings { control_silence, keepalive, .. } = dialer.settings;
     loop {
         pipeline.wanted().await;
-        let error = match connect(&mut dialer, lane).await {
+        let error = match connect(&mut dialer, path).await {
             Ok(connection) => tokio::select! {
                 biased;
                 error = pipeline.run(connection, pipeline.silence(control_silence)) => error,
@@ -185,10 +185,10 @@ async fn prod(
     }
 }
 
-async fn connect(dialer: &mut Dialer, lane: Purpose) -> Result<Connection, Error> {
+async fn connect(dialer: &mut Dialer, path: Purpose) -> Result<Connection, Error> {
     let mut connection = dialer.dial().await?;
     let greeting = async {
-        if lane == Purpose::DiskData {
+        if path == Purpose::DiskData {
             connection.writer.send(&Opening::Detour).await?;
         }
         connection.writer.send(&dialer.disk).await

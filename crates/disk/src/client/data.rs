@@ -36,7 +36,7 @@ pub struct DataClient(Arc<Inner>);
 struct Inner {
     disk: DiskId,
     boot: BootId,
-    lanes: [Pipeline<DataRequest>; Priority::ALL.len()],
+    paths: [Pipeline<DataRequest>; Priority::ALL.len()],
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -50,19 +50,19 @@ impl DataClient {
         settings: &Settings,
     ) -> Self {
         let (disk, client) = (endpoint.disk, ClientId(runtime.random()));
-        let lanes = Priority::ALL.map(|_| Pipeline::new(runtime, settings));
+        let paths = Priority::ALL.map(|_| Pipeline::new(runtime, settings));
         let tasks = Priority::ALL.map(|priority| {
             let hello = Hello { disk, boot, member, client, priority };
-            let lane = EndOnDrop(lanes[priority as usize].clone());
+            let path = EndOnDrop(paths[priority as usize].clone());
             let dialer = Dialer::new(runtime, credentials, &endpoint, Purpose::DiskData, settings);
             // Commits must not wait behind reads.
             let others =
                 Priority::ALL.into_iter().filter(|&it| it != priority && it != Priority::Redo);
-            let others = others.map(|it| lanes[it as usize].clone()).collect();
+            let others = others.map(|it| paths[it as usize].clone()).collect();
             let runtime = if priority == Priority::Redo { &runtime.urgent() } else { runtime };
-            runtime.spawn_owned(serve(dialer, hello, lane, others))
+            runtime.spawn_owned(serve(dialer, hello, path, others))
         });
-        Self(Arc::new(Inner { disk, boot, lanes, tasks: Mutex::new(tasks.into()) }))
+        Self(Arc::new(Inner { disk, boot, paths, tasks: Mutex::new(tasks.into()) }))
     }
 
     pub fn disk(&self) -> DiskId {
@@ -77,7 +77,7 @@ impl DataClient {
     /// what is kept for long.
     pub fn read(&self, offset: u64, length: usize, priority: Priority) -> Pending<Bytes> {
         let request = DataRequest::Read { offset, length: length as u64 };
-        self.lane(priority).submit(request, Bytes::new(), Ok)
+        self.path(priority).submit(request, Bytes::new(), Ok)
     }
 
     /// Writes at most [`TRANSFER_MAX`] bytes. Each sector of 512 bytes lands whole or not at all.
@@ -94,7 +94,7 @@ impl DataClient {
         let (data, times) = without_repeats(data);
         let request =
             DataRequest::Write { offset, durable: durability == Durability::Durable, times };
-        self.lane(priority).submit(request, data, |_| Ok(()))
+        self.path(priority).submit(request, data, |_| Ok(()))
     }
 
     /// Durably writes `pieces`, each an offset and its data, of at most [`TRANSFER_MAX`] bytes together.
@@ -108,39 +108,39 @@ impl DataClient {
             return Pending::failed(Error::Invalid("a write is not of whole blocks".into()));
         }
         let batch = Batch::encode(pieces.iter().map(|(offset, data)| (*offset, &data[..])));
-        self.lane(priority).submit(DataRequest::WriteWhole, batch, |_| Ok(()))
+        self.path(priority).submit(DataRequest::WriteWhole, batch, |_| Ok(()))
     }
 
     /// Durably makes a range of any length read as zeros.
     pub fn zero(&self, offset: u64, length: u64, priority: Priority) -> Pending<()> {
-        self.lane(priority).submit(DataRequest::Zero { offset, length }, Bytes::new(), |_| Ok(()))
+        self.path(priority).submit(DataRequest::Zero { offset, length }, Bytes::new(), |_| Ok(()))
     }
 
     /// Makes durable every write, by any member, that this boot of the disk answered before now.
     pub fn flush(&self, priority: Priority) -> Pending<()> {
-        self.lane(priority).submit(DataRequest::Flush, Bytes::new(), |_| Ok(()))
+        self.path(priority).submit(DataRequest::Flush, Bytes::new(), |_| Ok(()))
     }
 
     /// False only if the whole range, of any length, surely reads as zeros.
     pub fn holds_data(&self, offset: u64, length: u64, priority: Priority) -> Pending<bool> {
         let request = DataRequest::HoldsData { offset, length };
-        self.lane(priority).submit(request, Bytes::new(), |answer| Ok(answer[..] != [0]))
+        self.path(priority).submit(request, Bytes::new(), |answer| Ok(answer[..] != [0]))
     }
 
     /// The parts of `bytes` that this boot may have written since it was fenced with `epoch`.
     pub fn written_since(&self, bytes: Range<u64>, epoch: Epoch) -> Pending<Vec<Range<u64>>> {
         let (offset, length) = (bytes.start, bytes.end - bytes.start);
         let request = DataRequest::WrittenSince { offset, length, epoch };
-        self.lane(Priority::Background).submit(request, Bytes::new(), super::control::decode)
+        self.path(Priority::Background).submit(request, Bytes::new(), super::control::decode)
     }
 
     /// Waits until every write made before this call has ended, even those whose futures were
     /// dropped. Writes that ended because the client was closed may yet land.
     pub fn drain(&self) -> impl Future<Output = ()> + Send + use<> {
-        let marks = self.0.lanes.clone().map(|lane| (lane.next_id(), lane));
+        let marks = self.0.paths.clone().map(|path| (path.next_id(), path));
         async move {
-            for (mark, lane) in marks {
-                lane.passed(mark).await;
+            for (mark, path) in marks {
+                path.passed(mark).await;
             }
         }
     }
@@ -148,8 +148,8 @@ impl DataClient {
     /// Waits until the disk has accepted this client. From then on, no write of the member's
     /// earlier, closed clients can land.
     pub async fn ready(&self) -> Result<(), Error> {
-        for lane in &self.0.lanes {
-            lane.connected().await?;
+        for path in &self.0.paths {
+            path.connected().await?;
         }
         Ok(())
     }
@@ -157,34 +157,34 @@ impl DataClient {
     /// For how long requests have been waiting with no sign of life. It stays below about twice
     /// [`Settings::keepalive`] however deep the queue, as long as the device gets work done.
     pub fn silent_for(&self) -> Duration {
-        self.0.lanes.iter().map(Pipeline::silent_for).max().unwrap_or_default()
+        self.0.paths.iter().map(Pipeline::silent_for).max().unwrap_or_default()
     }
 
     /// The age of the oldest request that has yet to be answered.
     pub fn longest_wait(&self) -> Duration {
-        self.0.lanes.iter().map(Pipeline::longest_wait).max().unwrap_or_default()
+        self.0.paths.iter().map(Pipeline::longest_wait).max().unwrap_or_default()
     }
 
     /// How many requests of this priority have yet to be answered.
     pub fn waiting(&self, priority: Priority) -> usize {
-        self.lane(priority).waiting()
+        self.path(priority).waiting()
     }
 
     /// Fails every outstanding and later request with [`Error::ClientClosed`].
     pub fn close(&self) {
-        for lane in &self.0.lanes {
-            lane.end(Error::ClientClosed);
+        for path in &self.0.paths {
+            path.end(Error::ClientClosed);
         }
         self.0.tasks.lock().clear();
     }
 
     /// Why this client has ended, if it has noticed that it has.
     pub fn ended(&self) -> Option<Error> {
-        self.0.lanes.iter().find_map(Pipeline::ended)
+        self.0.paths.iter().find_map(Pipeline::ended)
     }
 
-    fn lane(&self, priority: Priority) -> &Pipeline<DataRequest> {
-        &self.0.lanes[priority as usize]
+    fn path(&self, priority: Priority) -> &Pipeline<DataRequest> {
+        &self.0.paths[priority as usize]
     }
 }
 
@@ -201,26 +201,26 @@ fn without_repeats(data: Bytes) -> (Bytes, u16) {
 async fn serve(
     mut dialer: Dialer,
     hello: Hello,
-    lane: EndOnDrop<DataRequest>,
+    path: EndOnDrop<DataRequest>,
     others: Vec<Pipeline<DataRequest>>,
 ) {
-    let (lane, settings) = (&lane.0, dialer.settings.clone());
+    let (path, settings) = (&path.0, dialer.settings.clone());
     let mut pause = FIRST_RECONNECT_PAUSE;
     loop {
         let error = match connect(&mut dialer, hello).await {
             Ok(connection) => {
                 pause = FIRST_RECONNECT_PAUSE;
-                let error = lane.run(connection, outdone(&mut dialer, lane)).await;
+                let error = path.run(connection, outdone(&mut dialer, path)).await;
                 dialer.runtime.probe("disk: a data session was lost");
-                if error != Error::Silent && lane.silent_for() >= settings.data_silence {
-                    divert_reads(&dialer.runtime, lane, &others);
+                if error != Error::Silent && path.silent_for() >= settings.data_silence {
+                    divert_reads(&dialer.runtime, path, &others);
                 }
                 error
             }
             Err(error) => error,
         };
         if matches!(error, Error::Rebooted | Error::Revoked(_) | Error::WrongDisk { .. }) {
-            return lane.end(error);
+            return path.end(error);
         }
         tracing::debug!(disk = %hello.disk, ?hello.priority, %error, "reconnecting");
         dialer.runtime.sleep(pause).await;
@@ -229,22 +229,22 @@ async fn serve(
 }
 
 /// A new connection takes several round trips, which on a late link is long to wait. Writes stay, since
-/// only a new session of their own lane is sure to come after those that the old one had taken.
-fn divert_reads(runtime: &Runtime, lane: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
+/// only a new session of their own path is sure to come after those that the old one had taken.
+fn divert_reads(runtime: &Runtime, path: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
     if let Some(other) = others.iter().find(|other| other.is_connected()) {
         runtime.probe("disk: reads were diverted to another connection");
-        lane.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
+        path.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
     }
 }
 
 /// Waits until the connection is silent although a new one can be made, or is refused. One that is
 /// merely late answers sooner than a handshake ends.
-async fn outdone(dialer: &mut Dialer, lane: &Pipeline<DataRequest>) {
+async fn outdone(dialer: &mut Dialer, path: &Pipeline<DataRequest>) {
     loop {
-        lane.silence(dialer.settings.data_silence).await;
+        path.silence(dialer.settings.data_silence).await;
         tokio::select! {
             biased;
-            () = lane.stirs() => {}
+            () = path.stirs() => {}
             () = dialer.dial_ahead() => return,
         }
     }

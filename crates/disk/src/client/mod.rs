@@ -24,7 +24,7 @@ pub struct Endpoint {
     pub address: String,
 }
 
-/// All that it takes to connect to one lane of one disk.
+/// All that it takes to connect to one path of one disk.
 struct Dialer {
     runtime: Runtime,
     disk: DiskId,

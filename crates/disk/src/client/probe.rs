@@ -7,7 +7,7 @@ use super::{Dialer, Endpoint};
 use crate::protocol::Opening;
 use crate::{Error, Settings};
 
-/// A connection to one disk's data lane that moves no blocks. It works while the disk is closed, and
+/// A connection to one disk's data path that moves no blocks. It works while the disk is closed, and
 /// for a node that is no member.
 pub struct DataProbe {
     dialer: Dialer,

@@ -1,4 +1,4 @@
-//! The control lane: the header, fences and the vote area.
+//! The control path: the header, fences and the vote area.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -33,7 +33,7 @@ const SLOT_TENURE: Duration = Duration::from_secs(1);
 
 const PLANTED_BEAT_DELAY: Duration = Duration::from_secs(5);
 
-pub(super) struct ControlLane {
+pub(super) struct ControlPath {
     runtime: Runtime,
     settings: Settings,
     credentials: Credentials,
@@ -67,7 +67,7 @@ struct Beat {
     connected: Arc<AtomicBool>,
 }
 
-impl ControlLane {
+impl ControlPath {
     pub fn new(
         runtime: Runtime,
         settings: Settings,
@@ -137,10 +137,10 @@ impl ControlLane {
                 ControlRequest::Memory(request @ MemoryRequest::Beat { .. })
                     if self.runtime.planted(Bug("LateHeartbeats")) =>
                 {
-                    let (lane, connected) = (self.clone(), connected.clone());
+                    let (path, connected) = (self.clone(), connected.clone());
                     self.answer_later(outbox, id, async move {
-                        lane.runtime.sleep(PLANTED_BEAT_DELAY).await;
-                        lane.answer_from_memory(request, &connected)
+                        path.runtime.sleep(PLANTED_BEAT_DELAY).await;
+                        path.answer_from_memory(request, &connected)
                     });
                 }
                 ControlRequest::Memory(request) => {

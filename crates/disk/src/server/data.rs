@@ -1,4 +1,4 @@
-//! The data lane.
+//! The data path.
 //!
 //! The server keeps no queue of its own. A session reads its next request only once the last has
 //! found a place at the device, so a backlog waits in the client, where it is bounded, and the
@@ -15,9 +15,9 @@ use conclave_types::codec;
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::control::ControlLane;
+use super::control::ControlPath;
 use super::doublewrite::Doublewrite;
-use super::gate::{Access, Admission, Gate, InFlight, Stopped};
+use super::gate::{Access, Gate, GatePass, InFlight, Stopped};
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::written::Written;
@@ -35,7 +35,7 @@ const ZEROING_STEP_BYTES: u64 = 64 << 20;
 /// The most that is asked at once where it was written, which keeps the answer small.
 const QUESTION_BYTES_MAX: u64 = 1 << 30;
 
-pub(super) struct DataLane {
+pub(super) struct DataPath {
     runtime: Runtime,
     settings: Settings,
     label: Label,
@@ -48,7 +48,7 @@ pub(super) struct DataLane {
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
 
-impl DataLane {
+impl DataPath {
     pub fn new(
         runtime: Runtime,
         settings: Settings,
@@ -66,7 +66,7 @@ impl DataLane {
     pub async fn serve(
         self: Arc<Self>,
         mut connection: Connection,
-        control: Arc<ControlLane>,
+        control: Arc<ControlPath>,
     ) -> Result<(), conclave_transport::Error> {
         let opening = self.runtime.timeout(HANDSHAKE_TIME_MAX, connection.reader.receive());
         let hello = match opening.await.map_err(io::Error::from)?? {
@@ -84,7 +84,7 @@ impl DataLane {
         let Ok((admission, ended)) = started else { return Ok(()) };
 
         let session = Arc::new(Session {
-            lane: self,
+            path: self,
             admission,
             outbox: Outbox::default(),
             unanswered: Watched::default(),
@@ -157,8 +157,8 @@ impl DataLane {
 }
 
 struct Session {
-    lane: Arc<DataLane>,
-    admission: Admission,
+    path: Arc<DataPath>,
+    admission: GatePass,
     outbox: Outbox,
     unanswered: Watched<usize>,
 }
@@ -168,27 +168,27 @@ impl Session {
         self: &Arc<Self>,
         mut reader: FrameReader,
     ) -> Result<(), conclave_transport::Error> {
-        let (lane, priority) = (&self.lane, self.admission.hello.priority);
+        let (path, priority) = (&self.path, self.admission.hello.priority);
         loop {
             self.outbox.room().await;
             let ((id, request), payload) = protocol::split(reader.next().await?)?;
-            let places = match lane.measure(request, &payload, priority) {
-                Ok(places) => (places as u32).clamp(1, lane.settings.depth(priority)),
+            let places = match path.measure(request, &payload, priority) {
+                Ok(places) => (places as u32).clamp(1, path.settings.depth(priority)),
                 Err(error) => {
                     self.outbox.send(&Reply::Failed(id, error));
                     continue;
                 }
             };
-            if lane.runtime.buggify("disk: drop a data connection")
-                && lane.runtime.random() < u64::MAX / 64
+            if path.runtime.buggify("disk: drop a data connection")
+                && path.runtime.random() < u64::MAX / 64
             {
                 return Ok(());
             }
             self.unanswered.update(|count| *count += 1);
-            let places = lane.places[priority as usize].clone().acquire_many_owned(places).await;
+            let places = path.places[priority as usize].clone().acquire_many_owned(places).await;
             let session = self.clone();
             // A task of its own: a write must be seen to its end even if the connection goes.
-            lane.runtime.spawn(async move {
+            path.runtime.spawn(async move {
                 session.answer(id, request, payload).await;
                 drop(places);
             });
@@ -211,7 +211,7 @@ impl Session {
                 self.holds_data(offset, length).await.map(|holds| vec![u8::from(holds)].into())
             }
             DataRequest::WrittenSince { offset, length, epoch } => {
-                let written = |_| self.lane.written.since(offset..offset + length, epoch);
+                let written = |_| self.path.written.since(offset..offset + length, epoch);
                 let parts = self.admission.enter(Access::Read { bytes: 0 }).map(written);
                 parts.map(|parts| codec::encode(&parts).into())
             }
@@ -226,8 +226,8 @@ impl Session {
 
     async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Stopped> {
         let _in_flight = self.admission.enter(Access::Read { bytes: length })?;
-        let unplaced = self.lane.doublewrite.unplaced(&(offset..offset + length));
-        let result = self.lane.device.read(RESERVED_BYTES + offset, length as usize).await;
+        let unplaced = self.path.doublewrite.unplaced(&(offset..offset + length));
+        let result = self.path.device.read(RESERVED_BYTES + offset, length as usize).await;
         let data = self.judge_read(result).await?;
         if unplaced.is_empty() {
             return Ok(data);
@@ -242,7 +242,7 @@ impl Session {
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
-        let mut result = self.lane.doublewrite.make_way(&(offset..offset + length)).await;
+        let mut result = self.path.doublewrite.make_way(&(offset..offset + length)).await;
         if result.is_ok() {
             result = self.write_in_place(&in_flight, offset, data, durability).await;
         }
@@ -257,26 +257,26 @@ impl Session {
         durability: Durability,
     ) -> io::Result<()> {
         let length = data.len() as u64;
-        self.lane.written.note(offset..offset + length, in_flight.epoch);
-        if self.lane.runtime.planted(Bug("SlowDevice"))
+        self.path.written.note(offset..offset + length, in_flight.epoch);
+        if self.path.runtime.planted(Bug("SlowDevice"))
             && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
         {
-            self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
+            self.path.runtime.sleep(std::time::Duration::from_millis(100)).await;
         }
         let result =
-            self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
+            self.path.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
         if durability == Durability::Volatile || result.is_err() {
-            self.lane.gate.note_exposure(in_flight);
+            self.path.gate.note_exposure(in_flight);
         }
         result
     }
 
     /// Each part passes the gate by itself, so that a fence need not wait for all of them.
     async fn write_whole(&self, payload: &Bytes) -> Result<(), Stopped> {
-        let whole = self.lane.check_batch(payload).map_err(Stopped::Refused)?;
+        let whole = self.path.check_batch(payload).map_err(Stopped::Refused)?;
         for batch in whole.divided(WHOLE_BATCH_BLOCKS) {
-            let slot = self.lane.doublewrite.take_slot(&batch).await;
+            let slot = self.path.doublewrite.take_slot(&batch).await;
             let extra = slot.as_ref().map_or(0, |slot| slot.extra_bytes());
             let bytes = (batch.offsets().len() * BLOCK_SIZE + extra) as u64;
             let in_flight = self.admission.enter(Access::Write { bytes })?;
@@ -291,7 +291,7 @@ impl Session {
 
     /// Every write is seen to its end, even after an error.
     async fn write_batch_in_place(&self, in_flight: &InFlight, batch: &Batch) -> io::Result<()> {
-        let (lane, width) = (&self.lane, self.lane.width(batch, self.admission.hello.priority));
+        let (path, width) = (&self.path, self.path.width(batch, self.admission.hello.priority));
         let write = |(offset, data)| {
             in_flight.note_progress();
             self.write_in_place(in_flight, offset, data, Durability::Volatile)
@@ -305,10 +305,10 @@ impl Session {
         }
         in_flight.note_progress();
         // A flush that fails may have lost writes, even if it lacked only space.
-        lane.gate.flush(&lane.device).await.map_err(io::Error::other)?;
+        path.gate.flush(&path.device).await.map_err(io::Error::other)?;
         in_flight.note_progress();
         // So may another request's, and the record is then still needed.
-        match lane.gate.status().boot == self.admission.hello.boot {
+        match path.gate.status().boot == self.admission.hello.boot {
             true => Ok(()),
             false => Err(io::Error::other("another request's failure may have undone a write")),
         }
@@ -319,14 +319,14 @@ impl Session {
         for start in (offset..end).step_by(ZEROING_STEP_BYTES as usize) {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
-            self.lane.written.note(start..start + length, in_flight.epoch);
-            let mut result = self.lane.doublewrite.make_way(&(start..start + length)).await;
+            self.path.written.note(start..start + length, in_flight.epoch);
+            let mut result = self.path.doublewrite.make_way(&(start..start + length)).await;
             if result.is_ok() {
-                result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
+                result = self.path.device.zero(RESERVED_BYTES + start, length).await;
             }
             self.observe_write(start, length, None);
             if result.is_err() {
-                self.lane.gate.note_exposure(&in_flight);
+                self.path.gate.note_exposure(&in_flight);
             }
             self.judge_write(result)?;
         }
@@ -336,33 +336,33 @@ impl Session {
     async fn flush(&self) -> Result<(), Stopped> {
         let _in_flight = self.admission.enter(Access::Flush)?;
         // Whoever flushes relies on what it has read, so no start may change that.
-        self.judge(Box::pin(self.lane.doublewrite.finish_all()).await, may_have_lost_writes)?;
-        self.judge(self.lane.gate.flush(&self.lane.device).await, |_| true)
+        self.judge(Box::pin(self.path.doublewrite.finish_all()).await, may_have_lost_writes)?;
+        self.judge(self.path.gate.flush(&self.path.device).await, |_| true)
     }
 
     async fn holds_data(&self, offset: u64, length: u64) -> Result<bool, Stopped> {
         let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
-        let is_unplaced = !self.lane.doublewrite.unplaced(&(offset..offset + length)).is_empty();
-        let result = self.lane.device.holds_data(RESERVED_BYTES + offset, length).await;
+        let is_unplaced = !self.path.doublewrite.unplaced(&(offset..offset + length)).is_empty();
+        let result = self.path.device.holds_data(RESERVED_BYTES + offset, length).await;
         Ok(self.judge_read(result).await? || is_unplaced)
     }
 
     /// What was read counts only if the device still has this server's contents afterwards.
     async fn judge_read<T>(&self, result: io::Result<T>) -> Result<T, Stopped> {
-        if let Err(error) = self.lane.pulse.glance().await {
-            self.lane.gate.device_failed(&error, true);
+        if let Err(error) = self.path.pulse.glance().await {
+            self.path.gate.device_failed(&error, true);
             return Err(Stopped::Refused(Error::Rebooted));
         }
         self.judge(result, |_| false)
     }
 
     fn judge_write(&self, result: io::Result<()>) -> Result<(), Stopped> {
-        self.judge(result, may_have_lost_writes).inspect(|()| self.lane.pulse.due.notify_one())
+        self.judge(result, may_have_lost_writes).inspect(|()| self.path.pulse.due.notify_one())
     }
 
     /// A success counts only if no other request's failure has ended the boot meanwhile.
     fn judge<T>(&self, result: io::Result<T>, fatal: fn(&io::Error) -> bool) -> Result<T, Stopped> {
-        let gate = &self.lane.gate;
+        let gate = &self.path.gate;
         match result {
             Err(error) => Err(Stopped::Refused(gate.device_failed(&error, fatal(&error)))),
             Ok(_) if gate.status().boot != self.admission.hello.boot => {
@@ -374,16 +374,16 @@ impl Session {
 
     fn observe_write(&self, offset: u64, length: u64, data: Option<Bytes>) {
         let Hello { disk, member, .. } = self.admission.hello;
-        self.lane.runtime.observe(|| Event::Written { disk, member, offset, length, data });
+        self.path.runtime.observe(|| Event::Written { disk, member, offset, length, data });
     }
 
     /// Lets the client tell a deep queue from a dead disk.
     async fn keep_alive(&self) {
-        let (lane, interval) = (&self.lane, self.lane.settings.keepalive);
+        let (path, interval) = (&self.path, self.path.settings.keepalive);
         loop {
             self.unanswered.wait_until(|&count| count > 0).await;
-            lane.runtime.sleep(interval).await;
-            if self.unanswered.get() > 0 && lane.gate.stalled_for() < interval {
+            path.runtime.sleep(interval).await;
+            if self.unanswered.get() > 0 && path.gate.stalled_for() < interval {
                 self.outbox.send(&Reply::Working);
             }
         }

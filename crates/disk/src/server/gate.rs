@@ -163,9 +163,9 @@ impl Gate {
         Ok(())
     }
 
-    /// Starts a session. It ends the member's session in the same lane and those of its other
+    /// Starts a session. It ends the member's session in the same path and those of its other
     /// clients, and waits for their writes. The receiver learns when this one is ended in turn.
-    pub async fn start_session(&self, hello: Hello) -> Result<(Admission, Ended), Error> {
+    pub async fn start_session(&self, hello: Hello) -> Result<(GatePass, Ended), Error> {
         let (live, ended) = oneshot::channel();
         let id = self.state.update(|gate| {
             self.check_data(gate, &hello)?;
@@ -178,7 +178,7 @@ impl Gate {
             gate.sessions.insert(id, Session { hello, live: Some(live), writes: 0 });
             Ok::<_, Error>(id)
         })?;
-        let admission = Admission { gate: self.clone(), id, hello };
+        let admission = GatePass { gate: self.clone(), id, hello };
         self.drain(|_, other| other.hello.member == hello.member && other.live.is_none()).await;
         Ok((admission, ended))
     }
@@ -263,7 +263,7 @@ impl Session {
 pub(super) type Ended = oneshot::Receiver<()>;
 
 /// A session's way through the gate.
-pub(super) struct Admission {
+pub(super) struct GatePass {
     gate: Gate,
     id: SessionId,
     pub hello: Hello,
@@ -276,7 +276,7 @@ pub(super) enum Stopped {
     SessionEnded,
 }
 
-impl Admission {
+impl GatePass {
     /// Lets a request through. The caller must hold the result until the device has finished.
     pub fn enter(&self, access: Access) -> Result<InFlight, Stopped> {
         let is_write = matches!(access, Access::Write { .. });
@@ -306,7 +306,7 @@ impl Admission {
     }
 }
 
-impl Drop for Admission {
+impl Drop for GatePass {
     fn drop(&mut self) {
         self.end();
     }

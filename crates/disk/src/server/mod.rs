@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Listener, Runtime, Scope, Stream};
-use conclave_transport::{Credentials, Lobby, Purpose, Seat};
+use conclave_transport::{Credentials, Lobby, Permit, Purpose};
 use conclave_types::{BLOCK_SIZE, DiskId, Level, Member};
 
-use self::control::ControlLane;
-use self::data::DataLane;
+use self::control::ControlPath;
+use self::data::DataPath;
 use self::doublewrite::Doublewrite;
 use self::gate::Gate;
 use self::pulse::Pulse;
@@ -53,7 +53,7 @@ pub enum Event {
 /// A running disk server. It stops when this is dropped.
 pub struct DiskServer {
     address: String,
-    control: Arc<ControlLane>,
+    control: Arc<ControlPath>,
     _scope: Scope,
 }
 
@@ -95,7 +95,7 @@ impl DiskServer {
             .listen(&config.listen)
             .map_err(|source| StartError::Listen { address: config.listen, source })?;
         let gate = Gate::new(&runtime, &state);
-        let data = DataLane::new(
+        let data = DataPath::new(
             runtime.clone(),
             settings.clone(),
             state.label,
@@ -104,7 +104,7 @@ impl DiskServer {
             gate.clone(),
             pulse.clone(),
         );
-        let control = ControlLane::new(
+        let control = ControlPath::new(
             control_runtime.clone(),
             settings.clone(),
             credentials.clone(),
@@ -113,7 +113,7 @@ impl DiskServer {
             superblock,
             state,
         );
-        let door = Arc::new(Door {
+        let acceptor = Arc::new(Acceptor {
             credentials: credentials.clone(),
             control_runtime: control_runtime.clone(),
             data_runtime: runtime,
@@ -121,9 +121,9 @@ impl DiskServer {
             data: Arc::new(data),
             lobby: Lobby::default(),
         });
-        let (address, control) = (listener.address().to_owned(), door.control.clone());
+        let (address, control) = (listener.address().to_owned(), acceptor.control.clone());
         control_runtime.spawn(control.clone().watch_contents(pulse));
-        control_runtime.spawn(door.accept_all(listener));
+        control_runtime.spawn(acceptor.accept_all(listener));
         Ok(Self { address, control, _scope: scope })
     }
 
@@ -153,17 +153,17 @@ impl DiskServer {
     }
 }
 
-/// Authenticates callers, and hands each to its lane's thread.
-struct Door {
+/// Authenticates callers, and hands each to its path's thread.
+struct Acceptor {
     credentials: Credentials,
     control_runtime: Runtime,
     data_runtime: Runtime,
-    control: Arc<ControlLane>,
-    data: Arc<DataLane>,
+    control: Arc<ControlPath>,
+    data: Arc<DataPath>,
     lobby: Lobby,
 }
 
-impl Door {
+impl Acceptor {
     async fn accept_all(self: Arc<Self>, listener: Listener) {
         loop {
             match listener.accept().await {
@@ -191,15 +191,15 @@ impl Door {
     async fn route(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
         let (runtime, credentials) = (&self.control_runtime, &self.credentials);
         let served = [Purpose::DiskControl, Purpose::DiskData];
-        let handshake = |mut seat: Seat| async move {
-            let mut incoming = seat.greet(runtime, credentials, stream, &served).await?;
+        let handshake = |mut permit: Permit| async move {
+            let mut incoming = permit.greet(runtime, credentials, stream, &served).await?;
             let purpose = incoming.purpose();
             if purpose == Purpose::DiskData {
                 incoming = incoming.move_to(&self.data_runtime)?;
             }
             Ok((purpose, incoming.authenticate(runtime, credentials).await?))
         };
-        let (purpose, connection) = self.lobby.seat(peer, handshake).await?;
+        let (purpose, connection) = self.lobby.with_permit(peer, handshake).await?;
         if purpose == Purpose::DiskControl {
             return self.control.clone().serve(connection).await;
         }

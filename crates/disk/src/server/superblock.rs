@@ -5,7 +5,7 @@
 //! 256 KiB  copy 1:  the same
 //! 512 KiB  the two blocks of `pulse`
 //! 520 KiB  the slots of `doublewrite`
-//! 1 MiB    the blocks that the data lane addresses
+//! 1 MiB    the blocks that the data path addresses
 //! ```
 //!
 //! Numbers are little-endian. The checksum is the CRC-32C of everything after it.
@@ -257,7 +257,7 @@ impl Sentry {
         Ok(())
     }
 
-    /// Whether a copy is from before `sequence`. Mere damage does not count: a store mends it.
+    /// Whether a copy is from before `sequence`. Mere damage does not count: a store repairs it.
     async fn is_older(&self, copy: usize, sequence: u64) -> bool {
         let offset = (copy * COPY_BYTES) as u64;
         let found = match self.device.read(offset, BLOCK_SIZE).await {

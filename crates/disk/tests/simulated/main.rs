@@ -2,7 +2,7 @@
 
 mod blocks;
 mod fencing;
-mod lanes;
+mod paths;
 mod refusals;
 mod tears;
 mod voting;

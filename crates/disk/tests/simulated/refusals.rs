@@ -146,7 +146,7 @@ fn contents_that_are_replaced_at_any_moment_never_get_a_current_header() {
 }
 
 #[test]
-fn one_blank_copy_of_the_header_is_mended_while_the_disk_serves() {
+fn one_blank_copy_of_the_header_is_repaired_while_the_disk_serves() {
     simulate(0..4, |world| async move {
         let (rig, boot) = Rig::open(&world).await;
         rig.drive.poke(world.seed() % 2 * (256 << 10), &[0; BLOCK_SIZE]);

@@ -23,7 +23,7 @@ const FRESHNESS: Duration = Duration::from_millis(200);
 /// What one member knows.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Waits {
-    /// The tokens of holds, and whose they are.
+    /// The tokens of table locks, and whose they are.
     holders: Vec<(u64, Pid)>,
     waiters: Vec<Waiter>,
 }
@@ -86,7 +86,7 @@ impl Waits {
             let state = activity.state.lock();
             let (pid, number) = (state.pid, state.waits);
             if state.is_running || state.status != TransactionStatus::Idle {
-                waits.holders.extend(state.hold.map(|token| (token, pid)));
+                waits.holders.extend(state.table_lock.map(|token| (token, pid)));
             }
             if let Some(blockage @ Blockage::Table(_)) = state.blockage {
                 let (rivals, is_for_turn) = Default::default();

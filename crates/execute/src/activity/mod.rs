@@ -58,7 +58,7 @@ impl Pid {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Blockage {
     Lock(LockKind),
-    /// For the table that has a hold with this token.
+    /// For the table that has a table lock with this token.
     Table(u64),
     Sleep,
     /// For the client to read results, or to send the data of a `COPY`.
@@ -94,8 +94,8 @@ pub struct Report {
     pub progress: Progress,
     /// A number for its transaction, if that has locked a table in order to change or lock rows.
     pub writer: Option<u32>,
-    /// The token of the holds that its transaction has on tables.
-    pub hold: Option<u64>,
+    /// The token of the table locks that its transaction has on tables.
+    pub table_lock: Option<u64>,
     // How long ago each began.
     pub session_age: Duration,
     pub transaction_age: Option<Duration>,
@@ -128,12 +128,12 @@ struct State {
     statement: Vec<u8>,
     blockage: Option<Blockage>,
     blocking_limits: BlockingLimits,
-    is_barred_query: bool,
+    is_locked_out_query: bool,
     /// A hub has said that its request waits for a lock there, and would say so again by then.
     queued_until: Instant,
     /// Counts its waits.
     waits: u64,
-    hold: Option<u64>,
+    table_lock: Option<u64>,
     connected_at: Instant,
     transaction_at: Instant,
     statement_at: Instant,
@@ -183,7 +183,7 @@ impl Activity {
             text[..text.len().min(TEXT_BYTES_MAX)].clone_into(&mut state.statement);
         }
         if state.status == TransactionStatus::Idle {
-            (state.transaction_at, state.hold) = (now, None);
+            (state.transaction_at, state.table_lock) = (now, None);
         }
         self.meter.reset();
         (state.is_running, state.statement_at, state.changed_at) = (true, now, now);
@@ -198,8 +198,8 @@ impl Activity {
         self.state.lock().is_feeding = is_feeding;
     }
 
-    pub fn note_hold(&self, token: Option<u64>) {
-        self.state.lock().hold = token;
+    pub fn note_table_lock(&self, token: Option<u64>) {
+        self.state.lock().table_lock = token;
     }
 
     pub fn set_blocking_limits(&self, limits: BlockingLimits) {
@@ -260,14 +260,14 @@ impl Activity {
     }
 
     /// Says that what waits for a table is a plain query, until the result is dropped.
-    pub fn note_barred_query(&self) -> impl Drop + use<'_> {
-        self.state.lock().is_barred_query = true;
-        scopeguard::guard((), move |()| self.state.lock().is_barred_query = false)
+    pub fn note_locked_out_query(&self) -> impl Drop + use<'_> {
+        self.state.lock().is_locked_out_query = true;
+        scopeguard::guard((), move |()| self.state.lock().is_locked_out_query = false)
     }
 
     fn waiter_for(&self, token: u64) -> Option<Waiter> {
         let state = self.state.lock();
-        let waiter = if state.is_barred_query { Waiter::Query } else { Waiter::Writer };
+        let waiter = if state.is_locked_out_query { Waiter::Query } else { Waiter::Writer };
         (state.blockage == Some(Blockage::Table(token))).then_some(waiter)
     }
 
@@ -294,7 +294,7 @@ impl Activity {
             blocked_by: Vec::new(),
             writer: None,
             progress: self.meter.read(),
-            hold: state.hold.filter(|_| transaction_age.is_some()),
+            table_lock: state.table_lock.filter(|_| transaction_age.is_some()),
             session_age: now.duration_since(state.connected_at),
             transaction_age,
             statement_age: now.duration_since(state.statement_at),
@@ -397,7 +397,7 @@ impl Report {
     /// Fills in who blocks whom, from the reports of all instances and the waits at all masters.
     pub fn connect(reports: &mut [Self], lock_waits: &[LockWait]) {
         let holders: BTreeMap<_, _> =
-            reports.iter().filter_map(|it| Some((it.hold?, it.pid))).collect();
+            reports.iter().filter_map(|it| Some((it.table_lock?, it.pid))).collect();
         let lock_waits = BTreeMap::from_iter(lock_waits.iter().map(|it| (Pid::of(it.pid), it)));
         for report in reports.iter_mut().filter(|report| report.idle.is_none()) {
             if let Some(wait) = lock_waits.get(&report.pid) {

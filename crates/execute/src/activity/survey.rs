@@ -56,9 +56,9 @@ enum Question {
         signal: Option<Signal>,
         sender: Option<Oid>,
     },
-    /// Who waits for the holds with this token.
+    /// Who waits for the table locks with this token.
     IsAwaited(u64),
-    /// How long this role has yet to rest after its holds.
+    /// How long this role has yet to rest after its table locks.
     Rest(Oid),
     Notice(Notice),
     /// Of the notice with this number.
@@ -242,7 +242,7 @@ async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<F
     }
 }
 
-/// The most urgent of the cluster's sessions that wait for the holds with this token.
+/// The most urgent of the cluster's sessions that wait for the table locks with this token.
 pub async fn waiter_for(engine: &Engine, token: u64) -> Option<Waiter> {
     let (membership, question) =
         (engine.database().membership(), codec::encode(&Question::IsAwaited(token)));
@@ -332,7 +332,7 @@ pub(crate) async fn reset_counts(executor: &mut Executor<'_>) -> Flow<()> {
     tell_all(executor, &Question::ResetCounts).await?.into_iter().try_for_each(|it| it.map(drop))
 }
 
-/// How long the role has yet to rest, whichever member it has had its holds on.
+/// How long the role has yet to rest, whichever member it has had its table locks on.
 pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
     ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()

@@ -1,15 +1,15 @@
-//! Commits a draft: it catches up, holds its tables for one last round, and hands its writes to an
-//! ordinary transaction that also ends the holds.
+//! Commits a bulk transaction: it catches up, holds its tables for one last round, and hands its writes to an
+//! ordinary transaction that also ends the table locks.
 //!
-//! Its place in history is the cut of its last snapshot, at which its holds were committed already. If it
+//! Its place in history is the cut of its last snapshot, at which its table locks were committed already. If it
 //! holds every table that it has read, those stand still, and its place is the commit itself.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{
-    Absence, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Object, ObjectKey, Role,
-    read_hold, write_change,
+    Absence, Catalog, Change, Edit, Exclusion, Object, ObjectKey, Role, TableLock, TableLockTarget,
+    read_table_lock, write_change,
 };
 use conclave_plan::replication::{Record, SerialPlace};
 use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
@@ -19,80 +19,86 @@ use conclave_types::codec;
 use super::Changer;
 use crate::activity::Stage;
 use crate::executor::Executor;
-use crate::large::draft::Draft;
+use crate::large::bulk_transaction::BulkTransaction;
 use crate::large::newcomers::{altered_names, note_names, remarks};
-use crate::locks::hold::removal_of_all;
+use crate::locks::table_lock::removal_of_all;
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
 const ROUNDS_MAX: usize = 16;
 /// So many in a row that each took longer than the last show that, and each further one would add to the wait.
 const GROWING_ROUNDS_MAX: usize = 3;
 
-/// A draft that has its place in history.
+/// A bulk transaction that has its place in history.
 pub struct Settled {
     base: Arc<Catalog>,
     changes: Vec<Change>,
-    held: Vec<HoldTarget>,
-    /// Whom those holds must still keep out at the commit.
+    held: Vec<TableLockTarget>,
+    /// Whom those table locks must still keep out at the commit.
     excludes: Exclusion,
-    /// The altered names that it has not barred, and that nobody may miss.
-    unbarred: Vec<Absence>,
+    /// The altered names that it has not locked out, and that nobody may miss.
+    let_in: Vec<Absence>,
     /// The feed must be told of its place.
     holds_feed: bool,
 }
 
 impl Changer<'_, '_> {
-    pub async fn settle_draft(&mut self) -> Flow<Settled> {
+    pub async fn settle_bulk_transaction(&mut self) -> Flow<Settled> {
         self.executor.locking().take_passes().await?;
         let work = &mut *self.executor.work;
-        let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
+        let (base, keys) =
+            (work.bulk_transaction().base.clone(), work.bulk_transaction().changed.clone());
         let changes = work.attempt.catalog.changes_since(&base, &keys);
-        work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
-        let needs_reads = !changes.iter().all(|it| is_covered(&base, it, &work.draft().targets));
+        work.bulk_transaction()
+            .targets
+            .extend(changes.iter().flat_map(|change| new_parents(&base, change)));
+        let needs_reads =
+            !changes.iter().all(|it| is_covered(&base, it, &work.bulk_transaction().targets));
         if needs_reads {
             let read = work.tables_only_read();
             match work.restricted_role() {
-                None => work.draft().targets.extend(read),
-                Some(_) => work.draft().guarded = read,
+                None => work.bulk_transaction().targets.extend(read),
+                Some(_) => work.bulk_transaction().guarded = read,
             }
         }
         let (mut held, mut read) = (
-            Vec::from_iter(work.draft().targets.iter().copied().map(HoldTarget::Table)),
+            Vec::from_iter(
+                work.bulk_transaction().targets.iter().copied().map(TableLockTarget::Table),
+            ),
             work.tables_only_read(),
         );
-        read.retain(|tree| !work.draft().guarded.contains(tree));
-        held.extend(work.draft().guarded.iter().copied().map(HoldTarget::Table));
-        let flush = work.transaction.flush_beneath_patches();
+        read.retain(|tree| !work.bulk_transaction().guarded.contains(tree));
+        held.extend(work.bulk_transaction().guarded.iter().copied().map(TableLockTarget::Table));
+        let flush = work.transaction.flush_beneath_ingested_runs();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
         let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
-        let mut unbarred = self.unbarred(&base, &names, &read);
-        let is_unmissed = self.is_unmissed(&base, &unbarred).await?;
+        let mut let_in = self.let_in(&base, &names, &read);
+        let is_unmissed = self.is_unmissed(&base, &let_in).await?;
         let holds_feed =
             !read.is_empty() && self.executor.work.must_hold_feed(self.executor.engine);
         let suits_feed = !holds_feed || self.has_held_feed_since(&base).await?;
         if !is_unmissed
             || !suits_feed
-            || !held.iter().all(|&it| self.suffices(base.hold_on(it), &read))
+            || !held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read))
         {
-            unbarred.clear();
+            let_in.clear();
         }
         held.extend(
-            names.iter().filter(|it| !unbarred.contains(it)).copied().map(HoldTarget::Name),
+            names.iter().filter(|it| !let_in.contains(it)).copied().map(TableLockTarget::Name),
         );
-        if suits_feed && held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
+        if suits_feed && held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {
-                self.executor.work.draft().newcomers.escalate(&names);
+                self.executor.work.bulk_transaction().newcomers.escalate(&names);
             }
-            let outcome = self.catch_up_and_hold(&held, &read, holds_feed).await;
+            let outcome = self.catch_up_and_lock(&held, &read, holds_feed).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
-                self.executor.holding().release_late_holds();
+                self.executor.holding().release_late_table_locks();
             } else if outcome.as_ref().is_err_and(Stop::is_conflict)
                 && needs_reads
-                && self.executor.work.draft().has_lost_often()
+                && self.executor.work.bulk_transaction().has_lost_often()
             {
                 // Only the client may decide that the writers of a table which it only reads are to wait.
                 let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
@@ -101,39 +107,45 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred, holds_feed })
+        Ok(Settled { base, changes, held, excludes: exclusion(&read), let_in, holds_feed })
     }
 
     async fn has_held_feed_since(&mut self, base: &Catalog) -> Flow<bool> {
         let latest = self.executor.engine.current_catalog().await?;
-        let order = &mut self.executor.work.draft().feed_order;
+        let order = &mut self.executor.work.bulk_transaction().feed_order;
         Ok(order.check_hold(&latest).is_some() && order.hold_in(base).is_some())
     }
 
-    /// Those of the names that it had not barred at its snapshot.
-    fn unbarred(&self, base: &Catalog, names: &[Absence], only_read: &[TreeId]) -> Vec<Absence> {
-        let is_barred = |name| self.suffices(base.hold_on(HoldTarget::Name(name)), only_read);
-        names.iter().copied().filter(|&name| !is_barred(name)).collect()
+    /// Those of the names that it had not locked out at its snapshot.
+    fn let_in(&self, base: &Catalog, names: &[Absence], only_read: &[TreeId]) -> Vec<Absence> {
+        let is_locked_out =
+            |name| self.suffices(base.table_lock_on(TableLockTarget::Name(name)), only_read);
+        names.iter().copied().filter(|&name| !is_locked_out(name)).collect()
     }
 
     /// Whether nobody can have been told since the snapshot that there is no such name.
     async fn is_unmissed(&mut self, base: &Catalog, names: &[Absence]) -> Flow<bool> {
-        if names.is_empty() || !self.executor.work.draft().newcomers.are_unmissed(base, names) {
+        if names.is_empty()
+            || !self.executor.work.bulk_transaction().newcomers.are_unmissed(base, names)
+        {
             return Ok(names.is_empty());
         }
         let latest = self.executor.engine.current_catalog().await?;
-        Ok(self.executor.work.draft().newcomers.are_unmissed(&latest, names))
+        Ok(self.executor.work.bulk_transaction().newcomers.are_unmissed(&latest, names))
     }
 
-    /// For an open draft whose answers are about to leave. If it has lost its place at its snapshot only because its
+    /// For an open bulk transaction whose answers are about to leave. If it has lost its place at its snapshot only because its
     /// names were missed, and cannot catch up, it runs again now. At its commit that would give other answers.
     pub async fn run_again_if_missed(&mut self) -> Flow<()> {
         let work = &mut *self.executor.work;
-        let (read, draft) = (work.tables_only_read(), work.draft());
-        let (base, keys, targets) =
-            (draft.base.clone(), draft.changed.clone(), draft.targets.clone());
+        let (read, bulk_transaction) = (work.tables_only_read(), work.bulk_transaction());
+        let (base, keys, targets) = (
+            bulk_transaction.base.clone(),
+            bulk_transaction.changed.clone(),
+            bulk_transaction.targets.clone(),
+        );
         let changes = work.attempt.catalog.changes_since(&base, &keys);
-        let is_held = |&tree: &TreeId| self.suffices(base.hold_on(tree), &read);
+        let is_held = |&tree: &TreeId| self.suffices(base.table_lock_on(tree), &read);
         if read.is_empty()
             || !targets.iter().all(is_held)
             || !changes.iter().all(|it| is_covered(&base, it, &targets))
@@ -141,28 +153,29 @@ impl Changer<'_, '_> {
             return Ok(());
         }
         let names = altered_names(&changes);
-        if self.is_unmissed(&base, &self.unbarred(&base, &names, &read)).await? {
+        if self.is_unmissed(&base, &self.let_in(&base, &names, &read)).await? {
             return Ok(());
         }
         let work = &mut *self.executor.work;
         let outcome = work.transaction.require_current_reads().await;
-        Ok(outcome.inspect_err(|_| work.draft().newcomers.escalate(&names))?)
+        Ok(outcome.inspect_err(|_| work.bulk_transaction().newcomers.escalate(&names))?)
     }
 
-    fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {
-        hold.is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
+    fn suffices(&self, table_lock: Option<TableLock>, only_read: &[TreeId]) -> bool {
+        table_lock
+            .is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
     }
 
-    async fn catch_up_and_hold(
+    async fn catch_up_and_lock(
         &mut self,
-        held: &[HoldTarget],
+        held: &[TableLockTarget],
         read: &[TreeId],
         holds_feed: bool,
     ) -> Flow<()> {
         let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
             // Its place will be later, so the feed need not wait for the rounds.
-            self.executor.work.draft().feed_order.release();
+            self.executor.work.bulk_transaction().feed_order.release();
             let (mut shortest, mut in_vain) = (Duration::MAX, 0);
             let (mut previous, mut growing) = (Duration::MAX, 0);
             for round in 1..=ROUNDS_MAX {
@@ -174,8 +187,8 @@ impl Changer<'_, '_> {
                 shortest = shortest.min(took);
                 (growing, previous) = (if took > previous { growing + 1 } else { 0 }, took);
                 // Between machines a round has a cost that no further one would lower.
-                if took <= settings.holds.last_round
-                    || (in_vain >= 2 && took <= 4 * settings.holds.last_round)
+                if took <= settings.table_locks.last_round
+                    || (in_vain >= 2 && took <= 4 * settings.table_locks.last_round)
                     || (growing >= GROWING_ROUNDS_MAX && took > 2 * shortest)
                 {
                     break;
@@ -184,14 +197,15 @@ impl Changer<'_, '_> {
             if holds_feed {
                 self.executor.holding().hold_feed().await?;
             }
-            let mut obstacle = self.executor.holding().try_hold(held, exclusion(read)).await?;
+            let mut obstacle =
+                self.executor.holding().try_lock_tables(held, exclusion(read)).await?;
             if obstacle.is_none() {
                 self.catch_up().await?;
-                obstacle = self.bar_on(read).await?;
+                obstacle = self.exclusive_lock_on(read).await?;
             }
             let Some(obstacle) = obstacle else { return Ok(()) };
-            self.executor.work.draft().feed_order.release();
-            self.executor.holding().release_late_holds();
+            self.executor.work.bulk_transaction().feed_order.release();
+            self.executor.holding().release_late_table_locks();
             self.executor.holding().release_guarded_tables_midway().await?;
             match self.executor.holding().wait_out(obstacle).await {
                 Err(stop) if !stop.is_conflict() => return Err(stop),
@@ -200,12 +214,14 @@ impl Changer<'_, '_> {
         }
     }
 
-    /// Another draft that is before this one in history, and whose writes are still to come.
-    async fn bar_on(&mut self, tables: &[TreeId]) -> Flow<Option<Hold>> {
+    /// Another bulk transaction that is before this one in history, and whose writes are still to come.
+    async fn exclusive_lock_on(&mut self, tables: &[TreeId]) -> Flow<Option<TableLock>> {
         for &tree in tables {
-            let hold = read_hold(&mut self.executor.work.transaction, tree).await?;
-            if let Some(hold) = hold.filter(|&hold| self.executor.bars(hold)) {
-                return Ok(Some(hold));
+            let table_lock = read_table_lock(&mut self.executor.work.transaction, tree).await?;
+            if let Some(table_lock) =
+                table_lock.filter(|&table_lock| self.executor.exclusive_locks(table_lock))
+            {
+                return Ok(Some(table_lock));
             }
         }
         Ok(None)
@@ -232,7 +248,7 @@ fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
     new.iter().filter_map(|key| Some(base.table(&key.parent).ok()?.storage_id())).collect()
 }
 
-/// Whether nobody can act on what the change replaces, between the draft's place and its commit.
+/// Whether nobody can act on what the change replaces, between the bulk transaction's place and its commit.
 fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
     match (&change.key, &change.old) {
         (ObjectKey::Relation(_), None) => true,
@@ -257,10 +273,11 @@ impl Settled {
         let mut transaction = executor.engine.database().begin();
         transaction.time_with(executor.work.transaction.stopwatch().clone());
         let passes = loop {
-            *transaction.notes_mut() = match executor.locking().clear_way_for_draft().await? {
-                Ok(notes) => notes,
-                Err(passes) => break passes,
-            };
+            *transaction.notes_mut() =
+                match executor.locking().clear_way_for_bulk_transaction().await? {
+                    Ok(notes) => notes,
+                    Err(passes) => break passes,
+                };
             match self.attempt(executor, &mut transaction).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break Vec::new(),
@@ -270,12 +287,12 @@ impl Settled {
             }
         };
         drop(transaction);
-        executor.work.draft().feed_order.release();
-        executor.holding().release_late_holds();
+        executor.work.bulk_transaction().feed_order.release();
+        executor.holding().release_late_table_locks();
         executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(RetryCause::Conflict)))
     }
 
-    /// Returns false if the draft has to run again.
+    /// Returns false if the bulk transaction has to run again.
     async fn attempt(
         &self,
         executor: &mut Executor<'_>,
@@ -283,17 +300,19 @@ impl Settled {
     ) -> Flow<bool> {
         transaction.expect_writes();
         let mut catalog = executor.engine.read_catalog(transaction).await?;
-        let own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
-        let barred = own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.target);
-        let barred = Vec::from_iter(barred.filter(|it| self.held.contains(it)));
-        let newcomers = &executor.work.draft().newcomers;
+        let own = Vec::from_iter(catalog.table_locks().copied().filter(|&it| executor.is_mine(it)));
+        let locked_out =
+            own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.target);
+        let locked_out = Vec::from_iter(locked_out.filter(|it| self.held.contains(it)));
+        let newcomers = &executor.work.bulk_transaction().newcomers;
         let announcement = removal_of_all(&catalog, |it| newcomers.is_announced_as(it));
-        if !self.unbarred.is_empty() && !newcomers.are_unmissed(&catalog, &self.unbarred) {
+        if !self.let_in.is_empty() && !newcomers.are_unmissed(&catalog, &self.let_in) {
             return Ok(false);
         }
         let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
         let may_renumber = !executor.catalog().has_lost_oids_in_use(&self.base, &catalog);
-        let Draft { oid_floor: floor, oid_defeats, .. } = executor.work.draft();
+        let BulkTransaction { oid_floor: floor, oid_defeats, .. } =
+            executor.work.bulk_transaction();
         let has_oids =
             may_renumber && coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
         if !has_oids {
@@ -309,12 +328,12 @@ impl Settled {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");
             return Ok(false);
         }
-        // Its place may be after that of a draft which has begun since its snapshot.
+        // Its place may be after that of a bulk transaction which has begun since its snapshot.
         let mut absences = executor.catalog().absences();
         absences.extend(executor.catalog().lookups_held_in(&catalog));
         absences.sort_unstable();
         absences.dedup();
-        if executor.holding().bar_in(&catalog, &absences).is_some() {
+        if executor.holding().exclusive_lock_in(&catalog, &absences).is_some() {
             return Ok(false);
         }
         for remark in
@@ -322,16 +341,15 @@ impl Settled {
         {
             catalog = write_change(transaction, &catalog, remark).await?.into();
         }
-        let feed_hold = executor.work.draft().feed_order.check_hold(&catalog);
+        let feed_hold = executor.work.bulk_transaction().feed_order.check_hold(&catalog);
         match feed_hold {
             _ if !self.holds_feed => {}
             None => return Ok(false),
-            Some(hold) => {
-                catalog = write_change(transaction, &catalog, Edit::Remove(Object::Hold(hold)))
-                    .await?
-                    .into();
+            Some(table_lock) => {
+                let release = Edit::Remove(Object::TableLock(table_lock));
+                catalog = write_change(transaction, &catalog, release).await?.into();
                 let cut = executor.work.transaction.stored_cut().expect("a draft reads a snapshot");
-                let place = Record::Place(SerialPlace { token: hold.holder.token, cut });
+                let place = Record::Place(SerialPlace { token: table_lock.holder.token, cut });
                 transaction.log_change(|log| codec::encode_into(&place, log))?;
             }
         }
@@ -339,14 +357,14 @@ impl Settled {
         catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.
         let going = self.changes.iter().filter_map(|it| it.old.clone());
-        let going =
-            going.chain(own.into_iter().map(Object::Hold)).map(Edit::Remove).chain(announcement);
+        let going = going.chain(own.into_iter().map(Object::TableLock));
+        let going = going.map(Edit::Remove).chain(announcement);
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
-        note_names(transaction, &barred, &self.unbarred, catalog.version).await?;
+        note_names(transaction, &locked_out, &self.let_in, catalog.version).await?;
         Box::pin(crate::notify::adopt(executor, transaction)).await?;
-        let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
+        let is_noticed = catalog.is_private || !executor.work.transaction.has_ingested_runs();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)
     }

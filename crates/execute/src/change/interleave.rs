@@ -122,7 +122,7 @@ impl Changer<'_, '_> {
     }
 
     /// Whether anything could tell that a change in `WITH` was complete before its rows were read. A
-    /// needless yes would refuse large work.
+    /// needless yes would refuse a bulk transaction.
     pub(crate) fn must_interleave(&self, plan: &Plan) -> bool {
         if plan.preludes.iter().all(|it| it.is_postponed) {
             return false;
@@ -154,8 +154,8 @@ impl Changer<'_, '_> {
         let joins = |it: &Modify| {
             it.source.any(&|node| matches!(node, Node::Join(_)) && node.any(&is_returned))
         };
-        let must_fit =
-            work.strategy.prefers_loads() || (work.is_draft() && !work.history.is_replayable);
+        let must_fit = work.strategy.prefers_loads()
+            || (work.is_bulk_transaction() && !work.history.is_replayable);
         let may_share_sequence =
             plan.uses.draws_twice() || self.executor.reach().may_mind_order(&plan.uses.routines);
         !must_fit

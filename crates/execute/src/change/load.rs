@@ -1,6 +1,6 @@
 //! Work too large for a transaction's memory: big changes, index builds and rewritten tables.
 //!
-//! A big change of a large table becomes a patch (`patch`). Anything else builds fresh trees from the
+//! A big change of a large table becomes an ingested run (`ingested_run`). Anything else builds fresh trees from the
 //! rows there are and those that come, and commits by switching the catalog to them.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use conclave_plan::protocol::{Format, Response};
 use conclave_plan::stop::Flow;
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    BulkLoad, Error, FreshTree, Intent, Lock, Patch, Purpose, SpilledChanges,
+    BulkLoad, Error, FreshTree, IngestedRun, Intent, Lock, Purpose, SpilledChanges,
 };
 use conclave_value::Value;
 use conclave_value::copy::{CopyFormat, CopyOptions};
@@ -24,7 +24,7 @@ use super::rewrite::touches_every_row;
 use super::write::{check_key_length, encode_entry};
 use crate::activity::{Meter, Stage};
 use crate::executor::{Executor, Frame, RowStore};
-use crate::large::draft::Concern;
+use crate::large::bulk_transaction::Concern;
 use crate::lifetimes::{Attempt, History};
 use crate::locks::oversight::Title;
 use crate::query::TableReader;
@@ -126,8 +126,11 @@ impl Loader {
         self.finish_by(executor, BulkLoad::finish).await
     }
 
-    pub(crate) async fn into_patches(self, executor: &mut Executor<'_>) -> Flow<Vec<Patch>> {
-        self.finish_by(executor, BulkLoad::into_patch).await
+    pub(crate) async fn into_ingested_runs(
+        self,
+        executor: &mut Executor<'_>,
+    ) -> Flow<Vec<IngestedRun>> {
+        self.finish_by(executor, BulkLoad::into_ingested_run).await
     }
 
     /// The paths are merged side by side.
@@ -190,9 +193,9 @@ impl Changer<'_, '_> {
             && plan.preludes.is_empty()
             && self.is_loadable(modify)
             && !self.executor.reach().is_looped_over(&modify.table);
-        let may_patch = is_alone && self.is_patchable(plan, modify);
+        let may_ingest = is_alone && self.is_ingestible(plan, modify);
         let mut changes = Changes::default();
-        if !may_load && !may_patch {
+        if !may_load && !may_ingest {
             return Ok(Staged::Rows(
                 self.stage(modify, &mut changes, frame, Staging::UNLIMITED).await?,
             ));
@@ -226,18 +229,18 @@ impl Changer<'_, '_> {
                 !*is_replayable || (recipe.is_some() && !transaction.has_set_savepoints());
         }
         let limit = Staging {
-            bytes_max: self.staged_bytes_max(modify, may_patch),
-            rows_max: if may_patch { self.staged_rows_max(&modify.table) } else { usize::MAX },
+            bytes_max: self.staged_bytes_max(modify, may_ingest),
+            rows_max: if may_ingest { self.staged_rows_max(&modify.table) } else { usize::MAX },
         };
         let staged = self.stage(modify, &mut changes, frame, limit).await?;
         if limit.admits(&staged) {
             return Ok(Staged::Rows(staged));
         }
         self.executor.work.tape.failures.note_bulk(self.executor.work.attempt.statement);
-        let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_patch)).await? {
-            let (patches, count) =
-                self.build_patches(modify, (staged, &mut changes), frame, returned).await?;
-            (Built::Patches(patches), count)
+        let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_ingest)).await? {
+            let (ingested_runs, count) =
+                self.build_ingested_runs(modify, (staged, &mut changes), frame, returned).await?;
+            (Built::IngestedRuns(ingested_runs), count)
         } else {
             let (trees, count) = match modify.is_insert() {
                 true => self.load(modify, staged, &mut changes, frame).await?,
@@ -282,27 +285,27 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
-    fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
+    fn staged_bytes_max(&self, modify: &Modify, may_ingest: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
         let is_delete = matches!(modify.action, Action::Delete { .. });
         match (modify.is_insert(), work.strategy.prefers_loads()) {
             // The number of its rows is still limited.
-            (_, false) if may_patch && is_delete && work.strategy.space() == Space::Scarce => {
+            (_, false) if may_ingest && is_delete && work.strategy.space() == Space::Scarce => {
                 settings.operator_memory_bytes / 8
             }
             (_, false)
-                if may_patch && matches!(work.strategy.space(), Space::Scarce | Space::Tight) =>
+                if may_ingest && matches!(work.strategy.space(), Space::Scarce | Space::Tight) =>
             {
                 let extent_size =
                     self.executor.engine.database().forest().pages().group().extent_size();
                 (settings.load_threshold_bytes / 16).max(extent_size as usize)
             }
             (true, true) => SMALL_INSERT_BYTES.min(settings.load_threshold_bytes),
-            // A draft's writes go through the leaves in the commit that changes the schema version,
+            // A bulk transaction's writes go through the leaves in the commit that changes the schema version,
             // for which every transaction waits.
-            _ if may_patch && work.is_draft() => settings.load_threshold_bytes / 16,
+            _ if may_ingest && work.is_bulk_transaction() => settings.load_threshold_bytes / 16,
             // Rewriting a table to change a small part of it is the last resort.
-            (false, false) if !may_patch => settings.operator_memory_bytes / 8 * 7,
+            (false, false) if !may_ingest => settings.operator_memory_bytes / 8 * 7,
             _ => settings.load_threshold_bytes,
         }
     }
@@ -310,7 +313,7 @@ impl Changer<'_, '_> {
     fn staged_rows_max(&self, table: &Table) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
         let rows = settings.busy_entries_max / table.paths().count();
-        match work.is_draft() {
+        match work.is_bulk_transaction() {
             // Its commit has to fetch the leaves as well, while it holds the table.
             true => rows / 4,
             false if work.history.is_replayable && self.is_busy(table) => rows,
@@ -323,18 +326,18 @@ impl Changer<'_, '_> {
             && self.executor.engine.router().is_busy(table.tree_of(Path::Primary))
     }
 
-    /// Returns whether the table is to be patched, rather than written anew.
+    /// Returns whether the table is to be ingested, rather than written anew.
     async fn prepare_for_bulk(
         &mut self,
         plan: &Plan,
         modify: &Modify,
-        (may_load, may_patch): (bool, bool),
+        (may_load, may_ingest): (bool, bool),
     ) -> Flow<bool> {
         let (table, work) = (&modify.table, &self.executor.work);
         let is_private = plan.uses.tables.iter().all(|it| work.is_fresh(it.storage_id()))
             && table.foreign_keys.is_empty();
         if !is_private {
-            self.executor.require_draft(&[])?;
+            self.executor.require_bulk_transaction(&[])?;
         }
         let is_cheap = match modify.is_insert() {
             // It would keep others waiting for as long as its client takes over a COPY, or keeps another insert open.
@@ -347,12 +350,12 @@ impl Changer<'_, '_> {
             }
             false => touches_every_row(modify),
         };
-        if may_patch && !(may_load && is_cheap) {
-            return self.executor.require_draft(&[]).map(|()| true);
+        if may_ingest && !(may_load && is_cheap) {
+            return self.executor.require_bulk_transaction(&[]).map(|()| true);
         }
         // An insert that can be computed again is better off finding at its commit that nobody has come.
         if !modify.is_insert() || matches!(modify.source, Node::CopyIn(_)) {
-            self.executor.holding().hold(std::slice::from_ref(table)).await?;
+            self.executor.holding().take_table_locks(std::slice::from_ref(table)).await?;
         }
         if matches!(modify.source, Node::CopyIn(_))
             && !is_cheap
@@ -381,7 +384,9 @@ impl Changer<'_, '_> {
     async fn install_rows(&mut self, modify: &Modify, built: Built) -> Flow<()> {
         self.executor.engine.runtime().probe("sql: a statement was run in bulk");
         let trees = match built {
-            Built::Patches(patches) => return self.apply_patches(modify, &patches).await,
+            Built::IngestedRuns(ingested_runs) => {
+                return self.apply_ingested_runs(modify, &ingested_runs).await;
+            }
             Built::Trees(trees) => trees,
         };
         let paths = Vec::from_iter(modify.table.paths());
@@ -503,7 +508,7 @@ impl Changer<'_, '_> {
             self.executor.await_access(table).await?;
         }
         if !self.is_small(child).await? {
-            self.executor.require_draft(&tables)?;
+            self.executor.require_bulk_transaction(&tables)?;
         }
         self.verify_references(child, key).await
     }
@@ -512,12 +517,12 @@ impl Changer<'_, '_> {
     /// [`Executor::watch`]. A small table is simply read as part of the transaction.
     pub(super) async fn prepare_to_watch(&mut self, table: &Arc<Table>) -> Flow<bool> {
         self.executor.await_access(table).await?;
-        if !self.executor.work.is_draft()
+        if !self.executor.work.is_bulk_transaction()
             && (self.executor.is_still(table) || self.is_small(table).await?)
         {
             return Ok(false);
         }
-        self.executor.require_draft(std::slice::from_ref(table))?;
+        self.executor.require_bulk_transaction(std::slice::from_ref(table))?;
         self.executor.work.transaction.excuse(&[table.tree_of(Path::Primary)]);
         Ok(true)
     }
@@ -537,9 +542,9 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// No answer rests on this, so a draft does not keep what it reads for it.
+    /// No answer rests on this, so a bulk transaction does not keep what it reads for it.
     pub(super) async fn is_small(&mut self, table: &Arc<Table>) -> Flow<bool> {
-        if !self.executor.work.is_draft() {
+        if !self.executor.work.is_bulk_transaction() {
             return self.ends_soon(table).await;
         }
         let excused = self.executor.work.transaction.excuse(&[table.tree_of(Path::Primary)]);

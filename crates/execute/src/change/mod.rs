@@ -1,12 +1,12 @@
-//! Changes rows: inserts, updates and deletes, their constraints, bulk loads, and the commits of drafts.
+//! Changes rows: inserts, updates and deletes, their constraints, bulk loads, and the commits of bulk transactions.
 
 mod commit;
+mod ingested_run;
 mod interleave;
 mod load;
 mod modify;
 mod parents;
 mod partners;
-mod patch;
 mod publish;
 mod rebuild;
 mod reference;

@@ -18,7 +18,7 @@ use futures::future::Either;
 use super::Changer;
 use super::write::encode_entry;
 use crate::executor::{Executor, Frame, MostlyReady, RowStore};
-use crate::large::draft::Concern;
+use crate::large::bulk_transaction::Concern;
 use crate::query::{Cursor, Returned};
 
 /// How many rows' pages are fetched together.
@@ -174,10 +174,10 @@ impl Changer<'_, '_> {
         self.refuse_if_read_only(modify)?;
         self.reads_afresh = frame.as_of.is_none()
             && plan.uses.routines.is_empty()
-            && !self.executor.work.is_draft()
-            && !self.executor.catalog().has_holds()
+            && !self.executor.work.is_bulk_transaction()
+            && !self.executor.catalog().has_table_locks()
             && self.executor.work.attempt.fresh.is_empty();
-        if modify.is_single && !self.executor.work.is_draft() {
+        if modify.is_single && !self.executor.work.is_bulk_transaction() {
             (self.upserted, self.shares_table, self.is_batch) =
                 (None, modify.shares_table(plan), false);
             return self.apply_one(modify, frame, returned).await;
@@ -191,7 +191,7 @@ impl Changer<'_, '_> {
         if self.must_go_row_by_row(plan, modify) {
             return Box::pin(self.apply_each(modify, frame, returned)).await;
         }
-        if !self.executor.work.is_draft() {
+        if !self.executor.work.is_bulk_transaction() {
             return self.change_staged(plan, modify, frame, returned).await;
         }
         let watches = self.executor.work.watch_count();
@@ -394,7 +394,7 @@ impl Changer<'_, '_> {
         );
         for position in 0..staged.len() {
             self.executor.tick().await?;
-            if position % WAVE == 0 && self.executor.work.is_draft() {
+            if position % WAVE == 0 && self.executor.work.is_bulk_transaction() {
                 Box::pin(self.read_ahead(modify, staged, position, frame)).await?;
             } else if position % WAVE == 0 && fetches {
                 self.prefetch_inserts(modify, staged, position).await?;

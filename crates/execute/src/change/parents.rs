@@ -1,4 +1,4 @@
-//! Checks the foreign keys of many rows at a time, on a draft's snapshot.
+//! Checks the foreign keys of many rows at a time, on a bulk transaction's snapshot.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub(super) struct Parents {
     age_bytes: usize,
     parent: Arc<Table>,
     tree: TreeId,
-    /// Otherwise they are known to have existed, and only the draft can have deleted them.
+    /// Otherwise they are known to have existed, and only the bulk transaction can have deleted them.
     are_new: bool,
     /// Otherwise the rows that are found stay locked.
     pub is_of_bulk_change: bool,

@@ -14,7 +14,7 @@ use conclave_value::{Value, key};
 use super::Changer;
 use super::watch::{decode_all, is_watchable, may_all_hold, slots_read_by};
 use crate::executor::{Frame, RowStore};
-use crate::large::draft::{Concern, Condition, Partnership};
+use crate::large::bulk_transaction::{Concern, Condition, Partnership};
 
 /// Those that a row of `own` must meet whatever its partner.
 fn condition_on(own: &Scan, other: &Scan, pairing: &Pairing, frame: &Frame) -> Condition {
@@ -31,7 +31,7 @@ fn condition_on(own: &Scan, other: &Scan, pairing: &Pairing, frame: &Frame) -> C
 }
 
 impl Changer<'_, '_> {
-    /// For a draft.
+    /// For a bulk transaction.
     pub(super) async fn change_beside_partners(
         &mut self,
         (plan, modify): (&Plan, &Modify),

@@ -1,6 +1,6 @@
 //! Builds trees for a table's new definition: an index, or all its rows anew.
 //!
-//! They are made from a draft's snapshot, and then follow the rows that others change, round by round.
+//! They are made from a bulk transaction's snapshot, and then follow the rows that others change, round by round.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use super::load::Loader;
 use super::watch::decode_all;
 use crate::Engine;
 use crate::executor::Frame;
-use crate::large::draft::{Concern, Filler, Rebuild};
+use crate::large::bulk_transaction::{Concern, Filler, Rebuild};
 use crate::query::TableReader;
 
 /// Of the entries that wait for their keys to be given up later in the round.
@@ -114,13 +114,13 @@ impl Changer<'_, '_> {
     async fn keep_writers_out(&mut self, table: &Arc<Table>) -> Flow<()> {
         self.executor.await_access(table).await?;
         if !self.executor.is_still(table) && !self.is_small(table).await? {
-            self.executor.require_draft(std::slice::from_ref(table))?;
-            // An open writer would wait for the hold, with rows that the transaction may go on to change.
+            self.executor.require_bulk_transaction(std::slice::from_ref(table))?;
+            // An open writer would wait for the table lock, with rows that the transaction may go on to change.
             self.executor
                 .locking()
                 .lock_table(table, conclave_transaction::LockMode::ShareRowExclusive)
                 .await?;
-            self.executor.holding().hold(std::slice::from_ref(table)).await?;
+            self.executor.holding().take_table_locks(std::slice::from_ref(table)).await?;
         }
         Ok(())
     }

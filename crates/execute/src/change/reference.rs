@@ -12,15 +12,17 @@ use conclave_plan::lowered::Reference;
 use conclave_plan::plan::{Access, Choices, Expression, Scan};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
-use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, RowAge, prefix_end};
+use conclave_transaction::{
+    Cursor, Direction, IngestedRun, Intent, KEY_LENGTH_MAX, RowAge, prefix_end,
+};
 use conclave_value::{Cast, Coercion, Type, Value, key};
 
 use super::Changer;
+use super::ingested_run::Unchecked;
 use super::parents::Parents;
-use super::patch::Unchecked;
 use super::write::differ;
 use crate::executor::{Deferred, Duty, Executor, Frame, Principal};
-use crate::large::draft::Concern;
+use crate::large::bulk_transaction::Concern;
 use crate::locks::rows::lock_of_row;
 use crate::query::TableReader;
 
@@ -39,8 +41,8 @@ enum Event {
     Refers(Vec<Value>),
     /// A parent row no longer has the first values. It has the second, unless it was deleted.
     Leaves(Vec<Value>, Option<Vec<Value>>),
-    /// Either, for all the rows of a patch. Its key is not deferred, and takes no action.
-    Patched(Unchecked),
+    /// Either, for all the rows of an ingested run. Its key is not deferred, and takes no action.
+    Ingested(Unchecked),
 }
 
 enum Next {
@@ -53,7 +55,7 @@ impl Event {
     fn deferred(&self, key: &ForeignKey, deferred: &Deferred) -> Option<Duty> {
         let (values, action) = match self {
             _ if !deferred.defers(key.oid, key.deferral) => return None,
-            Self::Patched(_) => return None,
+            Self::Ingested(_) => return None,
             Self::Refers(values) => (values, ReferentialAction::NoAction),
             Self::Leaves(values, Some(_)) => (values, key.on_update),
             Self::Leaves(values, None) => (values, key.on_delete),
@@ -118,8 +120,8 @@ impl Pending {
         self.duties.push_back((self.settled + self.events.len(), duty));
     }
 
-    pub(crate) fn add_patch(&mut self, referrer: Referrer, unchecked: Unchecked) {
-        self.events.push_back((referrer, Event::Patched(unchecked)));
+    pub(crate) fn add_ingested_run(&mut self, referrer: Referrer, unchecked: Unchecked) {
+        self.events.push_back((referrer, Event::Ingested(unchecked)));
     }
 
     /// For a trigger that fires once, after the last change.
@@ -193,7 +195,7 @@ impl Pending {
 
 impl Changer<'_, '_> {
     pub(super) async fn settle_references(&mut self) -> Flow<()> {
-        if self.executor.work.is_draft() {
+        if self.executor.work.is_bulk_transaction() {
             Box::pin(self.find_many_parents()).await?;
         }
         if self.pending.duties.iter().any(|(_, duty)| self.defers_trigger(duty)) {
@@ -253,8 +255,8 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (key, deferred) = (referrer.key(), &mut self.executor.work.attempt.deferred);
         match event {
-            Event::Patched(unchecked) => {
-                Box::pin(self.check_patched(referrer, unchecked, is_disturbed)).await?;
+            Event::Ingested(unchecked) => {
+                Box::pin(self.check_ingested(referrer, unchecked, is_disturbed)).await?;
                 Box::pin(self.find_many_parents()).await?
             }
             _ if let Some(duty) = event.deferred(key, deferred) => deferred.add(duty),
@@ -306,7 +308,7 @@ impl Changer<'_, '_> {
     }
 
     /// On a snapshot each look-up takes long, so those that come first in the queue are done together. A
-    /// few around the first missing parent are left in it, so that a draft blames the row that others do.
+    /// few around the first missing parent are left in it, so that a bulk transaction blames the row that others do.
     async fn find_many_parents(&mut self) -> Flow<()> {
         const FEW: usize = 128;
         let is_plain = |it: &&(Referrer, Event)| {
@@ -416,7 +418,7 @@ impl Changer<'_, '_> {
         child.blame(name, error.with_detail(detail)).into()
     }
 
-    /// Checks every row of a table against one of its foreign keys. Outside a draft, each table must be
+    /// Checks every row of a table against one of its foreign keys. Outside a bulk transaction, each table must be
     /// small or fresh.
     pub(crate) async fn verify_references(
         &mut self,
@@ -424,9 +426,9 @@ impl Changer<'_, '_> {
         key: &ForeignKey,
     ) -> Flow<()> {
         const REMEMBERED_MAX: usize = 100_000;
-        if self.executor.work.is_draft() {
+        if self.executor.work.is_bulk_transaction() {
             let Some(values) = self.find_orphan(child, key, None).await? else { return Ok(()) };
-            // Before it became a draft it may have blamed a small table's first orphan.
+            // Before it became a bulk transaction it may have blamed a small table's first orphan.
             if !self.is_small(child).await? {
                 return Err(self.lacks_parent(child, key, &values));
             }
@@ -449,13 +451,13 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// For a draft, which then watches the table: the values of a row that has no parent. Either the key is
-    /// new, or parents have been `deleted` by a patch of the tree that it refers to.
+    /// For a bulk transaction, which then watches the table: the values of a row that has no parent. Either the key is
+    /// new, or parents have been `deleted` by an ingested run of the tree that it refers to.
     pub(super) async fn find_orphan(
         &mut self,
         child: &Arc<Table>,
         key: &ForeignKey,
-        deleted: Option<&Patch>,
+        deleted: Option<&IngestedRun>,
     ) -> Flow<Option<Vec<Value>>> {
         self.executor.admit_reader(child)?;
         let (parent, is_new) = (self.parent_of(key)?, deleted.is_none());
@@ -501,7 +503,7 @@ impl Changer<'_, '_> {
         &mut self,
         (child, path): (&Table, Path),
         key: &ForeignKey,
-        deleted: &Patch,
+        deleted: &IngestedRun,
         mut parents: Parents,
     ) -> Flow<Option<Vec<Value>>> {
         let Some(keys) = deleted.keys() else { return Ok(None) };

@@ -136,11 +136,11 @@ impl<'a> Recipe<'a> {
         // rise of a horizon concern one whose rows are all above it.
         let mut timeless = Table::clone(table);
         timeless.retention.iter_mut().for_each(|it| it.horizon = RowAge::OLDEST);
-        // A patch does not depend on the rows either: it is checked against them each time.
-        let is_patch = matches!(built, Built::Patches(_));
-        hasher.add(&codec::encode(&(timeless.definition(), is_patch)));
+        // An ingested run does not depend on the rows either: it is checked against them each time.
+        let is_ingested_run = matches!(built, Built::IngestedRuns(_));
+        hasher.add(&codec::encode(&(timeless.definition(), is_ingested_run)));
         let mut reader = TableReader::whole(table);
-        while !is_patch && let Some(row) = reader.next(executor).await? {
+        while !is_ingested_run && let Some(row) = reader.next(executor).await? {
             buffer.clear();
             // An opaque key differs from run to run, and nothing depends on it.
             codec::encode_into(&row[..table.columns.len()], &mut buffer);

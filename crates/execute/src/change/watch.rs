@@ -1,4 +1,4 @@
-//! One round of a draft's catching up: what its watches make of the rows that have changed.
+//! One round of a bulk transaction's catching up: what its watches make of the rows that have changed.
 
 use std::sync::Arc;
 
@@ -13,12 +13,12 @@ use super::Changer;
 use super::parents::Parents;
 use super::write::check_row;
 use crate::executor::Frame;
-use crate::large::draft::{Concern, Condition, Watch};
+use crate::large::bulk_transaction::{Concern, Condition, Watch};
 
 impl Changer<'_, '_> {
     pub(super) async fn catch_up(&mut self) -> Flow<()> {
         let round = self.executor.work.transaction.next_round().await?;
-        let watches = std::mem::take(&mut self.executor.work.draft().watches);
+        let watches = std::mem::take(&mut self.executor.work.bulk_transaction().watches);
         for watch in &watches {
             let is_blind = self.executor.engine.runtime().planted(Bug("DraftIgnoresChanges"));
             if !self.executor.work.is_fresh(watch.table.storage_id())
@@ -29,7 +29,7 @@ impl Changer<'_, '_> {
                 return Err(self.executor.work.transaction.declare_stale().into());
             }
         }
-        self.executor.work.draft().watches = watches;
+        self.executor.work.bulk_transaction().watches = watches;
         Ok(())
     }
 
@@ -45,13 +45,13 @@ impl Changer<'_, '_> {
             }
             None => return Ok(()),
         };
-        for watch in work.draft().watches.split_off(first) {
+        for watch in work.bulk_transaction().watches.split_off(first) {
             if !self.executor.work.is_fresh(watch.table.storage_id())
                 && !self.stands_as_then(&watch, &round).await?
             {
                 return Err(Stop::Retry(retry));
             }
-            self.executor.work.draft().watches.push(watch);
+            self.executor.work.bulk_transaction().watches.push(watch);
         }
         Ok(())
     }

@@ -178,7 +178,7 @@ impl<'a> Executor<'a> {
         Ok(self.interrupts().run(|| check_row(table, row, &self.work.context))??)
     }
 
-    /// For a table on which there is no hold, in a transaction that is no draft and changes no schema.
+    /// For a table on which there is no hold, in a transaction that is no bulk transaction and changes no schema.
     #[inline]
     pub(crate) fn begin_writing_unheld(&mut self, table: &Table) {
         self.work.expect_writes();
@@ -289,8 +289,8 @@ impl RowWriter<'_, '_> {
         if new.is_some() {
             self.executor.work.insist_on_change_log();
         }
-        if new.is_some() && self.executor.work.is_draft() {
-            self.executor.work.note_new_rows_in_draft(table);
+        if new.is_some() && self.executor.work.is_bulk_transaction() {
+            self.executor.work.note_new_rows_in_bulk_transaction(table);
         }
         Ok(typed)
     }

@@ -16,7 +16,7 @@ use super::meanings::Fate;
 use super::retype::Retype;
 use super::table::{append_constraint, bind_generated, validate_default};
 use crate::executor::Frame;
-use crate::large::draft::Filler;
+use crate::large::bulk_transaction::Filler;
 
 /// The actions of one statement are taken in this order, as in PostgreSQL, however they are written.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -13,13 +13,13 @@ use conclave_value::{Context, Type};
 
 use super::Definer;
 use crate::Engine;
-use crate::locks::hold::change_holds;
+use crate::locks::table_lock::change_table_locks;
 
 /// Stores the vintages of an earlier release's routines, so that backups and standbys have them. Returns whether it could.
 pub async fn store_vintages(engine: &Engine) -> bool {
     let Ok(catalog) = engine.current_catalog().await else { return false };
     catalog.storing_of_vintages().is_empty()
-        || change_holds(engine, Catalog::storing_of_vintages).await.is_ok()
+        || change_table_locks(engine, Catalog::storing_of_vintages).await.is_ok()
 }
 
 impl Definer<'_, '_> {

@@ -13,7 +13,7 @@ use conclave_value::{Cast, Coercion, Context, DeclaredType, Modifier, Result, Ty
 use super::Definer;
 use super::literals::keep_types;
 use super::table::{require_akin, require_indexable, validate_default};
-use crate::large::draft::Filler;
+use crate::large::bulk_transaction::Filler;
 
 pub(super) struct Retype<'s> {
     column: &'s str,

@@ -50,7 +50,7 @@ impl Work {
         // A change in bulk leaves no trace in `written`.
         let may_have_rows = |table: &Table| {
             self.attempt.catalog.is_private
-                || self.is_draft()
+                || self.is_bulk_transaction()
                 || self.attempt.written.contains(&table.storage_id())
         };
         let ending = |object: &Object| match object {

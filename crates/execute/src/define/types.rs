@@ -11,7 +11,7 @@ use conclave_value::{Labeled, Shape, Type, UserType, Value};
 
 use super::drop::{depended_on, refuse_to_drop};
 use super::{Definer, TypeDefiner};
-use crate::large::draft::Filler;
+use crate::large::bulk_transaction::Filler;
 
 /// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
 const RANK_GAP: i64 = 1 << 32;

@@ -18,8 +18,8 @@ pub struct Deferred {
     /// The same, to find repeats.
     notified: Option<RedBlackTreeSetSync<(String, String)>>,
     notified_bytes: usize,
-    /// Those of a draft that has come to its commit.
-    pub(crate) of_draft: Option<std::sync::Arc<crate::notify::Notifications>>,
+    /// Those of a bulk transaction that has come to its commit.
+    pub(crate) of_bulk_transaction: Option<std::sync::Arc<crate::notify::Notifications>>,
 }
 
 #[derive(Clone)]

@@ -47,7 +47,7 @@ pub use self::temporary::{Tenancies, Tenancy, is_abandoned};
 use crate::activity::{Meter, Report, Stage};
 use crate::deadline::Deadline;
 use crate::locks::access::Patience;
-use crate::locks::hold::Holding;
+use crate::locks::table_lock::Holding;
 use crate::locks::taking::Locking;
 use crate::query::{Cursor, Filling, Matches, Memo, Returned, Shared};
 use crate::sequence::Drawing;
@@ -352,7 +352,7 @@ impl<'a> Executor<'a> {
     /// Readies `frame` for a statement or an expression that `uses` these things.
     pub fn enter(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
         self.authorize_all(uses)?;
-        if self.catalog().has_holds() || self.work.is_draft() {
+        if self.catalog().has_table_locks() || self.work.is_bulk_transaction() {
             uses.tables.iter().try_for_each(|table| self.admit_reader(table))?;
         }
         if self.work.request.is_interactive && !self.is_worker() {

@@ -143,7 +143,7 @@ impl<'a> Executor<'a> {
         }
         // Only the origin can notice a cancellation.
         self.identity()?.deadline.lift();
-        self.draft_if_long()?;
+        self.bulk_transaction_if_long()?;
         self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         let (runtime, database) = (self.engine.runtime(), self.engine.database());
         let waiting = self.work.transaction.stopwatch().wait(Wait::ProcessorQueue);

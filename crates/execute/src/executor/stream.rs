@@ -212,7 +212,7 @@ impl Executor<'_> {
     pub(crate) fn leave_snapshot(&mut self) -> Flow<()> {
         let work = &mut *self.work;
         if work.attempt.configuration.is_read_only
-            || work.is_draft()
+            || work.is_bulk_transaction()
             || !work.transaction.is_on_snapshot()
         {
             return Ok(());
@@ -265,7 +265,8 @@ impl Executor<'_> {
             }
             self.pause().await?;
             let silence = engine.runtime().now().duration_since(started);
-            if self.work.tape.has_holds() && silence > engine.settings().holds.holder_silence_limit
+            if self.work.tape.has_table_locks()
+                && silence > engine.settings().table_locks.holder_silence_limit
             {
                 let error = error!(
                     QUERY_CANCELED,

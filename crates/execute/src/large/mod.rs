@@ -1,6 +1,6 @@
 //! Transactions that read or change too much to be validated row by row (invariant 4).
 
-pub mod draft;
+pub mod bulk_transaction;
 pub mod feed_order;
 pub mod gaps;
 pub mod newcomers;

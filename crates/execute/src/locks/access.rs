@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::catalog::{Exclusion, Hold, Table};
+use conclave_plan::catalog::{Exclusion, Table, TableLock};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Abort, Detour, Flow, Stop, error};
 use conclave_runtime::Bug;
@@ -109,12 +109,16 @@ impl Executor<'_> {
         self.check_interrupts().err().unwrap_or_else(|| Stop::Abort(Abort::Interrupted(timeout())))
     }
 
-    pub(crate) fn is_mine(&self, hold: Hold) -> bool {
-        self.work.tape.holds.as_ref().is_some_and(|holds| holds.includes(&hold))
+    pub(crate) fn is_mine(&self, table_lock: TableLock) -> bool {
+        self.work
+            .tape
+            .table_locks
+            .as_ref()
+            .is_some_and(|table_locks| table_locks.includes(&table_lock))
     }
 
-    pub(crate) fn hold_token(&self) -> Option<u64> {
-        self.work.tape.holds.as_ref().map(|holds| holds.holder.token)
+    pub(crate) fn table_lock_token(&self) -> Option<u64> {
+        self.work.tape.table_locks.as_ref().map(|table_locks| table_locks.holder.token)
     }
 
     /// Whether no other transaction can change the rows in the table's tree. If that is fresh, they may still change its original's.
@@ -124,7 +128,7 @@ impl Executor<'_> {
 
     fn keeps_writers_out_of(&self, table: &Table) -> bool {
         self.catalog()
-            .hold_on(table.storage_id())
+            .table_lock_on(table.storage_id())
             .is_some_and(|it| self.is_mine(it) && it.stops_writers())
     }
 
@@ -141,13 +145,15 @@ impl Executor<'_> {
         table.trees().all(is_still) && !self.work.attempt.written.contains(&table.storage_id())
     }
 
-    /// Another's hold that keeps writers out of the table.
+    /// Another's table lock that keeps writers out of the table.
     #[inline]
-    pub(crate) fn others_hold_on(&self, table: &Table) -> Option<Hold> {
-        let catalog = Some(self.catalog()).filter(|it| it.has_holds())?;
-        let mut holds =
-            catalog.holds().copied().filter(|it| it.target.table() == Some(table.storage_id()));
-        holds.find(|&hold| hold.stops_writers() && !self.is_mine(hold))
+    pub(crate) fn others_table_lock_on(&self, table: &Table) -> Option<TableLock> {
+        let catalog = Some(self.catalog()).filter(|it| it.has_table_locks())?;
+        let mut table_locks = catalog
+            .table_locks()
+            .copied()
+            .filter(|it| it.target.table() == Some(table.storage_id()));
+        table_locks.find(|&table_lock| table_lock.stops_writers() && !self.is_mine(table_lock))
     }
 
     /// Must precede any change of the table's rows or definition.
@@ -156,23 +162,24 @@ impl Executor<'_> {
             return Ok(());
         }
         if self.work.repeats_undone_statement()
-            && (!self.work.is_draft() || self.others_hold_on(table).is_some())
+            && (!self.work.is_bulk_transaction() || self.others_table_lock_on(table).is_some())
         {
             return Ok(());
         }
-        match self.others_hold_on(table) {
-            Some(hold) => Box::pin(self.holding().wait_out(hold)).await,
-            _ if self.work.is_draft() => {
+        match self.others_table_lock_on(table) {
+            Some(table_lock) => Box::pin(self.holding().wait_out(table_lock)).await,
+            _ if self.work.is_bulk_transaction() => {
                 // A statement that changes rows has been admitted as a reader too.
-                self.note_use_in_draft(table, false);
+                self.note_use_in_bulk_transaction(table, false);
                 if self.work.is_fresh(table.storage_id()) {
                     return Ok(());
                 }
                 let statement = self.work.attempt.statement;
-                self.work.draft().add_target(table.storage_id(), statement);
-                let must_hold = self.work.draft().holds_first && !self.is_held(table);
-                if must_hold {
-                    Box::pin(self.holding().hold_and_restart(&[table.storage_id()])).await
+                self.work.bulk_transaction().add_target(table.storage_id(), statement);
+                let must_lock =
+                    self.work.bulk_transaction().table_locks_first && !self.is_held(table);
+                if must_lock {
+                    Box::pin(self.holding().lock_and_restart(&[table.storage_id()])).await
                 } else {
                     Ok(())
                 }
@@ -186,17 +193,19 @@ impl Executor<'_> {
     pub(crate) fn has_access_at_once(&mut self, table: &Table) -> Flow<bool> {
         self.in_use.admit_writer(table)?;
         self.work.expect_writes();
-        Ok(!self.catalog().has_holds() && !self.work.is_draft())
+        Ok(!self.catalog().has_table_locks() && !self.work.is_bulk_transaction())
     }
 
     /// Must precede any reading of the table's rows.
     pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
-        if self.work.is_draft() {
-            self.note_use_in_draft(table, true);
+        if self.work.is_bulk_transaction() {
+            self.note_use_in_bulk_transaction(table, true);
         }
-        match self.catalog().hold_on(table.storage_id()) {
-            Some(hold) if self.bars(hold) => Err(Stop::Detour(Detour::Barred(table.oid))),
-            Some(hold) if hold.stops_writers() && !self.is_mine(hold) => {
+        match self.catalog().table_lock_on(table.storage_id()) {
+            Some(table_lock) if self.exclusive_locks(table_lock) => {
+                Err(Stop::Detour(Detour::LockedOut(table.oid)))
+            }
+            Some(table_lock) if table_lock.stops_writers() && !self.is_mine(table_lock) => {
                 // Its holder may have `ACCESS EXCLUSIVE`.
                 self.locking().note_table_lock(table, LockMode::AccessShare);
                 Ok(())
@@ -205,15 +214,15 @@ impl Executor<'_> {
         }
     }
 
-    pub(crate) fn bars(&self, hold: Hold) -> bool {
-        hold.excludes == Exclusion::Readers
-            && !self.is_mine(hold)
-            && self.work.void_bars().all(|void| void != hold)
+    pub(crate) fn exclusive_locks(&self, table_lock: TableLock) -> bool {
+        table_lock.excludes == Exclusion::Readers
+            && !self.is_mine(table_lock)
+            && self.work.void_exclusive_locks().all(|void| void != table_lock)
             && !self.engine.runtime().planted(Bug("HoldsAdmitReaders"))
     }
 
     pub(crate) fn terms(&self) -> Option<Terms> {
-        Some(self.work.tape.holds.as_ref()?.oversight.as_ref()?.terms())
+        Some(self.work.tape.table_locks.as_ref()?.oversight.as_ref()?.terms())
     }
 
     pub(crate) fn is_overseen(&self) -> bool {

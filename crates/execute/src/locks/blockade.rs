@@ -135,7 +135,7 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
         announce(Offence::Lent(if is_first { blockade.lasted } else { blockade.latest }));
         must_end |= blockade.lasted
             >= match activity.excuses.cover(now, limits.grace) {
-                true => engine.settings().holds.excused_hold_limit,
+                true => engine.settings().table_locks.excused_table_lock_limit,
                 false => LENT_ROW_LIMIT,
             };
     }
@@ -194,7 +194,9 @@ impl Locking<'_, '_> {
             self.executor.work.request.is_interactive || self.executor.origin.is_some();
         if !may_linger || !claims.iter().any(|it| it.lock.is_of_row_or_key()) {
             return Ok(());
-        } else if self.executor.work.is_draft() && !self.executor.work.tape.has_holds() {
+        } else if self.executor.work.is_bulk_transaction()
+            && !self.executor.work.tape.has_table_locks()
+        {
             // It would otherwise do so before its commit, with the rows.
             self.executor.holding().rest(role).await?;
         }

@@ -10,9 +10,9 @@ use conclave_transaction::{Error, Lock, LockKind, LockMode, Note, Notes, Tenure}
 use crate::locks::taking::Locking;
 
 impl Locking<'_, '_> {
-    /// For a draft that holds its tables. Returns the notes for the transaction that commits it, or else the passes
+    /// For a bulk transaction that holds its tables. Returns the notes for the transaction that commits it, or else the passes
     /// that it must first [wait for](Self::await_passes).
-    pub async fn clear_way_for_draft(&mut self) -> Flow<Result<Notes, Vec<Claim>>> {
+    pub async fn clear_way_for_bulk_transaction(&mut self) -> Flow<Result<Notes, Vec<Claim>>> {
         let locker = self.executor.work.locks.make_locker(self.executor.engine).clone();
         let mut notes = Notes::default();
         self.executor.work.transaction.notes().pending().for_each(|note| notes.add(note.clone()));
@@ -25,7 +25,7 @@ impl Locking<'_, '_> {
         }
         let mut trees = self.executor.work.transaction.changed_trees();
         trees.retain(|&tree| !self.executor.work.is_fresh(tree));
-        trees.extend(&self.executor.work.draft().unlocked_parents);
+        trees.extend(&self.executor.work.bulk_transaction().unlocked_parents);
         let mut overlaps = Vec::new();
         for &tree in &trees {
             for held in locker.close_gate(tree).await.map_err(|_| Error::Unavailable)? {
@@ -47,10 +47,10 @@ impl Locking<'_, '_> {
         Ok(Ok(notes))
     }
 
-    /// The mode in which the draft would have locked this, if it did so row by row.
+    /// The mode in which the bulk transaction would have locked this, if it did so row by row.
     async fn mode_of_change(&mut self, lock: &Lock) -> Flow<Option<LockMode>> {
         // It has not kept which of so many rows it refers to.
-        let may_refer = self.executor.work.draft().unlocked_parents.contains(&lock.tree);
+        let may_refer = self.executor.work.bulk_transaction().unlocked_parents.contains(&lock.tree);
         Ok(match self.executor.work.transaction.own_entry(lock.tree, &lock.key).await? {
             Some(Some(_)) => Some(LockMode::FOR_NO_KEY_UPDATE),
             Some(None) => Some(LockMode::FOR_UPDATE),
@@ -58,7 +58,7 @@ impl Locking<'_, '_> {
         })
     }
 
-    /// For a draft that has not committed after all. It keeps the passes for its next attempt.
+    /// For a bulk transaction that has not committed after all. It keeps the passes for its next attempt.
     pub async fn await_passes(&mut self, passes: &[Claim]) -> Flow<()> {
         self.executor.work.locks.make_locker(self.executor.engine).open_gates();
         self.take(passes, false).await.map(drop)

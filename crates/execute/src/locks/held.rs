@@ -17,7 +17,7 @@ use crate::replay::writes::AnsweredWrites;
 /// What one real lock takes, in its note, its ledger and its master's table.
 pub(super) const LOCK_BYTES: usize = 512;
 
-/// A draft can meet a new hold in each run. A cycle that outlasts so many rests on the locks that its client knows of.
+/// A bulk transaction can meet a new hold in each run. A cycle that outlasts so many rests on the locks that its client knows of.
 const FRESH_STARTS_MAX: u8 = 16;
 
 #[derive(Default)]
@@ -38,8 +38,8 @@ pub struct TransactionLocks {
     pub(super) has_yielded: bool,
     /// The locks on tables that it was asking for in such a deadlock.
     pub(super) contested_tables: Vec<Claim>,
-    /// The token of the hold that it has begun to wait for, until it has seen that go.
-    awaited_hold: Option<u64>,
+    /// The token of the table lock that it has begun to wait for, until it has seen that go.
+    awaited_table_lock: Option<u64>,
     /// How often, since answers last left, another holder has let it yield once more.
     fresh_starts: u8,
     released: Release,
@@ -47,7 +47,7 @@ pub struct TransactionLocks {
     charge: Charge,
     reader: Option<Arc<Reader>>,
     pub(super) notice: Option<GivenNotice>,
-    /// The tables that have had no readers since the hold with that token, each with the statement that locks it.
+    /// The tables that have had no readers since the table lock with that token, each with the statement that locks it.
     pub(super) cleared: Vec<(u32, TreeId, Option<u64>)>,
 }
 
@@ -119,10 +119,10 @@ impl TransactionLocks {
     }
 
     /// In a cycle of waits, gives up what its client does not know of, if that may help. It must then run again.
-    pub(super) fn yield_untold(&mut self, keeps_holds: bool) -> bool {
+    pub(super) fn yield_untold(&mut self, keeps_table_locks: bool) -> bool {
         // The cycle may rest on a pass, or on a lock that only a lost attempt has needed.
         let may_help = |it: &&Arc<Locker>| {
-            it.has_untold() && !((self.are_told || keeps_holds) && self.has_yielded)
+            it.has_untold() && !((self.are_told || keeps_table_locks) && self.has_yielded)
         };
         let Some(locker) = self.locker.as_ref().filter(may_help) else { return false };
         self.note_release(locker.release_untold());
@@ -131,8 +131,8 @@ impl TransactionLocks {
     }
 
     /// Letting go for one holder says nothing of whether it would help with the next.
-    pub(super) fn note_awaited_hold(&mut self, token: Option<u64>) {
-        let earlier = std::mem::replace(&mut self.awaited_hold, token);
+    pub(super) fn note_awaited_table_lock(&mut self, token: Option<u64>) {
+        let earlier = std::mem::replace(&mut self.awaited_table_lock, token);
         let is_another = earlier.is_some() && earlier != token;
         if is_another && self.has_yielded && self.fresh_starts < FRESH_STARTS_MAX {
             self.fresh_starts += u8::from(self.are_told);

@@ -7,14 +7,14 @@
 
 pub mod access;
 pub mod advisory;
-pub mod bars;
 pub mod blockade;
 mod bulk;
+pub mod exclusive_locks;
 pub mod held;
-pub mod hold;
 pub mod oversight;
 pub(crate) mod readers;
 pub(crate) mod rows;
+pub mod table_lock;
 mod tables;
 pub(crate) mod taking;
 pub mod waiting;

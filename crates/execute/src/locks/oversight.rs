@@ -1,15 +1,15 @@
-//! Bounds the holds that a role has on tables whose rows it may not change itself.
+//! Bounds the table locks that a role has on tables whose rows it may not change itself.
 //!
 //! A routine or a foreign key can lend a role the right to change a table, and its large inserts need holds too.
-//! That must not let it stop the table's writers. So its session is ended if anybody waits for such a hold
+//! That must not let it stop the table's writers. So its session is ended if anybody waits for such a table lock
 //! beyond a limit. And after each one the role rests, on all instances, so that many short ones cannot do the same.
 //!
 //! The limit is short for the time that the role can spend as it likes. It is *excused* for work that it cannot
 //! draw out, up to a longer limit: one call of each routine whose owner could hold the tables, and the last
 //! round of its own inserts. The longer limit also holds for a role that may insert while it keeps only queries or
-//! other large work waiting, as a summary of busy tables has to.
+//! other bulk transaction waiting, as a summary of busy tables has to.
 //!
-//! A slow transaction that keeps losing takes a *turn* on its rows, which stops their writers as a hold does. So it
+//! A slow transaction that keeps losing takes a *turn* on its rows, which stops their writers as a table lock does. So it
 //! waits for the same rests, and earns them.
 
 use std::sync::Arc;
@@ -25,11 +25,11 @@ use parking_lot::Mutex;
 use crate::activity::{Activity, Waiter, waiter_for};
 use crate::deadline::Deadline;
 use crate::executor::Principal;
-use crate::locks::hold::Holding;
+use crate::locks::table_lock::Holding;
 use crate::{Canceller, Engine, Identity};
 
-/// How much longer the rest is than the hold.
-const REST_PER_HOLD: u32 = 4;
+/// How much longer the rest is than the table lock.
+const REST_PER_TABLE_LOCK: u32 = 4;
 const LOOKS_PER_LIMIT: u32 = 8;
 
 /// By what right a role holds a table, from the weakest.
@@ -60,7 +60,7 @@ pub(crate) struct Terms {
     pub stops_writers: bool,
 }
 
-/// Until when each role takes no such hold, for those that it has had on this instance.
+/// Until when each role takes no such table lock, for those that it has had on this instance.
 #[derive(Default)]
 pub struct Rests(Mutex<HashMap<Oid, Instant>>);
 
@@ -73,7 +73,7 @@ impl Rests {
 
     /// For a run that is about to keep writers out for so long.
     pub(crate) fn reserve(&self, role: Oid, now: Instant, span: Duration) {
-        self.add(role, now, span * (1 + REST_PER_HOLD));
+        self.add(role, now, span * (1 + REST_PER_TABLE_LOCK));
     }
 
     fn add(&self, role: Oid, now: Instant, span: Duration) {
@@ -137,17 +137,17 @@ impl<'a> Holding<'_, 'a> {
         }
         let (catalog, identity) = (self.executor.catalog(), self.executor.identity().ok()?);
         let is_held = |it: &&Arc<Table>| {
-            catalog.hold_on(it.storage_id()).is_some_and(|it| self.executor.is_mine(it))
+            catalog.table_lock_on(it.storage_id()).is_some_and(|it| self.executor.is_mine(it))
         };
-        let could_hold =
+        let could_lock =
             |table: &Arc<Table>| Title::of(catalog.rights_of_owner(owner), table) == Title::Full;
         let is_earned =
-            !self.executor.is_overseen() || catalog.tables().filter(is_held).all(could_hold);
+            !self.executor.is_overseen() || catalog.tables().filter(is_held).all(could_lock);
         (is_earned && self.executor.work.attempt.effects.excused_routines.insert(routine))
             .then(|| identity.excuses.grant(self.executor.engine.runtime()))?
     }
 
-    /// For the end of a draft that will hold these tables, in which none of its statements run.
+    /// For the end of a bulk transaction that will hold these tables, in which none of its statements run.
     pub fn excuse_last_round(&self, trees: &[TreeId]) -> Option<impl Drop + use<'a>> {
         let identity = self.executor.identity().ok()?;
         (self.weakest_title(trees)? == Title::Inserter)
@@ -155,7 +155,7 @@ impl<'a> Holding<'_, 'a> {
     }
 }
 
-/// It lasts as long as the holds of one transaction.
+/// It lasts as long as the table locks of one transaction.
 pub(crate) struct Oversight {
     role: Oid,
     case: Arc<Case>,
@@ -212,15 +212,16 @@ impl Drop for Oversight {
         let (engine, (held, unexcused)) = (&self.case.engine, self.case.times());
         let counted = match self.terms() {
             _ if self.case.was_awaited.load(Ordering::Relaxed) => {
-                held.min(engine.settings().holds.excused_hold_limit)
+                held.min(engine.settings().table_locks.excused_table_lock_limit)
             }
-            // Every large upload ends with a hold, which needs no rest.
+            // Every large upload ends with a table lock, which needs no rest.
             Terms { title: Title::Inserter, stops_writers } => {
-                unexcused.min(engine.settings().holds.lent_hold_limit) * u32::from(stops_writers)
+                unexcused.min(engine.settings().table_locks.lent_table_lock_limit)
+                    * u32::from(stops_writers)
             }
-            _ => held.min(engine.settings().holds.lent_hold_limit),
+            _ => held.min(engine.settings().table_locks.lent_table_lock_limit),
         };
-        engine.rests().add(self.role, engine.runtime().now(), counted * REST_PER_HOLD);
+        engine.rests().add(self.role, engine.runtime().now(), counted * REST_PER_TABLE_LOCK);
     }
 }
 
@@ -230,7 +231,7 @@ async fn expel_when_awaited(
     (activity, deadline, session): (Arc<Activity>, Arc<Deadline>, Canceller),
 ) {
     let (runtime, settings) = (case.engine.runtime(), case.engine.settings());
-    let (limit, mut hindered) = (settings.holds.lent_hold_limit, Duration::ZERO);
+    let (limit, mut hindered) = (settings.table_locks.lent_table_lock_limit, Duration::ZERO);
     loop {
         runtime.sleep(limit / LOOKS_PER_LIMIT).await;
         // Its role's other sessions can make even a trusted routine wait for as long as they like.
@@ -246,7 +247,7 @@ async fn expel_when_awaited(
         let is_urgent = case.terms.title == Title::Lent
             || (case.terms.stops_writers && waiter == Waiter::Writer);
         if (is_urgent && unexcused.max(hindered) >= limit)
-            || held >= settings.holds.excused_hold_limit
+            || held >= settings.table_locks.excused_table_lock_limit
         {
             break;
         }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::executor::Frame;
 use crate::locks::taking::Locking;
 
-/// A draft's rows are compared with the latest so many at a time.
+/// A bulk transaction's rows are compared with the latest so many at a time.
 const WAVE: usize = 256;
 
 pub(crate) fn lock_of_row(table: &Table, row: &[Value]) -> Lock {
@@ -80,7 +80,7 @@ impl Locking<'_, '_> {
             && !(is_returned && self.executor.depth == 0)
     }
 
-    /// For a row that is changed, or a key that is inserted. A draft that has done so to very many is a bulk change
+    /// For a row that is changed, or a key that is inserted. A bulk transaction that has done so to very many is a bulk change
     /// from then on, unless the statement returns its rows.
     #[inline]
     pub fn note_change(&mut self, table: &Table, lock: Lock, mode: LockMode, is_returned: bool) {
@@ -114,7 +114,7 @@ impl Locking<'_, '_> {
 
     #[inline]
     fn is_beyond_row_locks(&self) -> bool {
-        self.executor.work.is_draft()
+        self.executor.work.is_bulk_transaction()
             && self.executor.work.transaction.notes().len()
                 >= self.executor.engine.settings().busy_entries_max
     }
@@ -126,7 +126,9 @@ impl Locking<'_, '_> {
             let mode = LockMode::FOR_KEY_SHARE;
             let tenure = if is_bulk { Tenure::Momentary } else { Tenure::Lasting };
             match self.is_beyond_row_locks() {
-                true => _ = self.executor.work.draft().unlocked_parents.insert(lock.tree),
+                true => {
+                    _ = self.executor.work.bulk_transaction().unlocked_parents.insert(lock.tree)
+                }
                 false => {
                     self.executor.work.transaction.notes_mut().add(Note { lock, mode, tenure })
                 }
@@ -240,10 +242,10 @@ impl Locking<'_, '_> {
         Ok(is_same)
     }
 
-    /// A draft reads a snapshot, and must not pass off an old row as locked. In a table that it changes, its commit
+    /// A bulk transaction reads a snapshot, and must not pass off an old row as locked. In a table that it changes, its commit
     /// sees to that.
     pub(super) async fn require_latest_rows(&mut self) -> Flow<()> {
-        let targets = self.executor.work.draft().targets.clone();
+        let targets = self.executor.work.bulk_transaction().targets.clone();
         let key_shared = &self.executor.work.attempt.effects.key_shared;
         let is_compared = |it: &&Note| {
             it.lock.kind == LockKind::Row
@@ -272,7 +274,7 @@ impl Locking<'_, '_> {
         Ok(())
     }
 
-    /// For a draft that has waited for others: the keys and rows that it found in its way must still be there.
+    /// For a bulk transaction that has waited for others: the keys and rows that it found in its way must still be there.
     pub(super) async fn require_obstacles(&mut self) -> Flow<()> {
         let is_obstacle = |it: &&Note| {
             it.tenure == Tenure::Momentary

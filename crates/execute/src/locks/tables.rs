@@ -1,7 +1,7 @@
 //! Locks on whole tables, which `LOCK` and changes of schema take.
 //!
 //! A writer that arrives whole only notes its lock on a table. It could draw a key or read the clock before another's
-//! `LOCK` has ended, and commit after that. So `LOCK` goes on to *hold* the table, if it keeps writers out. That
+//! `LOCK` has ended, and commit after that. So `LOCK` goes on to *table lock* the table, if it keeps writers out. That
 //! changes the schema's version: such writers run again, and new ones wait before they begin.
 
 use std::borrow::Cow;
@@ -130,14 +130,14 @@ impl Locking<'_, '_> {
             return Err(Stop::Retry(RetryCause::StaleSnapshot));
         }
         if mode >= LockMode::Share {
-            self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;
+            self.executor.holding().obey_lock_statements(tables, mode == LockMode::Share).await?;
         }
         if read.is_empty() { Ok(()) } else { self.require_no_readers(&read).await }
     }
 
     /// Those of the tables whose open readers this statement has yet to wait for.
     fn with_readers(&self, tables: &[Arc<Table>]) -> Vec<TreeId> {
-        let (work, token) = (&*self.executor.work, self.executor.hold_token());
+        let (work, token) = (&*self.executor.work, self.executor.table_lock_token());
         let is_cleared = |tree| {
             work.answers.is_replaying()
                 || work.locks.cleared.contains(&(work.attempt.statement, tree, token))
@@ -149,7 +149,7 @@ impl Locking<'_, '_> {
     /// For tables that it has locked and held. A reader that began unseen cannot be waited for any more.
     async fn require_no_readers(&mut self, trees: &[TreeId]) -> Flow<()> {
         let has_none = self.have_readers_lock(trees).await?;
-        let (token, work) = (self.executor.hold_token(), &mut *self.executor.work);
+        let (token, work) = (self.executor.table_lock_token(), &mut *self.executor.work);
         work.locks.notice = None;
         if !has_none {
             let error = error!(

@@ -9,7 +9,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
 use futures::FutureExt;
 
-use super::hold::poll_pause;
+use super::table_lock::poll_pause;
 use crate::activity::Blockage;
 use crate::executor::{Executor, interruptible};
 
@@ -64,7 +64,7 @@ impl Locking<'_, '_> {
         }
         claims.extend(next);
         let taken = self.take(&claims, false).await?.expect("only a try is refused");
-        if self.executor.work.is_draft() {
+        if self.executor.work.is_bulk_transaction() {
             self.require_latest_rows().await?;
             if self.executor.work.locks.locker().is_some_and(|it| it.has_waited()) {
                 self.require_obstacles().await?;
@@ -111,8 +111,8 @@ impl Locking<'_, '_> {
         } else if stays_open {
             work.share_definitions();
         }
-        let is_checked =
-            !work.transaction.is_on_snapshot() || (commits && work.is_draft_with_changes());
+        let is_checked = !work.transaction.is_on_snapshot()
+            || (commits && work.is_bulk_transaction_with_changes());
         if stays_open || !is_checked { self.make_locks_real().await } else { Ok(()) }
     }
 
@@ -220,7 +220,7 @@ impl Locking<'_, '_> {
         let has_yielded = work.locks.has_yielded;
         if outcome == Err(Refusal::Deadlock)
             && work.history.is_replayable
-            && work.locks.yield_untold(work.tape.has_holds())
+            && work.locks.yield_untold(work.tape.has_table_locks())
         {
             self.executor.engine.runtime().probe("sql: let go of its locks in a deadlock");
             if has_yielded {
@@ -247,7 +247,7 @@ impl Locking<'_, '_> {
         let work = &*self.executor.work;
         work.history.is_replayable
             && !work.locks.are_told
-            && !work.tape.has_holds()
+            && !work.tape.has_table_locks()
             && work.locks.choices.read.is_empty()
             && self.executor.origin.as_ref().is_some_and(|it| it.identity.locks.is_empty())
     }
@@ -362,7 +362,7 @@ impl Locking<'_, '_> {
                 if self.is_deadlocked(&mut wait).await? {
                     return Ok(Err(Refusal::Deadlock));
                 }
-                is_lost |= wait.is_in_cycle() && self.executor.holding().yield_holds();
+                is_lost |= wait.is_in_cycle() && self.executor.holding().yield_table_locks();
                 manner.jumps_queue = wait.may_jump_queue;
             }
         };

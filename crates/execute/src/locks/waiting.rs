@@ -1,7 +1,7 @@
 //! Waiting for a lock or a held table: the limits, the client, and deadlocks that no master sees by itself.
 //!
 //! A waiter may have things that it would not have in PostgreSQL at this point: locks of a lost attempt, locks that
-//! it has unlocked, names that it has barred, and holds that only keep its rivals away. It gives those up at its
+//! it has unlocked, names that it has locked out, and holds that only keep its rivals away. It gives those up at its
 //! first checks. A cycle is a deadlock only if it lasts longer than that.
 
 use std::time::Duration;
@@ -69,7 +69,7 @@ impl Locking<'_, '_> {
         }
         if wait.is_in_cycle()
             && self.executor.work.history.is_replayable
-            && self.executor.work.locks.yield_untold(self.executor.work.tape.has_holds())
+            && self.executor.work.locks.yield_untold(self.executor.work.tape.has_table_locks())
         {
             return Err(Stop::Retry(RetryCause::YieldedLocks));
         }
@@ -87,7 +87,7 @@ impl Locking<'_, '_> {
         if self.executor.origin()?.client.has_gone() {
             return Err(Stop::Abort(Abort::Disconnected));
         }
-        if now - wait.started > engine.settings().holds.hold_wait_limit
+        if now - wait.started > engine.settings().table_locks.table_lock_wait_limit
             || wait.deadline.is_some_and(|at| now >= at)
         {
             return Err(self.executor.lock_timeout());
@@ -97,7 +97,7 @@ impl Locking<'_, '_> {
         if !is_due {
             return Ok(false);
         }
-        Box::pin(self.executor.holding().yield_bars()).await?;
+        Box::pin(self.executor.holding().yield_exclusive_locks()).await?;
         let is_deadlocked = self.look_for_cycle(wait).await?;
         wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
         Ok(is_deadlocked)

@@ -47,7 +47,9 @@ impl Lowering<'_, '_> {
         require(
             !modify.is_upsert() || (plan.uses.routines.is_empty() && !modify.shares_table(plan)),
         )?;
-        require(!self.executor.catalog().holds().any(|it| it.is_on_one_of(&[table.storage_id()])))?;
+        require(
+            !self.executor.catalog().table_locks().any(|it| it.is_on_one_of(&[table.storage_id()])),
+        )?;
         Ok(Manner {
             is_row_by_row: is_interleaved
                 || modify.is_single
@@ -294,7 +296,7 @@ impl Lowering<'_, '_> {
         {
             let catalog = self.executor.catalog();
             let parent = catalog.table(&key.parent).map_err(|_| Unfit::Instruction)?.clone();
-            require(catalog.hold_on(parent.storage_id()).is_none())?;
+            require(catalog.table_lock_on(parent.storage_id()).is_none())?;
             self.code.lowered.parents.push(parent.clone());
             let reference = Reference {
                 change: change.clone(),

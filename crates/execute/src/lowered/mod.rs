@@ -94,7 +94,9 @@ fn is_ordinary(executor: &Executor) -> bool {
     work.history.is_replayable
         && !(work.strategy.is_interpreted() || work.strategy.prefers_loads())
         && !(work.request.is_interactive || work.answers.given().is_some())
-        && !(work.is_draft() || work.tape.has_holds() || work.transaction.is_on_snapshot())
+        && !(work.is_bulk_transaction()
+            || work.tape.has_table_locks()
+            || work.transaction.is_on_snapshot())
         && !(work.attempt.catalog.is_private || work.attempt.deferred.has_modes())
 }
 
@@ -132,8 +134,8 @@ enum Unfit {
 
 type Lowers<T> = Result<T, Unfit>;
 
-fn require(holds: bool) -> Lowers<()> {
-    holds.then_some(()).ok_or(Unfit::Instruction)
+fn require(table_locks: bool) -> Lowers<()> {
+    table_locks.then_some(()).ok_or(Unfit::Instruction)
 }
 
 /// Its executor has the rights and the search path of the call that is being lowered.

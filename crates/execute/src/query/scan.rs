@@ -35,7 +35,7 @@ const FULL_PACE_BYTES: usize = 4 << 20;
 
 enum Stretch {
     Key(Vec<u8>),
-    /// For a draft: so many of the keys that follow are to be read together.
+    /// For a bulk transaction: so many of the keys that follow are to be read together.
     Wave(usize),
     Range(Box<transaction::Cursor>),
     Sweep(Box<Sweep>),
@@ -566,7 +566,7 @@ async fn stretches(
         prefixes.reverse();
     }
     if scan.has_whole_keys() {
-        return Ok(stretches_of_keys(prefixes, executor.work.is_draft()));
+        return Ok(stretches_of_keys(prefixes, executor.work.is_bulk_transaction()));
     }
     let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds));
     Ok(ranges
@@ -575,12 +575,13 @@ async fn stretches(
         .collect())
 }
 
-/// A draft's look-ups each ask every member, which for a long list would take minutes on a slow network.
-fn stretches_of_keys(mut keys: Vec<Vec<u8>>, is_draft: bool) -> Vec<Stretch> {
+/// A bulk transaction's look-ups each ask every member, which for a long list would take minutes on a slow network.
+fn stretches_of_keys(mut keys: Vec<Vec<u8>>, is_bulk_transaction: bool) -> Vec<Stretch> {
     let mut stretches = Vec::with_capacity(keys.len());
     for wave in keys.chunks_mut(WAVE) {
         stretches.extend(wave.iter_mut().map(take).map(Stretch::Key));
-        stretches.extend((is_draft && wave.len() > 1).then_some(Stretch::Wave(wave.len())));
+        stretches
+            .extend((is_bulk_transaction && wave.len() > 1).then_some(Stretch::Wave(wave.len())));
     }
     stretches
 }
@@ -605,8 +606,9 @@ async fn advance(
 ) -> Flow<bool> {
     let transaction = &mut executor.work.transaction;
     let reads = scan.skips_locked.then(|| transaction.mark_reads());
-    let excused = (scan.skips_locked && transaction.is_draft() && !transaction.has_anchor())
-        .then(|| transaction.excuse(&Vec::from_iter(scan.table.trees())));
+    let excused =
+        (scan.skips_locked && transaction.is_bulk_transaction() && !transaction.has_anchor())
+            .then(|| transaction.excuse(&Vec::from_iter(scan.table.trees())));
     let outcome = read_on(executor, scan, state, frame).await;
     if let Some(trees) = excused {
         executor.work.transaction.excuse(&trees);
@@ -699,7 +701,7 @@ async fn read_batch(
     frame: &Frame,
 ) -> Flow<Rows> {
     // A row may be changed only once the transaction itself has read it.
-    let verifies = frame.verifies && !executor.work.is_draft();
+    let verifies = frame.verifies && !executor.work.is_bulk_transaction();
     if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
         return Ok(executor.engine.database().scan_still(cursor, scan.table.horizon()).await?);
     }

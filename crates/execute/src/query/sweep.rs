@@ -90,7 +90,8 @@ impl Sweep {
         let tree = scan.table.tree_of(scan.access.path);
         let is_dense = ranges.len() > scan.dense_from.max(LANES_MAX);
         let is_whole_key = scan.has_whole_keys();
-        let looks_up = !is_dense && is_whole_key && snapshot.is_some_and(|it| !it.is_draft());
+        let looks_up =
+            !is_dense && is_whole_key && snapshot.is_some_and(|it| !it.is_bulk_transaction());
         let (lanes, least) = match (is_dense, looks_up) {
             (true, _) => (DENSE_LANES, RANGES_PER_LANE),
             (_, true) => (DENSE_LANES, KEYS_AT_ONCE),

@@ -22,7 +22,7 @@ use super::candidates::Candidates;
 use super::promise::Promise;
 use crate::answers::{Hash, Hasher};
 use crate::executor::{Executor, Frame, Portal, RowStore};
-use crate::large::draft::Circumstances;
+use crate::large::bulk_transaction::Circumstances;
 use crate::query::Cursor;
 use crate::work::Work;
 
@@ -190,7 +190,7 @@ impl Work {
             let (snapshot, reads) = (self.transaction.keep_snapshot(), portal.stored.is_none());
             let is_elsewhere = reads && snapshot.as_ref() != Some(&opening.snapshot);
             // A held table is read outside the transaction.
-            *may_differ |= is_elsewhere && (snapshot.is_some() || self.tape.has_holds());
+            *may_differ |= is_elsewhere && (snapshot.is_some() || self.tape.has_table_locks());
             is_compared = (*may_differ || is_elsewhere) && is_new;
         }
         let hasher = is_compared.then(Box::default);
@@ -448,7 +448,8 @@ impl Executor<'_> {
             Err(Error::Conflict) => true,
             is_written => is_written?,
         };
-        let keeps_reads = !self.work.transaction.is_on_snapshot() && !self.work.tape.has_holds();
+        let keeps_reads =
+            !self.work.transaction.is_on_snapshot() && !self.work.tape.has_table_locks();
         if is_written
             && !has_twin
             && !has_new_index

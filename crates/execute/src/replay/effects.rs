@@ -11,7 +11,7 @@ use super::writes::Writes;
 use crate::executor::stream::FinishedPortals;
 use crate::executor::{Executor, Origin};
 use crate::locks::advisory::Claims;
-use crate::locks::hold::Locked;
+use crate::locks::table_lock::Locked;
 use crate::sequence::Drawn;
 use crate::work::Work;
 
@@ -30,7 +30,7 @@ pub struct Effects {
     pub(crate) locks_before_commit: Option<usize>,
     /// It has waited for those, so whatever interrupts it now fails that statement.
     pub awaits_only_commit: bool,
-    /// The trees in which its queries have asked for `FOR KEY SHARE`, if it is a draft.
+    /// The trees in which its queries have asked for `FOR KEY SHARE`, if it is a bulk transaction.
     pub(crate) key_shared: std::collections::BTreeSet<conclave_transaction::TreeId>,
     /// How often its client has gone back to a savepoint.
     pub rollbacks: u64,
@@ -129,12 +129,12 @@ impl Executor<'_> {
     pub fn has_effects_to_commit(&self) -> bool {
         !self.work.attempt.drawn.own.is_empty()
             || !self.catalog().changes.is_empty()
-            || self.catalog().has_holds()
+            || self.catalog().has_table_locks()
     }
 
-    /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
+    /// Makes them part of the commit. A bulk transaction's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
-        self.outwait_bars_on_forgotten_reads().await?;
+        self.outwait_exclusive_locks_on_forgotten_reads().await?;
         self.drawing().store_places()?;
         if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
     }

@@ -45,7 +45,7 @@ impl Drawing<'_, '_> {
         }
         self.executor.work.attempt.effects.order.has_drawn = true;
         self.executor.work.tape.naps.note_clock();
-        self.executor.work.note_clock_in_draft();
+        self.executor.work.note_clock_in_bulk_transaction();
         let repeated = self
             .executor
             .work

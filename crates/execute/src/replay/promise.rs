@@ -32,7 +32,7 @@ pub(crate) struct OldReads {
     has_statement: bool,
     /// By the trees of their rows.
     tables: BTreeSet<TreeId>,
-    /// Those of them of which a draft cannot say what it has read, or a new cursor will.
+    /// Those of them of which a bulk transaction cannot say what it has read, or a new cursor will.
     unbounded: BTreeSet<TreeId>,
 }
 
@@ -62,7 +62,7 @@ impl Work {
 
     /// Whether it reads a snapshot, and cannot write there.
     pub(crate) fn is_report(&self) -> bool {
-        self.transaction.is_on_snapshot() && !self.is_draft()
+        self.transaction.is_on_snapshot() && !self.is_bulk_transaction()
     }
 
     /// Must precede every answer of a transaction that commits or `stays` open.
@@ -138,14 +138,16 @@ impl Work {
         unbounded: &BTreeSet<TreeId>,
     ) -> Flow<()> {
         let latest = engine.current_catalog().await?;
-        let has_schema = match &self.draft {
-            Some(draft) => self.attempt.catalog.lookups_stand(&draft.base, &latest),
+        let has_schema = match &self.bulk_transaction {
+            Some(bulk_transaction) => {
+                self.attempt.catalog.lookups_stand(&bulk_transaction.base, &latest)
+            }
             None => latest.version == self.attempt.effects.order.version,
         };
         if has_schema && !self.transaction.is_any_written_since_snapshot(unbounded).await? {
             if !self.transaction.is_any_written_since_snapshot(tables).await? {
                 return Ok(());
-            } else if self.is_draft() {
+            } else if self.is_bulk_transaction() {
                 return Ok(self.transaction.require_current_reads().await?);
             }
         }

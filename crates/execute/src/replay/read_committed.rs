@@ -3,7 +3,7 @@
 //!
 //! Once a statement is answered, what it has read need not stand any more: the rows that it has changed are locked.
 //! A conflict then has only the new statements run again. Whatever needs a replay of the whole transaction, such as
-//! becoming a draft, still gets one, and fails with 40001 if an earlier answer would differ.
+//! becoming a bulk transaction, still gets one, and fails with 40001 if an earlier answer would differ.
 //!
 //! Until it writes, each request begins the transaction below anew. A cursor keeps the snapshot that it was opened on.
 
@@ -46,7 +46,7 @@ impl Work {
         // A change of schema rests on the rows that it has checked, and a deferred update on rows that are not locked.
         if !self.is_read_committed()
             || !self.attempt.is_mode_fixed
-            || self.is_draft()
+            || self.is_bulk_transaction()
             || self.attempt.catalog.is_private
             || self.transaction.notes().has_deferred_rows()
         {
@@ -201,24 +201,24 @@ impl Executor<'_> {
         }
     }
 
-    /// Must precede the commit. A draft that bars readers has its place in history already, and checks nothing that it
+    /// Must precede the commit. A bulk transaction that bars readers has its place in history already, and checks nothing that it
     /// has read. So nobody who has read its table without its writes may commit before it (invariant 4).
-    pub(super) async fn outwait_bars_on_forgotten_reads(&mut self) -> Flow<()> {
+    pub(super) async fn outwait_exclusive_locks_on_forgotten_reads(&mut self) -> Flow<()> {
         let (transaction, catalog) = (&self.work.transaction, self.catalog());
         if !transaction.has_writes()
             || transaction.forgotten_trees().is_empty()
-            || self.work.is_draft()
+            || self.work.is_bulk_transaction()
         {
             return Ok(());
         }
         // Its own catalog would take this for a listing.
         let latest = self.engine.latest_catalog();
-        let bar = (latest.tables())
+        let exclusive_lock = (latest.tables())
             .filter(|table| table.trees().any(|it| transaction.forgotten_trees().contains(&it)))
-            .filter_map(|table| catalog.hold_on(table.storage_id()))
-            .find(|&hold| self.bars(hold));
-        match bar {
-            Some(hold) => self.holding().wait_out(hold).await,
+            .filter_map(|table| catalog.table_lock_on(table.storage_id()))
+            .find(|&table_lock| self.exclusive_locks(table_lock));
+        match exclusive_lock {
+            Some(table_lock) => self.holding().wait_out(table_lock).await,
             None => Ok(()),
         }
     }

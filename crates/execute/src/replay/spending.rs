@@ -6,7 +6,7 @@ use conclave_plan::stop::{Abort, Flow, Stop, not_serializable};
 use conclave_runtime::Instant;
 use smallvec::SmallVec;
 
-/// The last resort. The measures against conflicts, and the limits of a draft, all come long before.
+/// The last resort. The measures against conflicts, and the limits of a bulk transaction, all come long before.
 const LOST_MAX: u32 = 1024;
 
 /// So many runs in a row are not lost by chance, nor to one failure.

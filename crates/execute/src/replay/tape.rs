@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use conclave_plan::catalog::SequenceId;
 use conclave_plan::plan::LockRequest;
-use conclave_transaction::{FreshTree, Patch, RowAge, TreeId};
+use conclave_transaction::{FreshTree, IngestedRun, RowAge, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::sights::Sights;
@@ -17,9 +17,9 @@ use super::spending::Spending;
 use super::writes::Writes;
 use crate::answers::{Hash, Hasher};
 use crate::executor::HeldCursors;
-use crate::locks::bars::VoidBars;
-use crate::locks::hold::{Holds, TableLocks};
+use crate::locks::exclusive_locks::VoidExclusiveLocks;
 use crate::locks::oversight::Naps;
+use crate::locks::table_lock::{LockStatements, TableLocks};
 use crate::sequence::Drawn;
 use crate::spill::Spool;
 
@@ -35,13 +35,13 @@ pub struct Tape {
     trees: Vec<(String, FreshTree, bool)>,
     copies: Vec<CopyData>,
     pub loads: Vec<Load>,
-    pub(crate) holds: Option<Holds>,
+    pub(crate) table_locks: Option<TableLocks>,
     /// The session's held cursors as the last answers have left them, if the transaction has touched them.
     pub cursors: Option<HeldCursors>,
     /// Of the cursors that the last answers have left unfinished.
     pub(crate) openings: Vec<super::cursors::Opening>,
-    pub(crate) table_locks: TableLocks,
-    pub(crate) void_bars: VoidBars,
+    pub(crate) lock_statements: LockStatements,
+    pub(crate) void_exclusive_locks: VoidExclusiveLocks,
     pub failures: Failures,
     pub naps: Naps,
     pub spending: Spending,
@@ -136,7 +136,7 @@ pub struct CopyData {
 #[derive(Clone)]
 pub enum Built {
     Trees(Vec<FreshTree>),
-    Patches(Vec<Patch>),
+    IngestedRuns(Vec<IngestedRun>),
 }
 
 /// What is known of the rows that a statement has changed in bulk.
@@ -183,7 +183,7 @@ impl Tape {
     pub(crate) fn has_only_draws_and_identifier(&self) -> bool {
         let is_setting = |track: &Track| matches!(track.source, Source::Setting(_));
         self.trees.is_empty()
-            && self.holds.is_none()
+            && self.table_locks.is_none()
             && self.signals.is_empty()
             && !self.feed_calls.have_changed_slots()
             && !self.draws.tracks.iter().any(is_setting)
@@ -197,15 +197,15 @@ impl Tape {
     /// Whether another instance could run the transaction from its draws alone.
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
-            && self.holds.is_none()
+            && self.table_locks.is_none()
             && self.signals.is_empty()
             && self.feed_calls.is_empty()
             && self.sights.memory_bytes() == 0
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
 
-    pub fn has_holds(&self) -> bool {
-        self.holds.is_some()
+    pub fn has_table_locks(&self) -> bool {
+        self.table_locks.is_some()
     }
 
     /// What is on its way to the disks has a lease of its own, and does not count.

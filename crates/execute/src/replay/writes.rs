@@ -121,7 +121,7 @@ impl Work {
     /// The same for a row that a query locks.
     #[inline]
     pub(crate) fn note_locked_row(&mut self, table: &Table, key: &[u8], mode: LockMode) {
-        if mode == LockMode::FOR_KEY_SHARE && self.is_draft() {
+        if mode == LockMode::FOR_KEY_SHARE && self.is_bulk_transaction() {
             self.attempt.effects.key_shared.insert(table.storage_id());
         }
         if self.sums_writes() {

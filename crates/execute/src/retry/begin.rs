@@ -6,9 +6,9 @@ use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Abort, Flow, Stop, snapshot_too_old};
 use conclave_value::SqlState;
 
-use super::{Facts, Loss, Next, Patches, Reads, Start, Strategy};
+use super::{Facts, IngestedRuns, Loss, Next, Reads, Start, Strategy};
 use crate::Engine;
-use crate::large::draft::LogOfDeletes;
+use crate::large::bulk_transaction::LogOfDeletes;
 use crate::lifetimes::Attempt;
 use crate::replay::read_committed::StatementStart;
 use crate::work::Work;
@@ -30,12 +30,17 @@ impl Work {
             is_replayable: self.history.is_replayable,
             expects_writes: self.history.expects_writes,
             has_anchor: self.transaction.has_anchor(),
-            was_snapshot_too_old: self.transaction.is_snapshot_too_old() && !self.is_draft(),
+            was_snapshot_too_old: self.transaction.is_snapshot_too_old()
+                && !self.is_bulk_transaction(),
             may_need_its_plans: self.may_need_its_plans(),
-            patches: match self.draft.as_deref() {
-                Some(draft) if draft.has_patched_a_delete => Patches::WithDeletes,
-                Some(draft) if draft.has_patched => Patches::WithoutDeletes,
-                _ => Patches::None,
+            ingested_runs: match self.bulk_transaction.as_deref() {
+                Some(bulk_transaction) if bulk_transaction.has_ingested_a_delete => {
+                    IngestedRuns::WithDeletes
+                }
+                Some(bulk_transaction) if bulk_transaction.has_ingested => {
+                    IngestedRuns::WithoutDeletes
+                }
+                _ => IngestedRuns::None,
             },
             has_spilled_log_of_deletes: self.history.log_of_deletes == LogOfDeletes::Spilled,
             ..Facts::default()
@@ -54,14 +59,15 @@ impl Work {
         next: &Next,
         groundwork: Groundwork<'_>,
     ) -> Flow<()> {
-        let (was_bulk, was_on_snapshot) = (self.is_draft(), self.transaction.is_on_snapshot());
+        let (was_bulk, was_on_snapshot) =
+            (self.is_bulk_transaction(), self.transaction.is_on_snapshot());
         if next.strategy.space() > self.strategy.space() {
             self.tape.loads.clear();
         }
         self.strategy = next.strategy;
         if next.strategy.reads() == Reads::Bulk && !was_bulk {
             engine.runtime().probe("sql: a transaction became a draft");
-            self.start_drafting(engine, groundwork.tables);
+            self.start_bulk_transaction(engine, groundwork.tables);
         }
         if next.forgives_other_steps {
             self.tape.spending.forgive_other_steps();
@@ -103,9 +109,9 @@ impl Work {
         if self.answers.given().is_some() {
             engine.runtime().probe("sql: replayed an interactive transaction");
         }
-        if self.is_draft() {
+        if self.is_bulk_transaction() {
             // A bulk transaction has no pages to take measures on.
-            self.lose_draft(engine)?;
+            self.lose_bulk_transaction(engine)?;
             self.replace_attempt(engine);
             self.transaction.rewind();
         } else {

@@ -17,6 +17,6 @@ mod tests;
 pub use self::begin::Groundwork;
 pub use self::counts::RetryCounts;
 pub use self::policy::{
-    Contention, Facts, GiveUp, Loss, Next, Patches, Place, Queue, Reads, Space, Start, Strategy,
-    Wait, next,
+    Contention, Facts, GiveUp, IngestedRuns, Loss, Next, Place, Queue, Reads, Space, Start,
+    Strategy, Wait, next,
 };

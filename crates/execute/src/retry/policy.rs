@@ -33,10 +33,10 @@ pub enum Reads {
 pub enum Space {
     #[default]
     Ample,
-    /// As the next, and so does a delete of few rows, however wide. Its patch would have little in it, and
+    /// As the next, and so does a delete of few rows, however wide. Its ingested run would have little in it, and
     /// the rows that lie between would have to be flushed.
     Scarce,
-    /// A patch takes a whole extent for each tree, so smaller changes go through the leaves.
+    /// An ingested run takes a whole extent for each tree, so smaller changes go through the leaves.
     Tight,
     /// All changes do, since deleting there may need no room.
     Full,
@@ -101,7 +101,7 @@ pub struct Facts {
     pub can_repeat_statements: bool,
     /// A replay may have diverged only because it has left the snapshot on which its queries were planned by cost.
     pub may_need_its_plans: bool,
-    pub patches: Patches,
+    pub ingested_runs: IngestedRuns,
     /// It only deletes, and has tried to put the deleted rows' change log on the disks.
     pub has_spilled_log_of_deletes: bool,
     pub contention: Contention,
@@ -109,7 +109,7 @@ pub struct Facts {
 
 /// What the attempt of a bulk transaction has written as ingested runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Patches {
+pub enum IngestedRuns {
     #[default]
     None,
     WithoutDeletes,
@@ -176,7 +176,7 @@ pub enum Wait {
     /// Priority holds others up like a short table lock, so a role backs off for an attempt that took this long.
     BackOff(Duration),
     /// Until it has locked the tables that it writes.
-    TableLocks,
+    LockStatements,
 }
 
 /// Where the next attempt runs.
@@ -306,7 +306,7 @@ fn after_conflict(strategy: Strategy, facts: &Facts) -> Choice {
     } else if !facts.expects_writes {
         Next { strategy: strategy.reading(Reads::Snapshot), ..again }
     } else if it.can_lock_rivals_out {
-        Next { wait: Wait::TableLocks, ..again }
+        Next { wait: Wait::LockStatements, ..again }
     } else {
         in_bulk(strategy, facts)
     })
@@ -340,11 +340,11 @@ fn in_bulk(strategy: Strategy, facts: &Facts) -> Next {
 /// Returns nothing if no attempt could use less.
 fn with_less_space(strategy: Strategy, facts: &Facts) -> Option<Next> {
     let with = |space| Strategy { space, ..strategy };
-    let strategy = match (strategy.space, facts.patches) {
+    let strategy = match (strategy.space, facts.ingested_runs) {
         _ if !facts.is_replayable => return None,
-        (Space::Ample, Patches::WithDeletes) => with(Space::Scarce),
-        (Space::Scarce | Space::Tight, Patches::WithDeletes) => with(Space::Full),
-        (Space::Ample, Patches::WithoutDeletes) | (Space::Scarce, _) => with(Space::Tight),
+        (Space::Ample, IngestedRuns::WithDeletes) => with(Space::Scarce),
+        (Space::Scarce | Space::Tight, IngestedRuns::WithDeletes) => with(Space::Full),
+        (Space::Ample, IngestedRuns::WithoutDeletes) | (Space::Scarce, _) => with(Space::Tight),
         _ if facts.has_spilled_log_of_deletes && !strategy.forgoes_log_of_deletes => {
             Strategy { forgoes_log_of_deletes: true, ..with(Space::Ample) }
         }

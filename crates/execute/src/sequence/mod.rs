@@ -157,7 +157,7 @@ impl Drawing<'_, '_> {
             Name::Key(key) => self.sequence_by_key(key, privileges)?,
         };
         self.executor.refuse_change_if_read_only("nextval()", &sequence.name)?;
-        self.executor.work.note_sequence_in_draft(sequence.tree);
+        self.executor.work.note_sequence_in_bulk_transaction(sequence.tree);
         let value = match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree) {
             Some((_, place)) => {
                 place.draw(&definition_of(&sequence)).map_err(|it| stop_for(&sequence, it))?
@@ -191,7 +191,7 @@ impl Drawing<'_, '_> {
             self.executor.locking().lock_table(table, LockMode::ShareRowExclusive).await?;
         }
         if !tables.is_empty() && self.executor.work.history.is_replayable {
-            Box::pin(self.executor.holding().hold(&tables)).await?;
+            Box::pin(self.executor.holding().take_table_locks(&tables)).await?;
         }
         if is_altered {
             Box::pin(self.lock_sequence(sequence)).await?;
@@ -234,7 +234,7 @@ impl Drawing<'_, '_> {
             &[Privilege::Usage, Privilege::Select],
         )?;
         let (id, tree) = (sequence.id, sequence.tree);
-        self.executor.work.note_sequence_in_draft(tree);
+        self.executor.work.note_sequence_in_bulk_transaction(tree);
         Ok(self.recall(|drawn| drawn.value_of(id))?.ok_or_else(undefined)?)
     }
 }

@@ -55,9 +55,17 @@ impl Drawing<'_, '_> {
     }
 
     pub(super) async fn set_privately(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        // In a draft, a table that was filled from it and has yet to catch up must notice.
-        let is_draft = self.executor.work.is_draft();
-        match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree).filter(|_| !is_draft) {
+        // In a bulk transaction, a table that was filled from it and has yet to catch up must notice.
+        let is_bulk_transaction = self.executor.work.is_bulk_transaction();
+        match self
+            .executor
+            .work
+            .attempt
+            .drawn
+            .own
+            .get_mut(&sequence.tree)
+            .filter(|_| !is_bulk_transaction)
+        {
             Some((_, own)) => *own = place,
             None => self.replace_sequence(sequence, place).await?,
         }

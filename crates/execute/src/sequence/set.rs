@@ -118,7 +118,7 @@ impl Drawing<'_, '_> {
 
     /// What `last_value` and `is_called` show. A replay sees what its client was shown.
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
-        self.executor.work.note_sequence_in_draft(sequence.tree);
+        self.executor.work.note_sequence_in_bulk_transaction(sequence.tree);
         if let Some(&(_, place)) = self.executor.work.attempt.drawn.own.get(&sequence.tree) {
             return Ok(place);
         }
@@ -198,7 +198,7 @@ impl Drawing<'_, '_> {
                 "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
             );
         }
-        self.executor.work.note_sequence_in_draft(*tree);
+        self.executor.work.note_sequence_in_bulk_transaction(*tree);
         let place = Place { last: value, is_called };
         // A place beyond the limits that others know goes with the `ALTER SEQUENCE` which has widened them.
         let is_private = self.executor.work.attempt.drawn.own.contains_key(tree)
@@ -283,7 +283,7 @@ impl Drawing<'_, '_> {
     }
 
     /// For a call that no earlier run has made just so: the place that such a run gave instead. A migration that
-    /// sets a sequence by the rows of a busy table would never commit, if it could not mend that.
+    /// sets a sequence by the rows of a busy table would never commit, if it could not repair that.
     fn superseded_setting(&mut self, source: Source) -> Flow<Option<Place>> {
         let draws = &mut self.executor.work.tape.draws;
         if draws.is_full(source) {
@@ -316,12 +316,15 @@ impl Drawing<'_, '_> {
         Ok(self.executor.work.transaction.confirm_midway().await?)
     }
 
-    /// No run of a draft holds the tables that it only reads, so only the client can make those stand still.
+    /// No run of a bulk transaction holds the tables that it only reads, so only the client can make those stand still.
     async fn require_latest_rows(&mut self) -> Flow<()> {
         let work = &mut *self.executor.work;
         work.rely_on_watched_rows();
         let outcome = work.transaction.require_current_reads().await;
-        if outcome.is_err() && work.transaction.is_stale() && work.draft().has_lost_often() {
+        if outcome.is_err()
+            && work.transaction.is_stale()
+            && work.bulk_transaction().has_lost_often()
+        {
             let detail = "It sets a sequence back, and reads tables that keep changing. LOCK them.";
             return Err(Stop::Abort(Abort::Lost(not_serializable(detail))));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_cluster::Membership;
 use conclave_runtime::{Listener, Runtime, Stream, Watched};
 use conclave_storage::{File, Kind, Options, Priority};
-use conclave_transport::{Connection, Credentials, Lobby, Purpose, Seat};
+use conclave_transport::{Connection, Credentials, Lobby, Permit, Purpose};
 use conclave_types::codec;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -79,10 +79,10 @@ impl Service {
     }
 
     async fn open(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
-        let handshake = |mut seat: Seat| async move {
-            seat.accept(&self.runtime, &self.credentials, stream, Purpose::Admin).await
+        let handshake = |mut permit: Permit| async move {
+            permit.accept(&self.runtime, &self.credentials, stream, Purpose::Admin).await
         };
-        let mut connection = self.lobby.seat(peer, handshake).await?;
+        let mut connection = self.lobby.with_permit(peer, handshake).await?;
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         match (connection.reader.receive().await?, self.vitals.phase.get()) {
             (Opening::Report, phase) => {

@@ -1,7 +1,7 @@
-//! The scrub: the control node reads every copy of every file, slowly, and has damaged ones mended
+//! The scrub: the control node reads every copy of every file, slowly, and has damaged ones repaired
 //! before their mirrors fail too.
 //!
-//! Each layer judges and mends its own blocks (`step`), and all of that is safe beside traffic and
+//! Each layer judges and repairs its own blocks (`step`), and all of that is safe beside traffic and
 //! may be repeated. So what is kept on disk (`bookmark`) is only how far the pass has come. A new
 //! control node goes on from there, and losing it costs no more than a new pass.
 

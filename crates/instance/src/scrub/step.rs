@@ -71,7 +71,7 @@ impl Worker {
                 self.pages.tidy_stranded_redo().await?;
                 self.scrub_records(file, bytes).await
             }
-            // It is read and mended with the pages.
+            // It is read and repaired with the pages.
             Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
             Ok(Role::ScrubBookmark) => Ok(Findings::default()),

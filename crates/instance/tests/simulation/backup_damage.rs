@@ -1,4 +1,4 @@
-//! Backups beside large work, disks that go back in time and files that rot, and restores that are cut short.
+//! Backups beside a bulk transaction, disks that go back in time and files that rot, and restores that are cut short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -129,7 +129,7 @@ fn the_runs_that_an_unfinished_backup_left_are_read_in_full() {
 }
 
 #[test]
-fn rot_in_a_large_series_is_mended_by_the_next_backup() {
+fn rot_in_a_large_series_is_repaired_by_the_next_backup() {
     simulate(0..2, |world| async move {
         let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
         let (runtime, progress) = (world.runtime(), Watched::<Progress>::default());

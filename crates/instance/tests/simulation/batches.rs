@@ -428,9 +428,9 @@ fn reusing_a_load_by_its_tables_alone_is_caught() {
     );
 }
 
-/// Each patch is a few kilobytes, and there is room for fifty extents.
+/// Each ingested run is a few kilobytes, and there is room for fifty extents.
 #[test]
-fn patches_never_fill_a_small_group() {
+fn ingested_runs_never_fill_a_small_group() {
     simulate(0..16, |world| async move {
         let mut shape = Shape::draw(&world).with_scarce_extents(3);
         shape.layout.disk_size.0 = 56 << 20;

@@ -26,9 +26,12 @@ async fn hold_a_row_behind_a_failure(world: World, is_long: bool) {
         let delay = 2 * SECOND..3 * SECOND;
         match world.seed() % 2 {
             0 => world.cut(&cluster.node(3), &disk),
-            _ => {
-                world.delay_lane(&cluster.node(3), &disk, conclave_simulator::Lane::DiskData, delay)
-            }
+            _ => world.delay_path(
+                &cluster.node(3),
+                &disk,
+                conclave_simulator::NetworkPath::DiskData,
+                delay,
+            ),
         }
     }
     let _stuck = world.runtime().spawn_owned(async move {

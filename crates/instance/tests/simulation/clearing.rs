@@ -1,4 +1,4 @@
-//! A clearing house's day under faults: every kind of large work on the tables that payments write,
+//! A clearing house's day under faults: every kind of bulk transaction on the tables that payments write,
 //! judged against a serial run.
 //!
 //! Each client changes only rows of its own, and adds to balances. So all serial orders end alike, and the

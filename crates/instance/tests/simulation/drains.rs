@@ -9,9 +9,9 @@ use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
 use conclave_pages::{Mode, PageId};
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::{Task, Watched};
-use conclave_simulator::{Lane, Probe, World, simulate};
+use conclave_simulator::{NetworkPath, Probe, World, simulate};
 use conclave_types::NodeId;
 use futures::future::join_all;
 
@@ -47,7 +47,8 @@ pub async fn start_as(
 ) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
-    settings.routing.standby = *world.choose(&[StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
+    settings.routing.standby =
+        *world.choose(&[WarmSparePolicy::Always, WarmSparePolicy::UnderLoad]);
     change(&mut settings);
     settings.sql.load_threshold_bytes = 256 << 10;
     let cluster = SimulatedCluster::start_with(world, layout, settings).await;
@@ -240,7 +241,7 @@ fn a_drain_does_not_wait_for_dropped_tables_to_be_freed() {
         let maker = trees().await.iter().max_by_key(|it| it.id).unwrap().creator.node.0;
         for disk in cluster.disks() {
             let delay = 10 * MILLISECOND..11 * MILLISECOND;
-            world.delay_lane(&cluster.node(maker), &disk, Lane::DiskControl, delay);
+            world.delay_path(&cluster.node(maker), &disk, NetworkPath::DiskControl, delay);
         }
         ask(&mut connection, &format!("DROP TABLE {}", names.join(", "))).await;
         drop(connection);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
-use conclave_simulator::{DeviceFailure, Lane, Process, World, simulate};
+use conclave_simulator::{DeviceFailure, NetworkPath, Process, World, simulate};
 use futures::future::join_all;
 
 use crate::connection::Connection;
@@ -68,19 +68,19 @@ async fn work(cluster: &SimulatedCluster, client: i64, stop: &Watched<bool>) -> 
 
 /// Most of these evict nobody, so what was given up goes on once they end.
 fn block(world: &World, cluster: &SimulatedCluster) {
-    let lanes = |lane, far_ends: &[Process]| {
+    let paths = |path, far_ends: &[Process]| {
         let delay = world.random_duration(3 * SECOND..9 * SECOND);
         for node in cluster.nodes() {
             for far_end in far_ends.iter().filter(|it| it.name() != node.name()) {
-                world.delay_lane(&node, far_end, lane, delay..delay * 21 / 20);
+                world.delay_path(&node, far_end, path, delay..delay * 21 / 20);
             }
         }
     };
     match world.random_in(0..5) {
         0 => (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::Frozen)),
         1 => cluster.disks().iter().for_each(|disk| disk.pause()),
-        2 => lanes(Lane::DiskData, &cluster.disks()),
-        3 => lanes(Lane::Mesh, &cluster.nodes()),
+        2 => paths(NetworkPath::DiskData, &cluster.disks()),
+        3 => paths(NetworkPath::Mesh, &cluster.nodes()),
         _ => cluster.node(world.random_in(1..4) as u16).hang(),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_simulator::{Process, World, simulate};
 
 use crate::drains::{ask, connect, start_with};
@@ -28,7 +28,7 @@ async fn start_with_cache(world: &World, cache_bytes: u64) -> SimulatedCluster {
         settings.pages.cache_bytes = cache_bytes;
         settings.pages.redo.capacity_bytes = 16 << 20;
         settings.routing.standby =
-            [StandbyPolicy::Never, StandbyPolicy::Always][world.seed() as usize % 2];
+            [WarmSparePolicy::Never, WarmSparePolicy::Always][world.seed() as usize % 2];
     })
     .await;
     longest_wait(&cluster, &ALL, world.sleep(7 * SECOND)).await;

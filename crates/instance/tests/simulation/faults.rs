@@ -740,7 +740,7 @@ impl Faults {
         }
     }
 
-    /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
+    /// Flips bits all over one disk. Only the final check repairs them all, so no disk may fail later.
     async fn corrupt_a_disk(&self) {
         // A move would take the damage to another disk, and so to a second failure group.
         crate::disks::await_operator(&self.run).await;

@@ -108,7 +108,7 @@ fn known_issue_a_delete_beyond_the_cache_works_on_full_disks() {
     simulate(0..1, |world| is_emptied_by(world, delete));
 }
 
-/// With room it would be a patch. Without, it is tried in the leaves, which are too many for the cache.
+/// With room it would be an ingested run. Without, it is tried in the leaves, which are too many for the cache.
 #[test]
 fn a_thin_delete_that_lacks_room_says_so() {
     simulate(0..2, |world| async move {

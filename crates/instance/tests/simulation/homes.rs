@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stack, Stop};
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::{Bug, Task, Watched};
 use conclave_simulator::{LinkQuality, World, catch_bug_by, simulate};
 use futures::future::join_all;
@@ -25,7 +25,7 @@ pub fn with_homes(world: &World) -> Shape {
     (shape.shelves, shape.players, shape.backs_up) = (2, 2, world.seed().is_multiple_of(2));
     let routing = &mut shape.settings.routing;
     (routing.forwarding, routing.split_rate, routing.hot_writes_per_second) = (true, Some(1), 1);
-    (routing.standby, routing.placement_interval) = (StandbyPolicy::Always, 50 * MILLISECOND);
+    (routing.standby, routing.placement_interval) = (WarmSparePolicy::Always, 50 * MILLISECOND);
     shape
 }
 
@@ -71,7 +71,8 @@ impl Bank {
         let mut settings = Settings::varied(world, 2048);
         settings.pages = conclave_pages::testing::Setup::small(2048).pages;
         settings.pages.redo.capacity_bytes = 4 << 20;
-        (settings.routing.split_rate, settings.routing.standby) = (Some(50), StandbyPolicy::Always);
+        (settings.routing.split_rate, settings.routing.standby) =
+            (Some(50), WarmSparePolicy::Always);
         (settings.tree.spare_pages, settings.tree.batch_pages) = (32, 16);
         settings.compaction.delta_bytes = 16 << 10;
         let cluster = SimulatedCluster::start(world, LEDGERS, 4, settings).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_instance::Settings;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug_by, simulate};
 
@@ -20,7 +20,7 @@ async fn hubs_are_struck(world: World) {
     shape.settings.pages.follow_interval = Duration::from_millis(*world.choose(&[5, 25]));
     let routing = &mut shape.settings.routing;
     routing.forwarding = true;
-    routing.standby = StandbyPolicy::Always;
+    routing.standby = WarmSparePolicy::Always;
     routing.placement_interval = Duration::from_millis(50);
     scenario_with(world, shape, Faults::strike_hubs).await;
 }

@@ -1,7 +1,7 @@
-//! Jobs that load, resend, delete and copy the rows of one table, by every shortcut that large work has.
+//! Jobs that load, resend, delete and copy the rows of one table, by every shortcut that bulk transaction has.
 //!
 //! Only one job runs at a time, and at most one small rival beside it. So the hub is idle before a batch,
-//! and a draft runs again only if it notices its rival by itself. One of the two orders must give a
+//! and a bulk transaction runs again only if it notices its rival by itself. One of the two orders must give a
 //! model every answer that the clients had, and the rows that are there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +26,7 @@ const NO_ORDER: &str = "no serial order";
 /// The ids of a block begin after a multiple of this. The rows of the first are due from the start.
 const STRIDE: i64 = 1000;
 const BLOCKS: i64 = 6;
-/// So many rows are a patch or a bulk load,
+/// So many rows are an ingested run or a bulk load,
 const BLOCK_ROWS: i64 = 120;
 /// and so many a batch.
 const BATCH_ROWS: i64 = 25;

@@ -36,7 +36,7 @@ fn a_check_reports_marks_that_have_rotted_or_were_dropped_on_one_disk() {
         let (drive, old) = (cluster.drive(1), sheets_on(cluster, 1));
         write_a_page(cluster).await;
         let is_rot = world.seed() % 2 == 0;
-        // Any write of a page may mend it.
+        // Any write of a page may repair it.
         let damage = || {
             for (at, sheet) in &old {
                 if is_rot { drive.poke(*at, b"rot") } else { drive.poke(*at, sheet) }
@@ -45,8 +45,8 @@ fn a_check_reports_marks_that_have_rotted_or_were_dropped_on_one_disk() {
         damage();
         assert!(!check(cluster, false).await.sound, "all is said to be sound");
         damage();
-        let mended = check(cluster, true).await;
-        assert!(mended.sound && (!is_rot || mended.problems.len() == 1), "{mended:?}");
+        let repaired = check(cluster, true).await;
+        assert!(repaired.sound && (!is_rot || repaired.problems.len() == 1), "{repaired:?}");
         assert_eq!(check(cluster, false).await.problems, []);
     });
 }

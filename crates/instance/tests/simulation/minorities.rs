@@ -4,7 +4,7 @@ use conclave_cluster::{Change, Error, Minority, Published, Role, RoleChange, Uno
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
-use conclave_simulator::{Lane, Probe, Process, World, catch_bug, simulate};
+use conclave_simulator::{NetworkPath, Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, NodeId};
 
 use crate::archive_rules::{Reader, run};
@@ -134,7 +134,7 @@ fn with_votes_apart() -> Layout {
     Layout { vote_hosts, vote_sites, ..stretched(2, 4) }
 }
 
-/// One seat of site 2 is away, and the other is late. The rest would make a quorum.
+/// One vote slot of site 2 is away, and the other is late. The rest would make a quorum.
 async fn commit_while_a_site_is_late(world: World) {
     world.heal();
     let cluster = start_as(&world, with_votes_apart(), |_| {}).await;
@@ -146,7 +146,10 @@ async fn commit_while_a_site_is_late(world: World) {
     }
     world.sleep(2 * SECOND).await;
     assert_eq!(ask(&mut connection, &increment(1)).await.error, None);
-    cluster.nodes().iter().for_each(|node| world.cut_lane(node, &cluster.disk(8), Lane::DiskData));
+    cluster
+        .nodes()
+        .iter()
+        .for_each(|node| world.cut_path(node, &cluster.disk(8), NetworkPath::DiskData));
     let reply = world.runtime().timeout(SECOND / 2, ask(&mut connection, &increment(1))).await;
     let acknowledged = 1 + i64::from(reply.is_ok_and(|reply| reply.error.is_none()));
     leave_only_the_disks_of_site_2(&cluster).await;
@@ -300,9 +303,9 @@ fn disks_that_were_only_cut_off_are_kept_out_too() {
     });
 }
 
-/// A seat is online before its rings are refilled. Until then it denies the commits that it has missed.
+/// A vote slot is online before its rings are refilled. Until then it denies the commits that it has missed.
 #[test]
-fn a_seat_that_has_only_just_returned_does_not_cut_a_log_short_in_silence() {
+fn a_vote_slot_that_has_only_just_returned_does_not_cut_a_log_short_in_silence() {
     simulate(0..4, |world| async move {
         world.heal();
         let cluster = start_as(&world, with_votes_apart(), |_| {}).await;
@@ -315,7 +318,7 @@ fn a_seat_that_has_only_just_returned_does_not_cut_a_log_short_in_silence() {
         let has_time = world.seed() >= 2;
         let mut nodes = (!has_time).then(|| cluster.nodes());
         world.observe(move |_, Published { view, .. }| {
-            let nodes = nodes.take_if(|_| view.has_online_seat(DiskId(8)));
+            let nodes = nodes.take_if(|_| view.has_online_vote_slot(DiskId(8)));
             nodes.iter().flatten().for_each(Process::cut_power);
         });
         cluster.disk(8).revive();

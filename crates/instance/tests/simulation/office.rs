@@ -1,5 +1,5 @@
 //! The back office beside small transactions, under faults: purges into an archive, large updates and
-//! inserts, summaries, indexes and constraints, with thresholds so low that they are all drafts.
+//! inserts, summaries, indexes and constraints, with thresholds so low that they are all bulk transactions.
 //!
 //! Units only move between rows, or are minted and counted. A clock ticks, and each tick notes how many
 //! summaries it saw, as each summary notes the clock. Together they must have one serial order.
@@ -148,13 +148,13 @@ async fn the_office_is_struck(world: World) {
     the_office_is_struck_in(world, shape, false).await;
 }
 
-async fn the_office_is_struck_in(world: World, mut shape: Shape, awaits_a_patch: bool) {
+async fn the_office_is_struck_in(world: World, mut shape: Shape, awaits_an_ingested_run: bool) {
     shape.layout.instances = shape.layout.instances.min(3);
     shape.accounts = 12;
     shape.settings.transaction.long_read_leaves = 1;
     let sql = &mut shape.settings.sql;
     sql.load_threshold_bytes = *world.choose(&[4, 4, 1024]) << 10;
-    let awaits_a_patch = awaits_a_patch && sql.load_threshold_bytes < 1 << 20;
+    let awaits_an_ingested_run = awaits_an_ingested_run && sql.load_threshold_bytes < 1 << 20;
     (sql.small_table_rows, sql.deadlock_timeout) = (*world.choose(&[1, 20]), SECOND);
     let cluster =
         SimulatedCluster::start_with(&world, shape.layout.clone(), shape.settings.clone()).await;
@@ -168,7 +168,7 @@ async fn the_office_is_struck_in(world: World, mut shape: Shape, awaits_a_patch:
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND, large_work)));
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND / 20, small_work)));
     }
-    if awaits_a_patch {
+    if awaits_an_ingested_run {
         world.until(PATIENCE, || world.probe_count("transaction: patches were listed") > 0).await;
     }
     let _operator = disks::start_operator(&run);
@@ -198,10 +198,10 @@ fn large_work_has_a_serial_order_beside_small() {
 
 #[test]
 fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
-    let strike = |awaits_a_patch| {
+    let strike = |awaits_an_ingested_run| {
         simulate(0..8, move |world| {
             let shape = Shape::draw(&world).with_ranges(&world);
-            the_office_is_struck_in(world, shape, awaits_a_patch)
+            the_office_is_struck_in(world, shape, awaits_an_ingested_run)
         })
     };
     strike(false).assert_reached(&[crate::tenants::SIDE_BY_SIDE]);
@@ -209,7 +209,7 @@ fn large_work_has_a_serial_order_on_the_homes_of_ranges() {
 }
 
 #[test]
-fn a_draft_that_ignores_changes_is_caught() {
+fn a_bulk_transaction_that_ignores_changes_is_caught() {
     catch_bug(Bug("DraftIgnoresChanges"), 0..100, the_office_is_struck);
 }
 
@@ -220,7 +220,7 @@ fn a_hold_that_admits_readers_is_caught() {
 
 /// L9.
 #[test]
-fn each_way_of_listing_a_patch_wrongly_is_caught() {
+fn each_way_of_listing_an_ingested_run_wrongly_is_caught() {
     for bug in
         [Bug("PatchOverUnflushedLeaves"), Bug("IgnorePatches"), Bug("SnapshotsIgnorePatches")]
     {
@@ -228,9 +228,9 @@ fn each_way_of_listing_a_patch_wrongly_is_caught() {
     }
 }
 
-/// Each statement sees what the earlier ones have patched, and nothing that was undone.
+/// Each statement sees what the earlier ones have ingested, and nothing that was undone.
 #[test]
-fn patches_and_single_writes_follow_each_other_in_one_transaction() {
+fn ingested_runs_and_single_writes_follow_each_other_in_one_transaction() {
     simulate(0..2, |world| async move {
         let cluster = drains::start(&world, 2).await;
         let (mut own, mut other) = (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
@@ -292,7 +292,7 @@ fn an_open_index_build_stops_nobody_and_catches_up() {
 
 /// While the large statement waits for its commit, another transaction makes one small change.
 #[test]
-fn a_draft_commits_unless_a_change_concerns_it() {
+fn a_bulk_transaction_commits_unless_a_change_concerns_it() {
     const SCHEMA: &str = "DROP TABLE IF EXISTS t, child, parent;
         CREATE TABLE parent (id int PRIMARY KEY, n int); CREATE TABLE t (id int PRIMARY KEY, n int);
         INSERT INTO parent VALUES (0, 0), (1, 0), (2, 0); CREATE TABLE child (id int REFERENCES t);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use conclave_instance::Settings;
 use conclave_instance::config::{ByteSize, Layout};
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_simulator::World;
 
 const KIB: usize = 1 << 10;
@@ -158,8 +158,11 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     let routing = &mut settings.routing;
     routing.forwarding = world.chance(0.8);
     routing.always_spread = !world.chance(0.5);
-    routing.standby =
-        *world.choose(&[StandbyPolicy::Always, StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
+    routing.standby = *world.choose(&[
+        WarmSparePolicy::Always,
+        WarmSparePolicy::Always,
+        WarmSparePolicy::UnderLoad,
+    ]);
     routing.hot_writes_per_second = *world.choose(&[3, 10, 25]);
     routing.placement_interval = millis(world, &[50, 250]);
     routing.split_rate =
@@ -169,7 +172,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;
     transaction.snapshot_patience = millis(world, &[2, 50, 50, 5000]);
     transaction.merge_fan_in = *world.choose(&[2, 512]);
-    transaction.turn_limit = millis(world, &[20, 1000]);
+    transaction.priority_limit = millis(world, &[20, 1000]);
     let remote_idle_limit = millis(world, &[100, 10_000]);
     let lock_report_interval = millis(world, &[4, 300]);
     let sql = &mut settings.sql;

@@ -8,7 +8,7 @@ use conclave_instance::Stack;
 use conclave_instance::admin::Session;
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::Bug;
 use conclave_simulator::{LinkQuality, Process, World, catch_bug, simulate};
 use conclave_storage::{Options, Purpose, Reshape};
@@ -122,7 +122,7 @@ async fn assert_commits_stay_near(cluster: &SimulatedCluster, instance: u16) {
 async fn lose_each_site_in_turn(world: World) {
     world.heal();
     let layout = stretched(*world.choose(&[2, 3, 4]), 6);
-    let cluster = start_as(&world, layout, |it| it.routing.standby = StandbyPolicy::Always).await;
+    let cluster = start_as(&world, layout, |it| it.routing.standby = WarmSparePolicy::Always).await;
     heal(&cluster);
     assert_commits_stay_near(&cluster, 1).await;
     let (loss, first) = (LOSSES[world.seed() as usize % 4], 1 + world.seed() as u16 / 4 % 2);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use conclave_cluster::{Rule, Stage};
 use conclave_instance::failover::Failover;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{World, catch_bug_by, simulate};
 use conclave_types::Level;
@@ -56,7 +56,7 @@ async fn start(world: &World, has_spare: bool) -> SimulatedCluster {
         settings.pages.cache_bytes = 256 << 20;
         settings.pages.redo.capacity_bytes = 64 << 20;
         settings.routing.standby =
-            if has_spare { StandbyPolicy::Always } else { StandbyPolicy::Never };
+            if has_spare { WarmSparePolicy::Always } else { WarmSparePolicy::Never };
     })
     .await;
     let mut client = connect(&cluster, 4).await.unwrap();

@@ -231,7 +231,7 @@ fn known_issue_a_drain_keeps_its_bound_on_saturated_machines() {
     });
 }
 
-/// P20 and P22. Nothing tells an instance that has been mended from one that is about to crash again, so it
+/// P20 and P22. Nothing tells an instance that has been repaired from one that is about to crash again, so it
 /// serves its rest out. P31's 10 s are for the side that has lost a cut.
 #[test]
 fn an_instance_rests_for_longer_after_each_crash_and_for_half_a_minute_at_most() {
@@ -320,7 +320,7 @@ fn a_backups_first_try_pauses_commits_for_twenty_milliseconds() {
     });
 }
 
-/// P59. Unless it becomes a draft, it loses every run to tables that it has nothing to do with.
+/// P59. Unless it becomes a bulk transaction, it loses every run to tables that it has nothing to do with.
 #[test]
 fn a_new_table_is_loaded_while_others_are_created() {
     simulate(0..1, |world| async move {

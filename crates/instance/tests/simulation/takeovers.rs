@@ -189,7 +189,7 @@ fn every_member_takes_writes_once_a_promotion_has_returned_and_a_second_tells_th
 }
 
 #[test]
-fn a_comparison_sees_a_patch_that_another_instance_has_just_listed() {
+fn a_comparison_sees_an_ingested_run_that_another_instance_has_just_listed() {
     simulate(0..4, async |world: World| {
         let Sites { first, second, .. } = &Sites::start(&world).await;
         run(

@@ -8,7 +8,7 @@ use conclave_instance::admin::Session;
 use conclave_instance::homes::{HomeStatus, Restraint};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
-use conclave_routing::StandbyPolicy;
+use conclave_routing::WarmSparePolicy;
 use conclave_runtime::{Task, Watched};
 use conclave_simulator::{World, simulate};
 use conclave_transaction::testing::drain;
@@ -95,7 +95,8 @@ impl Bank {
         let mut settings = Settings::varied(world, 2048);
         settings.pages = conclave_pages::testing::Setup::small(2048).pages;
         settings.pages.redo.capacity_bytes = log_bytes;
-        (settings.routing.split_rate, settings.routing.standby) = (Some(50), StandbyPolicy::Always);
+        (settings.routing.split_rate, settings.routing.standby) =
+            (Some(50), WarmSparePolicy::Always);
         (settings.tree.spare_pages, settings.tree.batch_pages) = (32, 16);
         settings.compaction.delta_bytes = 16 << 10;
         vary(&mut settings.routing);

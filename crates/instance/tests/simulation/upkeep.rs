@@ -124,7 +124,7 @@ async fn copies_of(cluster: &SimulatedCluster, run: &RunMeta, block: u64) -> Vec
 }
 
 #[test]
-fn a_bad_copy_of_a_run_is_found_and_mended_and_the_loss_of_all_is_reported() {
+fn a_bad_copy_of_a_run_is_found_and_repaired_and_the_loss_of_all_is_reported() {
     simulate(0..4, |world| async move {
         let (cluster, _) = start_at_rest(&world).await;
         let (_, run) = largest_run(&cluster).await;
@@ -133,12 +133,12 @@ fn a_bad_copy_of_a_run_is_found_and_mended_and_the_loss_of_all_is_reported() {
             0 => copies[copy].0.corrupt(copies[copy].1),
             _ => copies[copy].0.poke(copies[copy].1, &[0; BLOCK_SIZE]),
         };
-        // An instance that loads the run into its memory may come upon the block first, and mend it.
-        let mended = || world.probe_count("runs: a block was mended from its mirror");
+        // An instance that loads the run into its memory may come upon the block first, and repair it.
+        let repaired = || world.probe_count("runs: a block was mended from its mirror");
         let report = loop {
             rot(1);
-            let (before, report) = (mended(), check(&cluster, false).await);
-            if !report.problems.is_empty() || mended() == before {
+            let (before, report) = (repaired(), check(&cluster, false).await);
+            if !report.problems.is_empty() || repaired() == before {
                 break report;
             }
         };
@@ -147,8 +147,8 @@ fn a_bad_copy_of_a_run_is_found_and_mended_and_the_loss_of_all_is_reported() {
         assert!(check(&cluster, true).await.sound);
         let pass = loop {
             rot(0);
-            let (before, pass) = (mended(), scrub(&cluster).await);
-            if pass.repaired > 0 || mended() == before {
+            let (before, pass) = (repaired(), scrub(&cluster).await);
+            if pass.repaired > 0 || repaired() == before {
                 break pass;
             }
         };

@@ -94,7 +94,7 @@ fn disks_are_given_up_only_by_name_and_for_one_epoch() {
 
 /// The two that were away can vote, and the two that are left can refill them.
 #[test]
-fn a_third_seat_that_is_lost_is_waited_for_until_it_is_given_up_or_returns_blank() {
+fn a_third_vote_slot_that_is_lost_is_waited_for_until_it_is_given_up_or_returns_blank() {
     simulate(0..8, |world| async move {
         let cluster = start_on(&world, (1, 6), |_| {}).await;
         let view = cluster.stack(1).unwrap().membership.view();
@@ -203,7 +203,7 @@ fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
 
 /// The old disk is kept for the dead instance's log, which only a checkpoint of the others can free.
 #[test]
-fn a_vote_disk_is_replaced_although_an_instance_dies_for_good_as_its_seat_moves() {
+fn a_vote_disk_is_replaced_although_an_instance_dies_for_good_as_its_vote_slot_moves() {
     simulate(0..4, |world| async move {
         let (disks, victim) = ([4, 6][world.seed() as usize % 2], 1 + world.seed() as u16 / 2 % 2);
         let cluster = start_on(&world, (2, disks), |_| {}).await;
@@ -223,7 +223,7 @@ fn a_vote_disk_is_replaced_although_an_instance_dies_for_good_as_its_seat_moves(
         });
         let mut node = Some(cluster.node(victim));
         world.observe(move |_, Published { view, .. }| {
-            node.take_if(|_| !view.has_online_seat(old)).inspect(|node| node.kill());
+            node.take_if(|_| !view.has_online_vote_slot(old)).inspect(|node| node.kill());
         });
         let order = Reshape { add, remove: Some(old), ..Reshape::default() };
         attach(&cluster).await.reshape(order).await.unwrap();

@@ -139,14 +139,14 @@ fn a_restore_has_just_the_commits_up_to_its_goal_or_is_refused_however_the_clock
 fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump() {
     simulate_at_both_levels(0..2 * JUMPS.len() as u64, async |world: World, level| {
         let (count, seconds) = JUMPS[world.seed() as usize % JUMPS.len()];
-        let is_relayed_when_mended = (world.seed() as usize / JUMPS.len()).is_multiple_of(2);
+        let is_relayed_when_repaired = (world.seed() as usize / JUMPS.len()).is_multiple_of(2);
         let sites @ Sites { first, second, .. } = &Sites::start_at(&world, level).await;
         let jump = |step| jump_hosts(first, count, step);
         let (mut relay, mut record) = (Some(sites.relay()), Record::default());
         record.extend(first).await;
         jump(seconds);
         record.extend(first).await;
-        relay.take_if(|_| !is_relayed_when_mended);
+        relay.take_if(|_| !is_relayed_when_repaired);
         jump(-seconds);
         record.extend(first).await;
         drop(relay);
@@ -157,7 +157,7 @@ fn a_promotion_claims_no_commit_that_it_lacks_however_the_primarys_clocks_jump()
         world.within(PATIENCE, second.whole()).await;
         let claimed = record.0.partition_point(|&time| time <= through) as i64;
         assert!(query(second, 1, SUM).await[0] >= claimed, "it claims commits that it lacks");
-        assert!(claimed > 40 || !is_relayed_when_mended, "it claims only {claimed}");
+        assert!(claimed > 40 || !is_relayed_when_repaired, "it claims only {claimed}");
     });
 }
 

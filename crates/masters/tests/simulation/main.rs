@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use conclave_masters::{Masters, Mastership};
 use conclave_runtime::{Bug, Runtime};
-use conclave_simulator::{Lane, Mayhem, Probe, World, catch_bug_by, simulate};
+use conclave_simulator::{Mayhem, NetworkPath, Probe, World, catch_bug_by, simulate};
 use conclave_transaction::testing::{self, Cluster};
 use conclave_transaction::{Database, Settings};
 use conclave_types::Member;
@@ -117,7 +117,7 @@ async fn moves_and_joins(world: World) {
         for node in 1..=NODES {
             // A new master's call may then overtake its predecessor's last answers.
             let (one, other) = (cluster.node(node), cluster.node(node % NODES + 1));
-            world.delay_lane(&one, &other, Lane::Mesh, Duration::ZERO..80 * MILLISECOND);
+            world.delay_path(&one, &other, NetworkPath::Mesh, Duration::ZERO..80 * MILLISECOND);
             world.sleep(3 * SECOND).await;
             world.repair_network();
             let life = cluster.next_life(node).await;

@@ -27,7 +27,7 @@ struct Policy {
     dead_bytes: f64,
 }
 
-/// Redo in logs that have all but stopped growing, as after a load. No standby follows those, so a
+/// Redo in logs that have all but stopped growing, as after a load. No warm spare follows those, so a
 /// failover would have to read them, and nothing else would begin a round for a long while.
 struct Leftovers {
     limit: Option<u64>,
@@ -65,7 +65,7 @@ impl Policy {
     /// A round that is resumed gets at least this part of its duration.
     const RESUMED_PART: u32 = 5;
 
-    /// Dead logs have no standby, and one failure is often followed by more. So they shorten the time,
+    /// Dead logs have no warm spare, and one failure is often followed by more. So they shorten the time,
     /// unless the writes of so many `pages` would then fill the link that the heir's redo needs.
     fn new(settings: &Settings, member_count: usize, dead_logs: &[LogSpan], pages: usize) -> Self {
         let dead_bytes: u64 = dead_logs.iter().map(LogSpan::bytes).sum();
@@ -184,7 +184,7 @@ impl Checkpointer {
     }
 
     /// The round that was cut short, and its age. It must have begun after the recovery of every dead
-    /// log that holds anything: finishing it retires them all, and standbys rely on that.
+    /// log that holds anything: finishing it retires them all, and warm spares rely on that.
     fn resumable(&self, dead_logs: &[LogSpan]) -> Option<(Round, Duration)> {
         let open = self.open_round.lock();
         let open = open.as_ref()?;

@@ -44,7 +44,7 @@ use crate::peers::meeting::await_members;
 use crate::peers::message::{Message, Post, ToCheckpointer};
 use crate::peers::report::{Progress, Stage, Usage};
 use crate::peers::roster::{NodeSet, Roster};
-use crate::standby::Standby;
+use crate::warm_spare::WarmSpare;
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
@@ -75,7 +75,7 @@ pub(crate) struct Checkpointer {
     post: Arc<Post>,
     locks: Arc<Locks>,
     writer: Arc<PageWriter>,
-    standby: Arc<Standby>,
+    warm_spare: Arc<WarmSpare>,
     inbox: Watched<Inbox>,
     open_round: Mutex<Option<OpenRound>>,
     /// Shared by the cuts under way, which a new generation must wait for.
@@ -97,7 +97,7 @@ impl Checkpointer {
         post: &Arc<Post>,
         locks: &Arc<Locks>,
         writer: &Arc<PageWriter>,
-        standby: &Arc<Standby>,
+        warm_spare: &Arc<WarmSpare>,
     ) -> Arc<Self> {
         let (inbox, unfinished, finished, awaited) = Default::default();
         Arc::new(Self {
@@ -107,7 +107,7 @@ impl Checkpointer {
             post: post.clone(),
             locks: locks.clone(),
             writer: writer.clone(),
-            standby: standby.clone(),
+            warm_spare: warm_spare.clone(),
             inbox,
             open_round: Mutex::default(),
             unfinished,

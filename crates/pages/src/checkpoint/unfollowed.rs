@@ -1,4 +1,4 @@
-//! Keeping a log short while no standby follows it.
+//! Keeping a log short while no warm spare follows it.
 //!
 //! The survivors would have to sort all of it before they could serve its pages. So its writer has a round begin early,
 //! by reporting a smaller capacity. It does so only while the round writes no more than the redo that it cuts.
@@ -30,7 +30,7 @@ impl Checkpointer {
         if members == 1
             || log_bytes < limit
             || settings.redo_target_bytes.is_some()
-            || self.standby.is_followed()
+            || self.warm_spare.is_followed()
         {
             *count = Count::default();
         } else if log_bytes.abs_diff(count.log_bytes) > count.log_bytes / PARTS_PER_COUNT {

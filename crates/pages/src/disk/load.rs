@@ -82,7 +82,7 @@ impl Loader {
             let (mut copied, mut lost, mut others) = (Vec::new(), Vec::new(), Vec::new());
             for (page, job) in jobs {
                 match job {
-                    Job::Rebuild(redo) if redo.standby_copy().is_some() => {
+                    Job::Rebuild(redo) if redo.warm_spare_copy().is_some() => {
                         copied.push((page, redo))
                     }
                     Job::Rebuild(redo) => lost.push((page, redo)),
@@ -91,7 +91,7 @@ impl Loader {
             }
             while !copied.is_empty() {
                 let some = copied.split_off(copied.len().saturating_sub(READ_PAGES_MAX as usize));
-                self.context.spawn(self.clone().rebuild_from_standby_copies(some));
+                self.context.spawn(self.clone().rebuild_from_warm_spare_copies(some));
             }
             runs_of(lost).for_each(|run| self.context.spawn(self.clone().rebuild_run(run)));
             runs_of(others).for_each(|run| self.context.spawn(self.clone().read_run(run)));
@@ -104,10 +104,10 @@ impl Loader {
     }
 
     /// A change that the recovery has not found was written, and so marked. So what reaches the mark is current.
-    async fn rebuild_from_standby_copies(self: Arc<Self>, lost: Lost) -> Result<(), Error> {
+    async fn rebuild_from_warm_spare_copies(self: Arc<Self>, lost: Lost) -> Result<(), Error> {
         let (marks, runtime) = (self.marks_of(&lost).await, &self.context.runtime);
         for ((page, redo), mark) in lost.into_iter().zip(marks) {
-            let mut copy = redo.standby_copy().expect("it was chosen for that").clone();
+            let mut copy = redo.warm_spare_copy().expect("it was chosen for that").clone();
             if redo.replay(self.apply, &mut copy)
                 && (mark.is_some_and(|mark| copy.version >= mark.version)
                     || runtime.planted(Bug("TrustOldStandbyCopies")))

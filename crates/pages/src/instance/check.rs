@@ -37,7 +37,7 @@ pub struct CheckReport {
     pub repaired_count: u64,
     /// The first of them.
     pub problems: Vec<Problem>,
-    /// Blocks of marks that a vote disk has damaged or out of date. They make no page unsound, and a repair mends them.
+    /// Blocks of marks that a vote disk has damaged or out of date. They make no page unsound, and a repair repairs them.
     pub bad_sheets: u64,
 }
 
@@ -208,7 +208,7 @@ impl Pages {
     }
 
     /// Checks some `bytes` of the file that holds `node`'s redo. With `repair`, nothing that is
-    /// needed stays damaged: what cannot be mended is made needless by a checkpoint.
+    /// needed stays damaged: what cannot be repaired is made needless by a checkpoint.
     pub async fn check_ring(
         &self,
         node: NodeId,
@@ -306,13 +306,13 @@ impl Pages {
     }
 
     /// Reads runs of pages, each given by its first and their number.
-    async fn survey_all(&self, runs: Vec<(PageId, u64)>, mend: bool) -> Result<Survey, Error> {
+    async fn survey_all(&self, runs: Vec<(PageId, u64)>, repair: bool) -> Result<Survey, Error> {
         let start = |(first, count)| {
             let pages = self.clone();
             self.0
                 .context
                 .runtime
-                .spawn_owned(async move { pages.survey(first, count, mend).await })
+                .spawn_owned(async move { pages.survey(first, count, repair).await })
         };
         let mut surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
         let mut all = Survey::default();
@@ -324,8 +324,8 @@ impl Pages {
         Ok(all)
     }
 
-    /// With `mend` it also mends the witness, which is safe even beside a write: marks only rise.
-    async fn survey(&self, first: PageId, count: u64, mend: bool) -> Result<Survey, Error> {
+    /// With `repair` it also repairs the witness, which is safe even beside a write: marks only rise.
+    async fn survey(&self, first: PageId, count: u64, repair: bool) -> Result<Survey, Error> {
         let all = self.0.file.read(first, count, Priority::Background).await?;
         let (mut survey, mut marks) = (Survey::default(), Marks::new());
         for page in (first.0..first.0 + count).map(PageId) {
@@ -350,7 +350,7 @@ impl Pages {
                 .bad_sheets
                 .extend(later.has_bad_copy(page, version).then_some(page.0 / SHEET_PAGES));
         }
-        if mend {
+        if repair {
             self.0.context.runtime.probe("pages: the witness was mended");
             self.0.file.witness().record(&marks).await?;
         }

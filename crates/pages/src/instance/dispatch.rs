@@ -61,7 +61,7 @@ impl Instance {
     async fn answer(self: Arc<Self>, call: Bytes) -> Vec<u8> {
         match codec::decode(&call).expect("members speak one version of the protocol") {
             Call::Offer(pages) => codec::encode(&self.take_offer(&pages).await),
-            Call::LogStatus { is_ready } => codec::encode(&self.standby.log_status(is_ready)),
+            Call::LogStatus { is_ready } => codec::encode(&self.warm_spare.log_status(is_ready)),
         }
     }
 

@@ -42,9 +42,9 @@ use crate::peers::roster::Roster;
 use crate::recovery::Recovery;
 use crate::recovery::dead_log::Notes;
 use crate::settings::Settings;
-use crate::standby::Standby;
 use crate::statistics::Statistics;
 use crate::stranded::StrandedRedo;
+use crate::warm_spare::WarmSpare;
 
 /// The frames of a cache. Making those of a large one takes a good part of a second, for which the
 /// other members must not be kept waiting.
@@ -70,7 +70,7 @@ struct Instance {
     post: Arc<Post>,
     locks: Arc<Locks>,
     writer: Arc<PageWriter>,
-    standby: Arc<Standby>,
+    warm_spare: Arc<WarmSpare>,
     recovery: Arc<Recovery>,
     checkpointer: Arc<Checkpointer>,
     gate: Gate,
@@ -91,16 +91,16 @@ impl Instance {
             mesh: context.membership.mesh().clone(),
             clock: Clock::new(&context.runtime, context.membership.view().control == context.me),
         });
-        let standby = Standby::new(&context, &cache, &redo, &post, apply);
-        let locks = Locks::start(&context, &cache, &redo, &post, standby.clone());
+        let warm_spare = WarmSpare::new(&context, &cache, &redo, &post, apply);
+        let locks = Locks::start(&context, &cache, &redo, &post, warm_spare.clone());
         let writer = PageWriter::start(&context, &cache, &redo, &file, &locks);
         let stranded = StrandedRedo::start(&context, file.group());
         Loader::start(&context, &file, &stranded, &locks, apply);
         Evictor::start(&context, &cache, &locks, &writer);
-        context.spawn(standby.clone().follow_primaries(locks.clone()));
-        let recovery = Recovery::start(&context, &redo, &post, &locks, &standby);
+        context.spawn(warm_spare.clone().follow_primaries(locks.clone()));
+        let recovery = Recovery::start(&context, &redo, &post, &locks, &warm_spare);
         let checkpointer =
-            Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &standby);
+            Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &warm_spare);
         let gate = Gate::default();
         Self {
             context,
@@ -111,7 +111,7 @@ impl Instance {
             post,
             locks,
             writer,
-            standby,
+            warm_spare,
             recovery,
             checkpointer,
             gate,
@@ -220,20 +220,20 @@ impl Pages {
         &self.0.context.runtime
     }
 
-    /// How many bytes of the cache neither pages nor standby copies take. Pages are evicted, in the
-    /// background, so that it comes to at least `wanted`. A standby gives up no more than it has spare.
+    /// How many bytes of the cache neither pages nor warm spare copies take. Pages are evicted, in the
+    /// background, so that it comes to at least `wanted`. A warm spare gives up no more than it has spare.
     pub fn spare_memory(&self, wanted: u64) -> u64 {
-        let (cache, copies) = (&self.0.cache, self.0.standby.frames_taken());
+        let (cache, copies) = (&self.0.cache, self.0.warm_spare.frames_taken());
         let most = if copies > 0 { cache.frames().capacity() / 8 } else { usize::MAX };
         cache.lend_frames((wanted as usize / BLOCK_SIZE).min(most));
         (cache.frames().bare_count().saturating_sub(copies) * BLOCK_SIZE) as u64
     }
 
-    /// Whether an eighth of the cache is free, beyond standby copies and `bytes` that others use of it.
+    /// Whether an eighth of the cache is free, beyond warm spare copies and `bytes` that others use of it.
     pub fn has_room_beside(&self, bytes: u64) -> bool {
         let cache = &self.0.cache;
         let taken =
-            cache.lent_frames().max(bytes as usize / BLOCK_SIZE) + self.0.standby.frames_taken();
+            cache.lent_frames().max(bytes as usize / BLOCK_SIZE) + self.0.warm_spare.frames_taken();
         cache.frames().free_count().saturating_sub(taken) > cache.frames().capacity() / 8
     }
 
@@ -428,22 +428,22 @@ impl Pages {
     /// Follows `primary` from now on, or nobody. Returns whether this member is ready to take its
     /// place. A primary that has died or is draining is kept until its pages have been passed on.
     pub fn stand_by_for(&self, primary: Option<Member>) -> bool {
-        self.0.standby.stand_by_for(primary, false)
+        self.0.warm_spare.stand_by_for(primary, false)
     }
 
-    /// The same, but leaving a recovery to another standby if one is ready.
+    /// The same, but leaving a recovery to another warm spare if one is ready.
     pub fn stand_second_for(&self, primary: Member) -> bool {
-        self.0.standby.stand_by_for(Some(primary), true)
+        self.0.warm_spare.stand_by_for(Some(primary), true)
     }
 
-    /// Tells a standby how to have the processor load what changes will need, some time before it applies them.
+    /// Tells a warm spare how to have the processor load what changes will need, some time before it applies them.
     pub fn set_prefetch(&self, prefetch: Prefetch) {
-        self.0.standby.prefetch.get_or_init(|| prefetch);
+        self.0.warm_spare.prefetch.get_or_init(|| prefetch);
     }
 
-    /// Asks this member's standby, if it has one, to get ready as fast as it can.
-    pub fn hurry_standby(&self) {
-        self.0.standby.hurry_standby();
+    /// Asks this member's warm spare, if it has one, to get ready as fast as it can.
+    pub fn hurry_warm_spare(&self) {
+        self.0.warm_spare.hurry_warm_spare();
     }
 
     /// The notes in the records of `dead`'s sealed log that end after `since`, as far as they have
@@ -466,7 +466,7 @@ impl Pages {
         self.0.checkpointer.cutting.wait_until(|&cutting| cutting > last).await
     }
 
-    /// The most redo that this instance's log is meant to keep while a standby follows it.
+    /// The most redo that this instance's log is meant to keep while a warm spare follows it.
     pub fn redo_target_bytes(&self) -> u64 {
         let [target, _] =
             self.0.context.settings.redo_targets(self.membership().view().members.len().max(1));

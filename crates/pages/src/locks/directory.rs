@@ -41,7 +41,7 @@ struct Request {
     node: NodeId,
     mode: Mode,
     age: Age,
-    standby_copy: Option<Version>,
+    warm_spare_copy: Option<Version>,
 }
 
 /// Recalls that have been sent and not yet answered.
@@ -123,13 +123,13 @@ impl Directory {
     ) {
         assert!(self.is_mine(), "page {page} is mastered elsewhere");
         match message {
-            ToDirectory::Request { mode, age, holds, standby_copy } => {
+            ToDirectory::Request { mode, age, holds, warm_spare_copy } => {
                 if !holds {
                     self.forget_holder(page, from);
                 }
                 let waiting = &mut self.work.entry(page).or_default().waiting;
                 assert!(waiting.iter().all(|request| request.node != from), "a second request");
-                waiting.push(Request { node: from, mode, age, standby_copy });
+                waiting.push(Request { node: from, mode, age, warm_spare_copy });
                 self.urge(page, from, age, outbox);
             }
             ToDirectory::Urge(age) => self.urge(page, from, age, outbox),
@@ -222,7 +222,7 @@ impl Directory {
         waiting: &mut SmallVec<[Request; 2]>,
         outbox: &mut impl Outbox,
     ) -> Option<Operation> {
-        let request @ Request { node, age, standby_copy, .. } = waiting[0];
+        let request @ Request { node, age, warm_spare_copy, .. } = waiting[0];
         let mut send =
             |to, message| outbox.send(&self.roster, to, Message::ToHolder(page, message));
         let holders = self.holders_of(page);
@@ -242,7 +242,7 @@ impl Directory {
         }
         waiting.remove(0);
         if let Some(supplier) = supplier {
-            send(supplier, ToHolder::Recall(Demand::Send(node, mode, standby_copy), age));
+            send(supplier, ToHolder::Recall(Demand::Send(node, mode, warm_spare_copy), age));
             let transfer = Some(Request { mode, ..request });
             return Some(Operation { recalled: NodeSet::of(supplier), age, transfer });
         }

@@ -44,12 +44,12 @@ use crate::page::PageId;
 use crate::peers::message::{Message, Post, ToDirectory, ToHolder, ToPartition};
 use crate::peers::roster::{Partition, Roster};
 use crate::queue::Queue;
-use crate::replay::StandbyCopy;
+use crate::replay::WarmSpareCopy;
 
 /// Copies that this instance has under no lock. A request names one, which may spare a transfer.
 pub(crate) trait UnlockedCopies: Send + Sync {
     /// Called while the page's holder is locked.
-    fn copy_of(&self, page: PageId) -> Option<Arc<StandbyCopy>>;
+    fn copy_of(&self, page: PageId) -> Option<Arc<WarmSpareCopy>>;
 }
 
 #[repr(align(64))] // Every claim counts a reference. This keeps the count off the fields' cache lines.

@@ -94,7 +94,9 @@ impl Recall {
                 visit.tell_directory(ToDirectory::Dropped);
                 true
             }
-            Demand::Send(to, mode, standby_copy) => self.try_send(visit, to, mode, standby_copy),
+            Demand::Send(to, mode, warm_spare_copy) => {
+                self.try_send(visit, to, mode, warm_spare_copy)
+            }
         }
     }
 
@@ -120,7 +122,7 @@ impl Recall {
         visit: &mut Visit<'_>,
         to: NodeId,
         mode: Mode,
-        standby_copy: Option<Version>,
+        warm_spare_copy: Option<Version>,
     ) -> bool {
         let (locks, page, frame) = (visit.locks, visit.page, visit.frame());
         let mut contents = frame.contents.write();
@@ -143,7 +145,7 @@ impl Recall {
         }
         let transfer = Message::ToHolder(page, ToHolder::Transfer { mode, version, dirty_since });
         let (generation, to) = (visit.roster.generation, visit.roster.member(to));
-        let body = (standby_copy != Some(version)).then(|| contents.body());
+        let body = (warm_spare_copy != Some(version)).then(|| contents.body());
         locks.post.send_to(generation, to, transfer, body);
         if body.is_none() {
             locks.context.runtime.probe("pages: a standby copy spared a page's transfer");

@@ -42,7 +42,7 @@ pub(crate) enum ToDirectory {
         age: Age,
         holds: bool,
         /// A version of the page that the sender has a copy of, under no lock.
-        standby_copy: Option<Version>,
+        warm_spare_copy: Option<Version>,
     },
     /// An older claim has come to wait for the sender's request.
     Urge(Age),
@@ -63,7 +63,7 @@ pub(crate) enum ToHolder {
     GrantFromDisk,
     /// The exclusive lock, on the page that the receiver has.
     Upgrade,
-    /// The lock and the page, whose image follows unless the receiver has a standby copy of this version.
+    /// The lock and the page, whose image follows unless the receiver has a warm spare copy of this version.
     /// With an exclusive lock goes the duty to write.
     Transfer {
         mode: Mode,
@@ -83,7 +83,7 @@ pub(crate) enum ToHolder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     Drop,
-    /// With the version of the receiver's standby copy, if it has one.
+    /// With the version of the receiver's warm spare copy, if it has one.
     Send(NodeId, Mode, Option<Version>),
 }
 
@@ -94,7 +94,7 @@ pub(crate) enum ToPartition {
         suspects: Vec<PageId>,
     },
     Holdings(Vec<Holding>),
-    /// From the lock master or a standby: it has the redo of these lost pages, and now owns them. The
+    /// From the lock master or a warm spare: it has the redo of these lost pages, and now owns them. The
     /// partition's other suspects are on disk.
     Recovered(Vec<PageId>),
 }
@@ -139,11 +139,11 @@ pub(crate) enum ToRecovery {
     Want(u32, Partition, Selection),
     /// The sender wants no more in this pass.
     Asked { pass: u32, needs_another: bool, cover: Option<Cover> },
-    /// To the standby that recovers this partition: what the reconfiguration found held of its suspects.
+    /// To the warm spare that recovers this partition: what the reconfiguration found held of its suspects.
     Claimed(u32, Partition, Vec<Holding>),
     /// All that the sender found in its part of this pass has been delivered.
     Scanned { pass: u32 },
-    /// At any time: no standby follows this much of the sender's log, so it is worth reading ahead.
+    /// At any time: no warm spare follows this much of the sender's log, so it is worth reading ahead.
     Unfollowed(LogSpan),
 }
 
@@ -168,7 +168,7 @@ pub(crate) enum ToCheckpointer {
 pub(crate) enum Call {
     /// From a draining member. Answered by a `bool`: whether the receiver has fetched these pages.
     Offer(Vec<PageId>),
-    /// From a standby. Answered by a `LogStatus`.
+    /// From a warm spare. Answered by a `LogStatus`.
     LogStatus { is_ready: bool },
 }
 

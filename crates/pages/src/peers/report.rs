@@ -1,4 +1,4 @@
-//! What members report to each other of their logs, their checkpoints and their standby copies.
+//! What members report to each other of their logs, their checkpoints and their warm spare copies.
 
 use conclave_redo::{LogSpan, Lsn};
 use conclave_types::{Member, number_type};
@@ -45,19 +45,19 @@ pub(crate) struct Usage {
     pub is_urgent: bool,
 }
 
-/// A standby's word that its standby copies stand for a dead member's log up to a position.
+/// A warm spare's word that its warm spare copies stand for a dead member's log up to a position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cover {
     pub member: Member,
     pub until: Lsn,
     /// Members that died earlier, whose logs they stand for entirely.
     pub predecessors: Vec<Member>,
-    /// It is to recover only if no other standby offers to.
+    /// It is to recover only if no other warm spare offers to.
     pub is_second: bool,
 }
 
 impl Cover {
-    /// A standby copy stands for entries of `logs` only if it was seen after this; or, without it, any may.
+    /// A warm spare copy stands for entries of `logs` only if it was seen after this; or, without it, any may.
     pub fn start_among(&self, logs: &[LogSpan]) -> Option<Lsn> {
         let own = logs.iter().find(|log| log.member == self.member);
         let has_predecessor = logs.iter().any(|log| self.predecessors.contains(&log.member));

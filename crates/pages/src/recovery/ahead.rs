@@ -1,6 +1,6 @@
-//! Reading a log before its recovery, if no standby follows it.
+//! Reading a log before its recovery, if no warm spare follows it.
 //!
-//! A writer whose pages do not fit a cache has no standby, nor has one that has just taken a dead member's place.
+//! A writer whose pages do not fit a cache has no warm spare, nor has one that has just taken a dead member's place.
 //! Each member then keeps the changes in its share of that log, and of the dead ones. What is durable in a log never
 //! changes, so this is a mere cache: a recovery reads whatever it lacks.
 
@@ -89,7 +89,7 @@ impl Recovery {
             self.rest_between_looks().await;
             let (mut log, view) = (self.redo.span(), membership.view());
             let chunks = log.end.0 / self.context.settings.scan_chunk_bytes as u64;
-            let is_wanted = self.is_worth_reading(&log) && !self.standby.is_followed();
+            let is_wanted = self.is_worth_reading(&log) && !self.warm_spare.is_followed();
             let news = is_wanted.then_some((view.duties_since, log.start, chunks));
             if std::mem::replace(&mut told, news) != news {
                 log.end = if is_wanted { log.end } else { log.start };

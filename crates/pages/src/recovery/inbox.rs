@@ -25,7 +25,7 @@ pub(super) struct Pass {
     pub wanted: Vec<(Partition, Selection)>,
     pub asked: NodeSet,
     pub needs_another: bool,
-    /// The standbys that offer to recover. The first does.
+    /// The warm spares that offer to recover. The first does.
     pub covers: BTreeMap<NodeId, Cover>,
     pub claimed: HashMap<Partition, Vec<Holding>>,
     pub scanned: NodeSet,

@@ -5,7 +5,7 @@
 //! to those pages' lock masters. A lock master then becomes the owner
 //! of each page that has changes and no owner, and opens its partition. It rebuilds such a page when it
 //! is first asked for, and sweeps up the rest behind the traffic. If the dead member had an
-//! standby, that takes the part of all the lock masters, and most of the reading is spared.
+//! warm spare, that takes the part of all the lock masters, and most of the reading is spared.
 //!
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every partition suspect.
@@ -39,10 +39,10 @@ use crate::recovery::inbox::Inbox;
 use crate::recovery::reconfigure::Reconfiguration;
 use crate::recovery::window::Window;
 use crate::replay::{Lost, LostRedo};
-use crate::standby::{Replica, Standby};
+use crate::warm_spare::{Replica, WarmSpare};
 use crate::witness::MarkMemo;
 
-/// How many lost pages a standby rebuilds at a time. Unchecked, it would use all its processors
+/// How many lost pages a warm spare rebuilds at a time. Unchecked, it would use all its processors
 /// for that, and the backlog of transactions needs them more.
 const GENTLE_SWEEP_PAGES: usize = 32;
 
@@ -64,10 +64,10 @@ pub(crate) struct Recovery {
     redo: Redo,
     post: Arc<Post>,
     locks: Arc<Locks>,
-    standby: Arc<Standby>,
+    warm_spare: Arc<WarmSpare>,
     inbox: Watched<Inbox>,
     ahead: ReadAhead,
-    /// The writers of the dead logs whose lost pages all went to one standby, and that standby.
+    /// The writers of the dead logs whose lost pages all went to one warm spare, and that warm spare.
     heirs: Mutex<HashMap<Member, Member>>,
     /// The last generation whose recovery got far enough for every page to be served.
     last_opened: Watched<Option<Epoch>>,
@@ -79,7 +79,7 @@ impl Recovery {
         redo: &Redo,
         post: &Arc<Post>,
         locks: &Arc<Locks>,
-        standby: &Arc<Standby>,
+        warm_spare: &Arc<WarmSpare>,
     ) -> Arc<Self> {
         let (inbox, ahead, heirs, last_opened) = Default::default();
         let recovery = Arc::new(Self {
@@ -87,7 +87,7 @@ impl Recovery {
             redo: redo.clone(),
             post: post.clone(),
             locks: locks.clone(),
-            standby: standby.clone(),
+            warm_spare: warm_spare.clone(),
             inbox,
             ahead,
             heirs,
@@ -155,7 +155,7 @@ impl Recovery {
         let is_listed = |dead: Member| dead_logs.iter().any(|log| log.member == dead);
         self.heirs.lock().retain(|dead, heir| is_listed(*dead) && roster.contains(*heir));
         let has_an_heir = |dead| self.heirs.lock().contains_key(&dead);
-        let offer = self.standby.offer_cover(roster, &logs, has_an_heir);
+        let offer = self.warm_spare.offer_cover(roster, &logs, has_an_heir);
         let offer = self.context.recovery.during(Awaited::Logs, offer).await;
         let mut has_stood_in = false;
         for pass in 0.. {
@@ -169,15 +169,23 @@ impl Recovery {
             if !all_wanted.is_empty() {
                 let asked = self.context.runtime.now() - started;
                 let plan = Plan { roster, pass, logs: &logs, partitions, all_wanted };
-                let standby = cover.as_ref().map(|&(node, _)| node);
-                has_stood_in |= standby == Some(self.context.me.node);
+                let warm_spare = cover.as_ref().map(|&(node, _)| node);
+                has_stood_in |= warm_spare == Some(self.context.me.node);
                 let lost_pages = match cover {
-                    Some(cover) => self.recover_on_standby(plan, cover, &offer).await?,
+                    Some(cover) => self.recover_on_warm_spare(plan, cover, &offer).await?,
                     None => self.recover_on_masters(plan).await?,
                 };
-                let (opened, standby) =
-                    (self.context.runtime.now() - started, standby.map(|it| it.0));
-                tracing::info!(pass, bytes, lost_pages, standby, ?asked, ?opened, "read the logs");
+                let (opened, warm_spare) =
+                    (self.context.runtime.now() - started, warm_spare.map(|it| it.0));
+                tracing::info!(
+                    pass,
+                    bytes,
+                    lost_pages,
+                    warm_spare,
+                    ?asked,
+                    ?opened,
+                    "read the logs"
+                );
             }
             if !needs_another {
                 break;
@@ -187,7 +195,7 @@ impl Recovery {
         }
         let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
-        self.standby.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
+        self.warm_spare.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
         self.last_opened.set(Some(roster.generation));
         self.context.membership.reach(roster.generation, Stage::PagesOpen);
         self.locks.note_recovered();
@@ -241,23 +249,23 @@ impl Recovery {
         .await
     }
 
-    /// Likewise. The pages that a lock master wants stay blocked until it hears from the standby.
-    async fn recover_on_standby(
+    /// Likewise. The pages that a lock master wants stay blocked until it hears from the warm spare.
+    async fn recover_on_warm_spare(
         self: &Arc<Self>,
         Plan { roster, pass, logs, partitions, all_wanted }: Plan<'_>,
-        (standby, cover): (NodeId, Cover),
+        (warm_spare, cover): (NodeId, Cover),
         offer: &Option<(Arc<Replica>, Cover)>,
     ) -> Result<usize, Error> {
         for partition in partitions {
             let claimed = ToRecovery::Claimed(pass, partition, self.locks.take_claimed(partition));
-            self.post.send(roster, standby, Message::ToRecovery(claimed));
+            self.post.send(roster, warm_spare, Message::ToRecovery(claimed));
         }
-        let replica = offer.clone().filter(|_| standby == self.context.me.node);
+        let replica = offer.clone().filter(|_| warm_spare == self.context.me.node);
         let suspects = if replica.is_some() { all_wanted.clone() } else { Vec::new() };
         let rest = Vec::from_iter(logs.iter().map(|&log| cover.rest_of(log)));
-        self.scan(roster, pass, all_wanted, &rest, Some(standby)).await?;
+        self.scan(roster, pass, all_wanted, &rest, Some(warm_spare)).await?;
         let covered = cover.predecessors.iter().chain([&cover.member]);
-        self.heirs.lock().extend(covered.map(|&dead| (dead, roster.member(standby))));
+        self.heirs.lock().extend(covered.map(|&dead| (dead, roster.member(warm_spare))));
         let Some((replica, _)) = replica else { return Ok(0) };
 
         self.context.runtime.probe("pages: a standby recovered its primary");

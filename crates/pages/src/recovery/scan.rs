@@ -84,7 +84,7 @@ struct Scan {
     roster: Arc<Roster>,
     pass: u32,
     /// Who gets all the findings, if not each partition's lock master.
-    standby: Option<NodeId>,
+    warm_spare: Option<NodeId>,
     filter: Filter,
     sources: Mutex<Vec<Source>>,
     /// In blocks.
@@ -182,7 +182,7 @@ impl Scan {
 
     /// A delivery is the generation and the pass, and then pairs of a partition and a run of entries.
     async fn deliver(&self, findings: &mut Findings) {
-        let heir = |partition| self.standby.or(self.roster.master(partition));
+        let heir = |partition| self.warm_spare.or(self.roster.master(partition));
         let deliver_to = |node: NodeId| {
             let mut message = codec::encode(&(self.roster.generation, self.pass));
             let header_length = message.len();
@@ -220,7 +220,7 @@ impl Recovery {
         pass: u32,
         wanted: Vec<(Partition, Selection)>,
         logs: &[LogSpan],
-        standby: Option<NodeId>,
+        warm_spare: Option<NodeId>,
     ) -> Result<(), Error> {
         // Each log is dealt out by itself, since members may differ on whether one is retired.
         let chunks = logs.iter().flat_map(|&log| self.share_of(log, &roster.members));
@@ -242,7 +242,7 @@ impl Recovery {
             recovery,
             roster: roster.clone(),
             pass,
-            standby,
+            warm_spare,
             filter,
             sources,
             window,

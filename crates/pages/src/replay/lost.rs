@@ -8,7 +8,7 @@ use conclave_types::HashMap;
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId, Version};
-use crate::replay::StandbyCopy;
+use crate::replay::WarmSpareCopy;
 use crate::witness::MarkMemo;
 
 /// Some lost pages of one partition.
@@ -28,7 +28,7 @@ pub(crate) struct LostRedo {
     found: Arc<Found>,
     places: Range<usize>,
     /// Stands for the entries in a part of one log that was not read.
-    standby_copy: Option<Arc<StandbyCopy>>,
+    warm_spare_copy: Option<Arc<WarmSpareCopy>>,
     /// Shared by the pages of one pass over the logs.
     pub marks: Arc<MarkMemo>,
     /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
@@ -69,18 +69,20 @@ impl LostRedo {
     }
 
     #[must_use]
-    pub fn with_standby_copy(self, standby_copy: Option<Arc<StandbyCopy>>) -> Self {
-        Self { standby_copy, ..self }
+    pub fn with_warm_spare_copy(self, warm_spare_copy: Option<Arc<WarmSpareCopy>>) -> Self {
+        Self { warm_spare_copy, ..self }
     }
 
     /// A version of the page that may spare a read of the disks.
-    pub fn standby_copy(&self) -> Option<&PageCopy> {
-        self.standby_copy.as_ref()?.copy.as_ref()
+    pub fn warm_spare_copy(&self) -> Option<&PageCopy> {
+        self.warm_spare_copy.as_ref()?.copy.as_ref()
     }
 
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let pending =
-            self.standby_copy.iter().flat_map(|standby_copy| entry::changes(&standby_copy.pending));
+        let pending = self
+            .warm_spare_copy
+            .iter()
+            .flat_map(|warm_spare_copy| entry::changes(&warm_spare_copy.pending));
         pending.chain(self.found_changes())
     }
 
@@ -97,7 +99,7 @@ impl LostRedo {
     /// All of it, as entries of redo.
     pub fn to_entries(&self) -> Vec<u8> {
         let mut entries = Vec::from_iter(self.changes().flat_map(|it| it.encoded).copied());
-        if let Some(copy) = self.standby_copy() {
+        if let Some(copy) = self.warm_spare_copy() {
             let mut bytes = Vec::new();
             image::append(&mut bytes, &copy.body);
             entry::append_image(&mut entries, copy.page, copy.version, &bytes);
@@ -115,7 +117,7 @@ impl LostRedo {
     }
 
     pub fn last_version(&self) -> Version {
-        let copy = self.standby_copy();
+        let copy = self.warm_spare_copy();
         let versions = self.changes().map(|it| it.version).chain(copy.map(|it| it.version));
         versions.max().unwrap_or(Version(0))
     }
@@ -128,7 +130,7 @@ impl LostRedo {
     /// The same, but it leaves out what came after `last`.
     pub fn replay_up_to(&self, last: Version, apply: Apply, copy: &mut PageCopy) -> bool {
         if let Some(newer) =
-            self.standby_copy().filter(|it| it.version > copy.version && it.version <= last)
+            self.warm_spare_copy().filter(|it| it.version > copy.version && it.version <= last)
         {
             (copy.version, *copy.body) = (newer.version, *newer.body);
         }

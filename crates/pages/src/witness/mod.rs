@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Membership, MissingDisks, Need, VoteSeat};
+use conclave_cluster::{Membership, MissingDisks, Need, VoteSlot};
 use conclave_mesh::Channel;
 use conclave_storage::{DiskGroup, File, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
@@ -184,12 +184,13 @@ impl Witness {
 /// Not if the operator has started the cluster without all the vote disks that are away.
 fn expects_disks(membership: &Membership) -> bool {
     let (view, word) = (membership.view(), &membership.settings().given_up_disks);
-    let is_given_up = |word: &MissingDisks, seat: &VoteSeat| {
+    let is_given_up = |word: &MissingDisks, vote_slot: &VoteSlot| {
         // The word does not hold for a later absence.
-        word.disks.contains(&seat.disk) && seat.changed <= word.epoch.next().min(view.founded)
+        word.disks.contains(&vote_slot.disk)
+            && vote_slot.changed <= word.epoch.next().min(view.founded)
     };
     word.as_ref()
-        .is_none_or(|word| view.seats().iter().any(|it| !it.online && !is_given_up(word, it)))
+        .is_none_or(|word| view.vote_slots().iter().any(|it| !it.online && !is_given_up(word, it)))
 }
 
 /// The sender saw in `epoch` that this member is the control node, so any earlier one is fenced.

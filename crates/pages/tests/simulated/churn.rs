@@ -6,7 +6,7 @@ use conclave_cluster::JobKind;
 use conclave_pages::testing::{Life, Setup, Shape};
 use conclave_pages::{Mode, Pages};
 use conclave_runtime::Bug;
-use conclave_simulator::{DeviceSpeed, Lane, LinkQuality, World, simulate};
+use conclave_simulator::{DeviceSpeed, LinkQuality, NetworkPath, World, simulate};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -24,7 +24,7 @@ fn recoveries_and_checkpoints_end_however_often_members_come_and_go() {
         for (node, disk) in rig.cluster.nodes().iter().flat_map(|it| (1..=4).map(move |n| (it, n)))
         {
             let delay = SECOND * 3 / 10..SECOND * 31 / 100;
-            world.delay_lane(node, &rig.cluster.disk(disk), Lane::DiskData, delay);
+            world.delay_path(node, &rig.cluster.disk(disk), NetworkPath::DiskData, delay);
         }
         let deaths = async {
             for node in (2..=4).cycle() {
@@ -151,7 +151,12 @@ fn a_member_that_waits_with_all_the_room_for_a_slow_disk_stays() {
         deadlock(&pages);
         for (node, disk) in rig.cluster.nodes().iter().flat_map(|it| (1..=4).map(move |n| (it, n)))
         {
-            world.delay_lane(node, &rig.cluster.disk(disk), Lane::DiskData, 5 * SECOND..6 * SECOND);
+            world.delay_path(
+                node,
+                &rig.cluster.disk(disk),
+                NetworkPath::DiskData,
+                5 * SECOND..6 * SECOND,
+            );
         }
         let wanted = [(rig.workload.page(0), Mode::Shared)];
         runtime.spawn(async move { drop(pages.claim(pages.age_now()).acquire(&wanted).await) });
@@ -206,7 +211,7 @@ fn a_member_is_evicted_whatever_its_tasks_wait_for() {
 }
 
 #[test]
-fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_seat() {
+fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_vote_slot() {
     simulate(0..2, |world| async move {
         let rig = quiet(&world, Setup::small(1000)).await;
         let lives = [1, 2, 3].map(|node| rig.life(node).membership);

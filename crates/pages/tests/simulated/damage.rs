@@ -272,7 +272,7 @@ fn a_disk_that_went_back_less_than_a_stamp_is_recognised_without_its_mirror() {
 
 /// The instances stay up, and so would have no reason to replay what the disk has lost.
 #[test]
-fn a_disk_that_goes_back_a_moment_while_its_mirror_is_dead_is_mended_from_the_logs() {
+fn a_disk_that_goes_back_a_moment_while_its_mirror_is_dead_is_repaired_from_the_logs() {
     simulate(0..12, |world| async move {
         let workload = Workload::new(300, 1, 5, 0);
         let rig = Rig::start(&world, Shape::new(3, 6), Setup::small(16), workload).await;

@@ -125,7 +125,7 @@ fn with_checksum_of(other: &[u8], block: &[u8]) -> Vec<u8> {
 }
 
 #[test]
-fn a_bad_sector_is_mended_where_it_is() {
+fn a_bad_sector_is_repaired_where_it_is() {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let ([good, bad], epoch) = (roles(&rig, &mirrors), rig.cluster.whole().await.epoch);
@@ -305,7 +305,7 @@ fn what_an_earlier_database_left_there_does_not_spoil_a_blank_page() {
 }
 
 #[test]
-fn a_bad_sector_where_no_page_was_written_is_mended_after_a_full_resync() {
+fn a_bad_sector_where_no_page_was_written_is_repaired_after_a_full_resync() {
     simulate(0..4, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [away, bad] = roles(&rig, &mirrors);

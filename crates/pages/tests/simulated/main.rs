@@ -14,7 +14,7 @@ mod rig;
 mod scenarios;
 mod set_aside;
 mod slow_disk;
-mod standbys;
 mod stranded;
 mod tears;
+mod warm_spares;
 mod witness;

@@ -310,7 +310,8 @@ async fn scenario_without_mirror(world: World, shape: Shape, damage: Damage, hav
         rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     }
     let at_risk = only_on(&rig, bad.0);
-    let are_two_of_three = view.seats().len() == 3 && pair.iter().all(|disk| view.disks[disk].vote);
+    let are_two_of_three =
+        view.vote_slots().len() == 3 && pair.iter().all(|disk| view.disks[disk].vote);
     let is_beyond_budget = damage != Damage::LostWrites && are_two_of_three;
     let undamaged = cluster.drive(bad.0).snapshot();
     let mut machines = cluster.nodes();
@@ -354,8 +355,8 @@ async fn stays_stopped(rig: &Rig) -> bool {
     rig.world.runtime().timeout(PATIENCE / 2, rig.settled()).await.is_err()
 }
 
-/// A lost filler leaves zeros. With one of three seats away, they look just like a commit that has rotted
-/// there, and that the last seat has dropped. Recovery must stop for that, and for no other lost write.
+/// A lost filler leaves zeros. With one of three vote slots away, they look just like a commit that has rotted
+/// there, and that the last vote slot has dropped. Recovery must stop for that, and for no other lost write.
 async fn expect_to_lack_only_fillers(rig: &Rig, drive: &Drive, undamaged: Snapshot) {
     let restart = || rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
     let doubts = rig.world.probe_count("redo: too few deny the block after a log's end");
@@ -494,7 +495,7 @@ async fn scenario_of_healing(world: World, shape: Shape) {
         has_spoilt_marks.then(|| world.runtime().probe(UNAIDED));
     } else {
         // Two of three vote disks must have had faults.
-        assert!(view.seats().len() < 5 && has_spoilt_marks, "{unaided:?}");
+        assert!(view.vote_slots().len() < 5 && has_spoilt_marks, "{unaided:?}");
         assert!(unaided.problems.iter().all(|it| it.is_repaired || it.flaw == Flaw::NoMark));
         crate::damage::trust_damaged_marks(&rig).await;
     }

@@ -77,7 +77,7 @@ async fn die_with_a_long_log(world: World, chunks: u64, chunk_bytes: u64) {
 }
 
 #[test]
-fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
+fn a_log_that_no_warm_spare_follows_is_read_ahead_and_kept_for_a_second_death() {
     for (chunks, chunk_bytes) in [(24, CHUNK_BYTES), (32, 2 * CHUNK_BYTES)] {
         let scenario = |world| die_with_a_long_log(world, chunks, chunk_bytes);
         simulate(0..4, scenario).assert_reached(&["pages: a recovery used what was read ahead"]);
@@ -86,7 +86,7 @@ fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
     }
 }
 
-/// The checkpoints while node 3 writes 160 chunks, of which 20 are too many without a standby.
+/// The checkpoints while node 3 writes 160 chunks, of which 20 are too many without a warm spare.
 async fn count_rounds(world: &World, page_count: u64, is_followed: bool) -> u64 {
     world.configure(|settings| settings.buggify = false);
     let mut setup = Setup::small(4000);
@@ -109,7 +109,7 @@ async fn count_rounds(world: &World, page_count: u64, is_followed: bool) -> u64 
 }
 
 #[test]
-fn a_log_without_a_standby_is_kept_short_if_that_costs_few_writes() {
+fn a_log_without_a_warm_spare_is_kept_short_if_that_costs_few_writes() {
     for (page_count, is_followed, is_short) in
         [(20, false, true), (20, true, false), (1000, false, false)]
     {
@@ -125,7 +125,7 @@ fn a_log_without_a_standby_is_kept_short_if_that_costs_few_writes() {
 
 /// Nodes 4 and 5 each have a long log, and die in turn. What is left beside either log is too much for one member.
 #[test]
-fn each_of_two_busy_members_is_recovered_by_its_own_standby() {
+fn each_of_two_busy_members_is_recovered_by_its_own_warm_spare() {
     simulate(0..2, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let mut setup = Setup::small(1000);
@@ -134,12 +134,12 @@ fn each_of_two_busy_members_is_recovered_by_its_own_standby() {
         setup.pages.redo.capacity_bytes = 32 << 20;
         setup.pages.checkpoint_duration = 60 * SECOND;
         let rig = Rig::start(&world, Shape::new(5, 3), setup, Workload::new(60, 1, 5, 200)).await;
-        for (primary, standby) in [(4, 2), (5, 3)] {
+        for (primary, warm_spare) in [(4, 2), (5, 3)] {
             let pages = rig.life(primary).layers;
             while pages.durable_position().0 < 3 * CHUNK_BYTES {
                 change_all(&rig, primary).await;
             }
-            let follow = || rig.life(standby).layers.stand_by_for(Some(pages.membership().me()));
+            let follow = || rig.life(warm_spare).layers.stand_by_for(Some(pages.membership().me()));
             world.until(5 * SECOND, follow).await;
         }
         for (count, primary) in [(1, 4), (2, 5)] {

@@ -6,7 +6,7 @@ use conclave_cluster::{DiskWait, MissingDisks, Need};
 use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
-use conclave_simulator::{Lane, Process, World, simulate};
+use conclave_simulator::{NetworkPath, Process, World, simulate};
 use conclave_storage::{Location, NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
@@ -459,7 +459,7 @@ fn a_dropped_write_is_known_if_a_resync_has_made_it() {
         let (cluster, drive) = (&scene.rig.cluster, scene.rig.cluster.drive(scene.bad));
         let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         let disk = cluster.disk(scene.bad);
-        cluster.nodes().iter().for_each(|node| world.cut_lane(node, &disk, Lane::DiskData));
+        cluster.nodes().iter().for_each(|node| world.cut_path(node, &disk, NetworkPath::DiskData));
         change(&scene.rig, 1, PAGE).await.unwrap();
         checkpoint(&scene.rig).await;
         world.heal_and_demand(PATIENCE, cluster.whole()).await;

@@ -26,9 +26,9 @@ async fn rot_each_copy_in_turn(rig: &Rig) {
         let offset = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * extent_size;
         rig.cluster.drive(copy.disk.0).corrupt(offset);
         let name = file.name.clone();
-        let mending =
+        let repairing =
             rig.on(1, |pages, _| async move { pages.check_stranded_redo(&name, true).await });
-        assert_eq!(mending.await.unwrap().damaged, 1);
+        assert_eq!(repairing.await.unwrap().damaged, 1);
     }
 }
 

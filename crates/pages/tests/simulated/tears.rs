@@ -71,7 +71,7 @@ async fn scenario(world: World) {
         3 => other.drive.spoil_sector(other.offset),
         _ => other.drive.poke(other.offset, &torn.block()),
     }
-    // The mending is cut short too.
+    // The repairing is cut short too.
     let cut = cut_power_in_a_write(&rig, [torn.disk]);
     rig.cluster.disk(torn.disk).revive();
     world.runtime().timeout(SECOND, cut).await.ok();

@@ -105,7 +105,7 @@ fn recovery_builds_no_page_that_is_older_than_its_mark() {
 }
 
 #[test]
-fn a_page_that_has_gone_back_on_every_copy_is_mended_from_a_cache() {
+fn a_page_that_has_gone_back_on_every_copy_is_repaired_from_a_cache() {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         change(&rig, 1, PAGE).await.unwrap();
@@ -155,15 +155,15 @@ fn an_operator_can_have_the_last_copy_of_a_sheet_trusted() {
 }
 
 #[test]
-fn the_scrub_mends_a_copy_of_the_witness() {
+fn the_scrub_repairs_a_copy_of_the_witness() {
     simulate(0..3, |world| async move {
         let (rig, _) = prepare(&world).await;
         let sheets = sheets(&rig);
         let (drive, offset) = &sheets[world.seed() as usize % 3];
         drive.corrupt(*offset);
         rig.on(2, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
-        let mended = drive.peek(*offset, BLOCK_SIZE);
-        assert!(sheets.iter().all(|(drive, offset)| drive.peek(*offset, BLOCK_SIZE) == mended));
+        let repaired = drive.peek(*offset, BLOCK_SIZE);
+        assert!(sheets.iter().all(|(drive, offset)| drive.peek(*offset, BLOCK_SIZE) == repaired));
     });
 }
 

@@ -1,4 +1,4 @@
-//! The names under which a run may have missed what a draft is about to commit (`large::newcomers`): those
+//! The names under which a run may have missed what a bulk transaction is about to commit (`large::newcomers`): those
 //! of no relation, and those of tables that are held against readers.
 
 use std::collections::BTreeMap;
@@ -75,8 +75,8 @@ impl Catalog {
             Some(Object::Table(table)) => table,
             _ => named.indexed.as_ref()?,
         };
-        let hold = self.contents.holds.get(&table.storage_id().into())?;
-        Absence::of(key).filter(|_| hold.excludes == Exclusion::Readers)
+        let table_lock = self.contents.table_locks.get(&table.storage_id().into())?;
+        Absence::of(key).filter(|_| table_lock.excludes == Exclusion::Readers)
     }
 
     /// [`Catalog::owner_of`], for an identifier that a client has given.

@@ -70,11 +70,11 @@ impl Catalog {
         Ok(())
     }
 
-    /// The same catalog, which will never give an identifier that `draft` has given.
-    pub fn after_oids_of(&self, draft: &Self) -> Self {
+    /// The same catalog, which will never give an identifier that `bulk_transaction` has given.
+    pub fn after_oids_of(&self, bulk_transaction: &Self) -> Self {
         let mut catalog = self.with_path(self.path.clone());
         Arc::make_mut(&mut catalog.contents).last_oid =
-            self.contents.last_oid.max(draft.contents.last_oid);
+            self.contents.last_oid.max(bulk_transaction.contents.last_oid);
         catalog
     }
 }

@@ -1,4 +1,4 @@
-//! What a draft has asked of the catalog, so that it outlives changes to anything else.
+//! What a bulk transaction has asked of the catalog, so that it outlives changes to anything else.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Topic};
 
-/// A draft that has lost its identifiers leaves others so many times as many as they took meanwhile,
+/// A bulk transaction that has lost its identifiers leaves others so many times as many as they took meanwhile,
 /// within these limits. Those that they do not take are never given.
 const OID_GAP_FACTOR: Oid = 8;
 const OID_GAP_MIN: Oid = 64 * OID_STRIDE;
@@ -85,7 +85,7 @@ impl Catalog {
             Object::Role(role) => self.note_role(&role.name),
             Object::Routine(routine) => self.note_name(&routine.name),
             Object::Comment(comment) => self.note_comments(comment.oid),
-            Object::Hold(_) | Object::Announcement(_) => {}
+            Object::TableLock(_) | Object::Announcement(_) => {}
             _ => match object.key() {
                 ObjectKey::Relation(name) => self.note_name(&name),
                 _ => self.note_listing(),
@@ -104,14 +104,14 @@ impl Catalog {
         }
     }
 
-    /// Whether others may have given, since `base`, an identifier that the draft with this catalog has given and used.
+    /// Whether others may have given, since `base`, an identifier that the bulk transaction with this catalog has given and used.
     pub fn has_lost_oids_in_use(&self, base: &Self, later: &Self) -> bool {
         let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
         lookups.greatest_oid_in_use.min(later.contents.last_oid)
             > base.contents.last_oid.max(self.oid_floor)
     }
 
-    /// Has the identifiers that a draft gave above `base` and `floor` given again, if others have come
+    /// Has the identifiers that a bulk transaction gave above `base` and `floor` given again, if others have come
     /// that far meanwhile. Returns false if that cannot be done.
     pub fn renumber(&self, base: &Self, floor: Oid, new: &mut Object) -> bool {
         let last = base.contents.last_oid.max(floor);
@@ -127,7 +127,7 @@ impl Catalog {
     }
 
     /// One that others are unlikely to reach in another run as long as that which began at `base`.
-    /// Other drafts' gaps count only after several `defeats`, or each rival's would be wider than the last.
+    /// Other bulk transactions' gaps count only after several `defeats`, or each rival's would be wider than the last.
     pub fn oid_floor_after(&self, base: &Self, defeats: u32) -> Oid {
         let [then, now] = [base, self].map(|it| it.contents.last_oid.max(Self::LAST_SYSTEM_OID));
         let changes = Oid::try_from(self.version.0 - base.version.0).unwrap_or(Oid::MAX);
@@ -182,7 +182,7 @@ pub struct Change {
 }
 
 impl Object {
-    /// Tells one definition from another while both are alive. A hold is none.
+    /// Tells one definition from another while both are alive. A table lock is none.
     fn address(&self) -> Option<usize> {
         Some(match self {
             Self::Table(it) => Arc::as_ptr(it).addr(),
@@ -198,7 +198,7 @@ impl Object {
             Self::Publication(it) => Arc::as_ptr(it).addr(),
             Self::Extension(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
-            Self::Hold(_) | Self::Announcement(_) => return None,
+            Self::TableLock(_) | Self::Announcement(_) => return None,
         })
     }
 }

@@ -8,7 +8,6 @@ mod basis;
 mod database;
 mod domain;
 mod extension;
-mod holds;
 mod identity;
 mod level;
 mod lookups;
@@ -19,6 +18,7 @@ mod retention;
 mod rights;
 mod store;
 mod table;
+mod table_locks;
 mod versions;
 mod vintage;
 
@@ -34,7 +34,6 @@ use conclave_value::Result;
 pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
 pub use domain::Domain;
 pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL, STATEMENT_STATISTICS};
-pub use holds::{Announcement, Exclusion, Hold, HoldTarget, Holder};
 pub use identity::Edit;
 pub use lookups::Change;
 pub use names::*;
@@ -46,10 +45,11 @@ pub(crate) use rights::schemas_of;
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{
-    VERSION_KEY, decode_version, feed_hold_with_key, object_key, read_hold, read_version,
+    VERSION_KEY, decode_version, feed_hold_with_key, object_key, read_table_lock, read_version,
     write_change,
 };
 pub use table::*;
+pub use table_locks::{Announcement, Exclusion, Holder, TableLock, TableLockTarget};
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
 
@@ -82,7 +82,7 @@ pub struct Catalog {
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
     lookups: lookups::Noted,
-    /// A draft leaves the identifiers up to this to others, if they have taken its own before.
+    /// A bulk transaction leaves the identifiers up to this to others, if they have taken its own before.
     oid_floor: Oid,
     absences: absences::Noted,
     topics: versions::Noted,
@@ -102,7 +102,7 @@ struct Contents {
     routines: HashMap<RoutineId, Arc<Compiled>>,
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
-    holds: HashMap<HoldTarget, Hold>,
+    table_locks: HashMap<TableLockTarget, TableLock>,
     horizons: conclave_transaction::Horizons,
     announcements: HashMap<u64, Arc<Announcement>>,
     /// A name, and an object that has it among its [`Object::used_names`].
@@ -235,7 +235,9 @@ impl Contents {
             }
             Object::Sequence(sequence) => self.sequences.insert_mut(sequence.id, sequence.clone()),
             Object::Role(role) => self.roles.insert_mut(role.name.clone(), role.clone()),
-            Object::Hold(hold) => self.holds.insert_mut(hold.target, *hold),
+            Object::TableLock(table_lock) => {
+                self.table_locks.insert_mut(table_lock.target, *table_lock)
+            }
             Object::Announcement(it) => self.announcements.insert_mut(it.holder.token, it.clone()),
             _ => {}
         }
@@ -293,7 +295,7 @@ impl Contents {
                 self.sequences.remove_mut(&sequence.id);
             }
             Object::Role(role) => _ = self.roles.remove_mut(&role.name),
-            Object::Hold(hold) => _ = self.holds.remove_mut(&hold.target),
+            Object::TableLock(table_lock) => _ = self.table_locks.remove_mut(&table_lock.target),
             Object::Announcement(it) => _ = self.announcements.remove_mut(&it.holder.token),
             _ => {}
         }
@@ -412,7 +414,7 @@ impl Catalog {
         self.whole().objects.values()
     }
 
-    /// The schemas, relations and types whose keys begin so. A draft does not depend on the answer.
+    /// The schemas, relations and types whose keys begin so. A bulk transaction does not depend on the answer.
     pub fn relations_from<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Object> {
         let entries = self.whole().objects.range(ObjectKey::Relation(prefix.to_owned())..);
         let has_prefix =
@@ -488,7 +490,7 @@ impl Catalog {
         self.by_id(|it| it.sequences.get(&id)).inspect(|it| self.note_name(&it.name))
     }
 
-    /// In no order. A draft does not depend on the answer, but only on those that it goes on to use.
+    /// In no order. A bulk transaction does not depend on the answer, but only on those that it goes on to use.
     pub fn candidate_sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
         self.whole().sequences.values()
     }

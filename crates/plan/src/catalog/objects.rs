@@ -11,7 +11,9 @@ use conclave_types::{Member, number_type};
 use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
-use super::{Announcement, Audience, Column, Defaults, Domain, Hold, HoldTarget, Table, names_in};
+use super::{
+    Announcement, Audience, Column, Defaults, Domain, Table, TableLock, TableLockTarget, names_in,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Object {
@@ -20,7 +22,7 @@ pub enum Object {
     Sequence(Arc<Sequence>),
     Routine(Arc<Routine>),
     Role(Arc<Role>),
-    Hold(Hold),
+    TableLock(TableLock),
     /// An enum or a composite type.
     Type(Type),
     Schema(Arc<Schema>),
@@ -39,7 +41,7 @@ pub enum ObjectKey {
     Relation(String),
     Routine(RoutineId),
     Role(String),
-    Hold(HoldTarget),
+    TableLock(TableLockTarget),
     Comment(Oid, usize),
     /// By its holder's token.
     Announcement(u64),
@@ -85,7 +87,7 @@ pub struct Comment {
 impl ObjectKey {
     /// Whether its object lasts only as long as some transaction, and so is no part of the schema.
     pub(super) fn is_transient(&self) -> bool {
-        matches!(self, Self::Hold(_) | Self::Announcement(_))
+        matches!(self, Self::TableLock(_) | Self::Announcement(_))
     }
 }
 
@@ -97,7 +99,7 @@ impl Object {
             Self::Sequence(sequence) => ObjectKey::Relation(sequence.name.clone()),
             Self::Routine(routine) => ObjectKey::Routine(routine.id),
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
-            Self::Hold(hold) => ObjectKey::Hold(hold.target),
+            Self::TableLock(table_lock) => ObjectKey::TableLock(table_lock.target),
             Self::Announcement(it) => ObjectKey::Announcement(it.holder.token),
             Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
             Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
@@ -123,7 +125,7 @@ impl Object {
             Self::Database(name) => name,
             Self::Publication(it) => &it.name,
             Self::Extension(it) => &it.name,
-            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
+            Self::TableLock(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
         }
     }
 
@@ -262,7 +264,7 @@ impl Object {
             Self::Schema(schema) => schema.oid,
             Self::Publication(it) => it.oid,
             Self::Type(base) => base.oid() - 1,
-            Self::Hold(_)
+            Self::TableLock(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -276,7 +278,7 @@ impl Object {
         match self {
             Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
             Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
-            Self::Hold(_)
+            Self::TableLock(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -300,7 +302,7 @@ impl Object {
             Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
             Self::Publication(it) => &mut Arc::make_mut(it).oid,
             Self::Type(_)
-            | Self::Hold(_)
+            | Self::TableLock(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -317,7 +319,7 @@ impl Object {
             Self::Sequence(sequence) => format!("sequence {}", sequence.name),
             Self::Routine(routine) => format!("{} {}", routine.kind(), routine.name),
             Self::Role(role) => format!("role {}", role.name),
-            Self::Hold(hold) => format!("hold of instance {}", hold.holder.member),
+            Self::TableLock(table_lock) => format!("hold of instance {}", table_lock.holder.member),
             Self::Announcement(it) => format!("announcement of instance {}", it.holder.member),
             Self::Type(base) => format!("type {base}"),
             Self::Domain(domain) => format!("type {}", domain.name),

@@ -48,7 +48,7 @@ impl Table {
 }
 
 impl Catalog {
-    /// Every draft depends on these.
+    /// Every bulk transaction depends on these.
     pub fn publications(&self) -> impl Iterator<Item = &Arc<Publication>> {
         let rest = self.whole().objects.range(ObjectKey::Publication(String::new())..);
         rest.map_while(

@@ -6,9 +6,9 @@
 //! | `1`, an [`ObjectKey`] | an [`Object`], and any [`Extension`]s |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
-//! | `4`, an [`ObjectKey`] | a hold or an announcement |
+//! | `4`, an [`ObjectKey`] | a table lock or an announcement |
 //! | `9`, … | when a table was last locked, which is none either |
-//! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
+//! | `10`, … | when a bulk transaction that came before its commit last changed what a name means, which is none either |
 //! | `15`, … | the queue of `NOTIFY`, which is none either |
 //! | `12`, … and `13`, … | a replication slot, which is none either |
 //!
@@ -23,8 +23,8 @@ use conclave_types::{Level, codec};
 use conclave_value::Type;
 
 use super::{
-    Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention,
-    SchemaVersion, Versions, Vintage,
+    Catalog, Contents, Edit, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention, SchemaVersion,
+    TableLock, Versions, Vintage,
 };
 use crate::stop::{Flow, Stop, error, fail};
 
@@ -34,8 +34,8 @@ pub const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
 const TRANSIENT_PREFIX: u8 = 4;
-/// Where release 0.1 has left the holds of instances that died. They are void, and are never decoded.
-const VOID_HOLDS: &[u8] = &[OBJECT_PREFIX, 3];
+/// Where release 0.1 has left the table locks of instances that died. They are void, and are never decoded.
+const VOID_TABLE_LOCKS: &[u8] = &[OBJECT_PREFIX, 3];
 /// An instance that is further behind reads the whole catalog.
 const LOGGED_CHANGES: u64 = 1 << 14;
 const BATCH_ROWS: usize = 256;
@@ -46,10 +46,10 @@ pub fn object_key(key: &ObjectKey) -> Vec<u8> {
     stored
 }
 
-/// The token of the hold on the feed that has this key in the root tree, if it is the key of one.
+/// The token of the table lock on the feed that has this key in the root tree, if it is the key of one.
 pub fn feed_hold_with_key(key: &[u8]) -> Option<u64> {
     match codec::decode(key.strip_prefix(&[TRANSIENT_PREFIX])?) {
-        Ok(ObjectKey::Hold(super::HoldTarget::Feed(token))) => Some(token),
+        Ok(ObjectKey::TableLock(super::TableLockTarget::Feed(token))) => Some(token),
         _ => None,
     }
 }
@@ -170,11 +170,14 @@ pub fn decode_version(row: Option<&[u8]>) -> Flow<SchemaVersion> {
     }
 }
 
-/// The hold on the table whose rows are in `tree`, as the transaction sees it.
-pub async fn read_hold(transaction: &mut Transaction, tree: TreeId) -> Flow<Option<Hold>> {
-    let key = object_key(&ObjectKey::Hold(tree.into()));
+/// The table lock on the table whose rows are in `tree`, as the transaction sees it.
+pub async fn read_table_lock(
+    transaction: &mut Transaction,
+    tree: TreeId,
+) -> Flow<Option<TableLock>> {
+    let key = object_key(&ObjectKey::TableLock(tree.into()));
     match transaction.get(TreeId::ROOT, &key, Intent::Read).await?.map(decode).transpose()? {
-        Some(Object::Hold(hold)) => Ok(Some(hold)),
+        Some(Object::TableLock(table_lock)) => Ok(Some(table_lock)),
         _ => Ok(None),
     }
 }
@@ -263,7 +266,7 @@ fn add_row(
     value: &[u8],
     upgraded_from: Option<Level>,
 ) -> Flow<()> {
-    match key.starts_with(VOID_HOLDS) {
+    match key.starts_with(VOID_TABLE_LOCKS) {
         true => Ok(()),
         false => load_object(value, upgraded_from).map(|it| contents.set(it.key(), Some(it))),
     }
@@ -289,7 +292,7 @@ pub async fn write_change(
     catalog: &Catalog,
     mut edit: Edit,
 ) -> Flow<Catalog> {
-    // Its number follows this catalog's, so nothing may have come between: not even a hold.
+    // Its number follows this catalog's, so nothing may have come between: not even a table lock.
     catalog.note_any_change();
     if let Edit::Put(object) = &mut edit {
         if let Object::Table(table) = object {
@@ -352,7 +355,7 @@ mod tests {
 
     use super::*;
     use crate::catalog::{
-        Absence, Check, Column, Domain, Exclusion, Grants, HoldTarget, Holder, Schema, Table,
+        Absence, Check, Column, Domain, Exclusion, Grants, Holder, Schema, Table, TableLockTarget,
     };
 
     fn schema() -> Vec<u8> {
@@ -449,15 +452,16 @@ mod tests {
     fn holds_have_their_stored_bytes() {
         let holder = Holder { member: codec::decode(&[1, 2]).unwrap(), token: 9, is_role: true };
         let targets = [
-            (HoldTarget::Table(TreeId::ROOT), &[0, 3, 0][..]),
-            (HoldTarget::Name(Absence(7)), &[1, 7]),
-            (HoldTarget::Backup, &[2]),
-            (HoldTarget::Feed(9), &[4, 9]),
+            (TableLockTarget::Table(TreeId::ROOT), &[0, 3, 0][..]),
+            (TableLockTarget::Name(Absence(7)), &[1, 7]),
+            (TableLockTarget::Backup, &[2]),
+            (TableLockTarget::Feed(9), &[4, 9]),
         ];
         for (target, bytes) in targets {
-            let hold = Object::Hold(Hold { target, holder, excludes: Exclusion::Readers });
-            assert_eq!(object_key(&hold.key()), [&[4, 3], bytes].concat());
-            assert_eq!(codec::encode(&hold), [&[5], bytes, &[1, 2, 9, 1, 2]].concat());
+            let table_lock =
+                Object::TableLock(TableLock { target, holder, excludes: Exclusion::Readers });
+            assert_eq!(object_key(&table_lock.key()), [&[4, 3], bytes].concat());
+            assert_eq!(codec::encode(&table_lock), [&[5], bytes, &[1, 2, 9, 1, 2]].concat());
         }
     }
 

@@ -485,7 +485,7 @@ impl Table {
         }
     }
 
-    /// Names the table together with its present rows, for holds, locks and statistics. Emptying or rewriting the
+    /// Names the table together with its present rows, for table locks, locks and statistics. Emptying or rewriting the
     /// table gives it another. Rows are found by [`Self::tree_for`] or [`Self::tree_of`] instead.
     #[inline]
     pub fn storage_id(&self) -> TreeId {

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
 use super::{
-    Basis, Catalog, Contents, Exclusion, HashMap, HoldTarget, Object, ObjectKey, Schema,
-    SchemaVersion, is_temporary, schema_name,
+    Basis, Catalog, Contents, Exclusion, HashMap, Object, ObjectKey, Schema, SchemaVersion,
+    TableLockTarget, is_temporary, schema_name,
 };
 
 /// Dropped names keep their versions. Beyond so many in all, everything is taken to have changed, once.
@@ -30,7 +30,7 @@ impl Topic {
     const EVERYTHING: Self = Self(0);
     /// Which objects there are, and what they are like.
     pub const LISTING: Self = Self(1);
-    /// Which drafts must hear of a name that is missed.
+    /// Which bulk transactions must hear of a name that is missed.
     pub const ABSENCES: Self = Self(2);
 
     /// Routines, roles and shared schemas. Another instance may have planned by one that came and went unseen here.
@@ -40,7 +40,7 @@ impl Topic {
         Self(FxBuildHasher.hash_one(subject))
     }
 
-    /// All that it stands for, and the holds on that.
+    /// All that it stands for, and the table locks on that.
     pub fn name(name: &str) -> Self {
         Self::of(('n', name))
     }
@@ -49,7 +49,7 @@ impl Topic {
         Self::of(('r', name))
     }
 
-    /// The table or sequence that has it, and the holds on that.
+    /// The table or sequence that has it, and the table locks on that.
     pub fn tree(tree: TreeId) -> Self {
         Self::of(('t', tree))
     }
@@ -113,8 +113,8 @@ fn trees_of(object: &Object) -> Vec<TreeId> {
 }
 
 impl Contents {
-    /// Enters the committed changes up to `version`. A hold that has come and gone counts, as its table may have
-    /// been patched meanwhile.
+    /// Enters the committed changes up to `version`. A table lock that has come and gone counts, as its table may have
+    /// been ingested meanwhile.
     pub(super) fn advance(
         &mut self,
         version: SchemaVersion,
@@ -124,10 +124,12 @@ impl Contents {
         let (mut held, mut has_newcomers) = (BTreeSet::new(), false);
         for (key, new) in changes {
             match &key {
-                ObjectKey::Hold(target) => match *target {
-                    HoldTarget::Table(tree) | HoldTarget::Shared(tree, _) => _ = held.insert(tree),
-                    HoldTarget::Name(_) => has_newcomers |= new.is_some(),
-                    HoldTarget::Backup | HoldTarget::Feed(_) => {}
+                ObjectKey::TableLock(target) => match *target {
+                    TableLockTarget::Table(tree) | TableLockTarget::Shared(tree, _) => {
+                        _ = held.insert(tree)
+                    }
+                    TableLockTarget::Name(_) => has_newcomers |= new.is_some(),
+                    TableLockTarget::Backup | TableLockTarget::Feed(_) => {}
                 },
                 ObjectKey::Announcement(_) => {
                     has_newcomers |= new.is_some() && !self.objects.contains_key(&key)
@@ -150,8 +152,11 @@ impl Contents {
         if has_newcomers {
             // From now on the name of a table that is held against readers counts as missed, too.
             self.versions.raise(Topic::ABSENCES);
-            let barred = self.holds.values().filter(|hold| hold.excludes == Exclusion::Readers);
-            held.extend(barred.filter_map(|hold| hold.target.table()));
+            let locked_out = self
+                .table_locks
+                .values()
+                .filter(|table_lock| table_lock.excludes == Exclusion::Readers);
+            held.extend(locked_out.filter_map(|table_lock| table_lock.target.table()));
         }
         if !held.is_empty() {
             self.raise_owners_of(&held);

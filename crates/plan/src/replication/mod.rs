@@ -45,7 +45,7 @@ pub fn refuse_client_that_needs_read_committed(application: &str, user: &User) -
 pub trait Slots: Send + Sync {
     fn list(&self) -> BoxFuture<'_, Result<Vec<SlotReport>>>;
 
-    /// It is past all commits that were acknowledged before the call, if no draft holds the feed at that time.
+    /// It is past all commits that were acknowledged before the call, if no bulk transaction holds the feed at that time.
     fn current_lsn(&self) -> BoxFuture<'_, Result<Lsn>>;
 
     /// The position from which a client that now copies the tables must read on: where its first attempt began. It is stored,

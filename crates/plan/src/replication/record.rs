@@ -47,11 +47,11 @@ pub enum Record<'a> {
     /// Rows of this table, which is in no publication, have changed at this place. It is logged only
     /// where the commit's trees would not show that.
     Unlogged(Oid),
-    /// From level 6 on: the first record of a draft that has held the feed.
+    /// From level 6 on: the first record of a bulk transaction that has held the feed.
     Place(SerialPlace),
 }
 
-/// Where a draft comes in the serial order: after the commits that a cut includes, and before all others.
+/// Where a bulk transaction comes in the serial order: after the commits that a cut includes, and before all others.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct SerialPlace {
     /// That of its hold on the feed.

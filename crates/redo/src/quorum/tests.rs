@@ -2,17 +2,17 @@
 
 use super::*;
 
-/// The failure group of each seat.
+/// The failure group of each vote slot.
 const FIVE_GROUPS: &[u16] = &[1, 2, 3, 4, 5];
 const LAYOUTS: [&[u16]; 5] =
     [FIVE_GROUPS, &[1, 1, 2, 3, 4], &[1, 1, 2, 2, 3], &[1, 1, 1, 2, 3], &[1, 2, 3]];
 
-/// The write before was made in epoch 1. Seats change in epoch 2.
-fn quorum(groups: &[u16], online: SeatSet, changed: SeatSet, moved: SeatSet) -> Quorum {
-    let seat = |(index, &group): (usize, &u16)| {
-        let epoch = |set: SeatSet| Epoch(1 + u64::from(set >> index & 1));
+/// The write before was made in epoch 1. Vote slots change in epoch 2.
+fn quorum(groups: &[u16], online: VoteSlotSet, changed: VoteSlotSet, moved: VoteSlotSet) -> Quorum {
+    let vote_slot = |(index, &group): (usize, &u16)| {
+        let epoch = |set: VoteSlotSet| Epoch(1 + u64::from(set >> index & 1));
         let (disk, online) = (DiskId(index as u16), online >> index & 1 == 1);
-        VoteSeat {
+        VoteSlot {
             disk,
             group,
             zone: 0,
@@ -22,21 +22,21 @@ fn quorum(groups: &[u16], online: SeatSet, changed: SeatSet, moved: SeatSet) -> 
             moved: epoch(moved),
         }
     };
-    let seats = groups.iter().enumerate().map(seat).collect();
-    Quorum { epoch: Epoch(2), seats, shortcut: None }
+    let vote_slots = groups.iter().enumerate().map(vote_slot).collect();
+    Quorum { epoch: Epoch(2), vote_slots, shortcut: None }
 }
 
-fn all(groups: &[u16]) -> SeatSet {
+fn all(groups: &[u16]) -> VoteSlotSet {
     (1 << groups.len()) - 1
 }
 
-fn before(groups: &[u16]) -> Seating {
-    Seating { epoch: Epoch(1), seats: groups.len() as u8 }
+fn before(groups: &[u16]) -> VoteLayout {
+    VoteLayout { epoch: Epoch(1), vote_slots: groups.len() as u8 }
 }
 
-/// Whether some write that counted among the seats `then` can be overlooked among those `now`. Any seats may
+/// Whether some write that counted among the vote slots `then` can be overlooked among those `now`. Any vote slots may
 /// have left or returned in between, and one group lies.
-fn can_be_silent(then: &[u16], now: &[u16], moved: SeatSet, shortcut: Option<Bug>) -> bool {
+fn can_be_silent(then: &[u16], now: &[u16], moved: VoteSlotSet, shortcut: Option<Bug>) -> bool {
     let writes = subsets(all(then)).flat_map(|online| subsets(online).map(move |it| (it, online)));
     let mut writes = writes.filter(|&(have, online)| {
         Quorum { shortcut, ..quorum(then, online, 0, 0) }.is_durable(have)
@@ -48,11 +48,11 @@ fn can_be_silent(then: &[u16], now: &[u16], moved: SeatSet, shortcut: Option<Bug
         });
         views.map(|view| Quorum { shortcut, ..view }).any(|mut view| {
             let regrouped =
-                view.seats.iter_mut().zip(then).filter(|(now, then)| now.group != **then);
-            regrouped.for_each(|(seat, _)| seat.moved = Epoch(2));
+                view.vote_slots.iter_mut().zip(then).filter(|(now, then)| now.group != **then);
+            regrouped.for_each(|(vote_slot, _)| vote_slot.moved = Epoch(2));
             now.iter().any(|&liar| {
                 // Fewer denials make a sealer only more careful, as the next test shows.
-                let deny = (!have | view.those(|seat| seat.group == liar)) & all(now);
+                let deny = (!have | view.those(|vote_slot| vote_slot.group == liar)) & all(now);
                 !view.may_have_been_durable(deny, before(then))
                     || have == online && !view.may_have_reached_all(deny, before(then))
             })
@@ -80,7 +80,7 @@ fn a_write_that_was_never_made_stops_nothing_within_the_budget() {
             };
             for deny in sets().filter(|&deny| stops(deny).contains(&true)) {
                 fewest = fewest.min(view.groups_of((!online | changed | !deny) & all(groups)));
-                for fewer in (0..groups.len()).map(|seat| deny & !(1 << seat)) {
+                for fewer in (0..groups.len()).map(|vote_slot| deny & !(1 << vote_slot)) {
                     assert!(stops(fewer).into_iter().zip(stops(deny)).all(|(now, was)| now >= was));
                 }
             }
@@ -91,13 +91,13 @@ fn a_write_that_was_never_made_stops_nothing_within_the_budget() {
 }
 
 #[test]
-fn nor_does_it_hide_one_after_seats_have_moved_to_any_groups() {
+fn nor_does_it_hide_one_after_vote_slots_have_moved_to_any_groups() {
     for then in LAYOUTS {
         for moved in subsets(all(then)).filter(|it| (1..=2).contains(&it.count_ones())) {
             for (one, other) in [(1, 2), (2, 2), (3, 6), (6, 7)] {
                 let (mut now, mut groups) = (then.to_vec(), [one, other].into_iter());
-                let seats = (0..now.len()).filter(|seat| moved >> seat & 1 == 1);
-                seats.for_each(|seat| now[seat] = groups.next().unwrap());
+                let vote_slots = (0..now.len()).filter(|vote_slot| moved >> vote_slot & 1 == 1);
+                vote_slots.for_each(|vote_slot| now[vote_slot] = groups.next().unwrap());
                 assert!(!can_be_silent(then, &now, moved, None), "{then:?} to {now:?}");
             }
         }
@@ -112,18 +112,18 @@ fn nor_after_two_hosts_have_become_three() {
     }
 }
 
-/// The first seat moves, and the third then leaves. The seats would read the same had the first been away before its move,
+/// The first vote slot moves, and the third then leaves. The vote slots would read the same had the first been away before its move,
 /// and the second dropped a write of that time. So it would not help to let the moved one deny.
 #[test]
-fn a_move_and_a_death_on_three_seats_look_like_a_history_with_a_dropped_write() {
+fn a_move_and_a_death_on_three_vote_slots_look_like_a_history_with_a_dropped_write() {
     assert!(quorum(&[11, 12, 13], 0b110, 0b001, 0).is_durable(0b110));
     let mut now = quorum(&[3, 2, 1], 0b011, 0b100, 0b001);
-    now.seats.iter_mut().for_each(|seat| seat.moved = Epoch(2));
+    now.vote_slots.iter_mut().for_each(|vote_slot| vote_slot.moved = Epoch(2));
     assert!(now.may_have_been_durable(0b011, before(&[11, 12, 13])));
 }
 
 #[test]
-fn nor_after_five_seats_have_become_three_or_three_five() {
+fn nor_after_five_vote_slots_have_become_three_or_three_five() {
     for five in [FIVE_GROUPS, &[1, 2, 3, 1, 2]] {
         assert!(!can_be_silent(five, &five[..3], 0, None));
         assert!(!can_be_silent(&five[..3], five, 0b11000, None));
@@ -132,15 +132,15 @@ fn nor_after_five_seats_have_become_three_or_three_five() {
 }
 
 #[test]
-fn a_moved_seat_and_one_more_fault_stop_nothing_on_five_groups() {
+fn a_moved_vote_slot_and_one_more_fault_stop_nothing_on_five_groups() {
     let view = quorum(FIVE_GROUPS, 0b11101, 0b00010, 0b00001);
     assert!(!view.may_have_been_durable(0b11100, before(FIVE_GROUPS)));
 }
 
 #[test]
-fn nor_does_a_moved_seat_alone_on_any_layout() {
+fn nor_does_a_moved_vote_slot_alone_on_any_layout() {
     for groups in LAYOUTS {
-        for moved in (0..groups.len()).map(|seat| 1 << seat) {
+        for moved in (0..groups.len()).map(|vote_slot| 1 << vote_slot) {
             let view = quorum(groups, all(groups), 0, moved);
             let stops = view.may_have_been_durable(all(groups) & !moved, before(groups));
             assert!(!stops, "{groups:?}, {moved:b}");
@@ -161,8 +161,12 @@ fn one_group_may_lag_unless_it_is_all_that_a_zone_has_online() {
     assert!(quorum(&[1, 1, 2, 3, 4], 0b11111, 0, 0).is_durable(0b11100));
     assert!(!quorum(FIVE_GROUPS, 0b11111, 0, 0).is_durable(0b11100));
     let mut sites = quorum(FIVE_GROUPS, 0b11110, 0, 0);
-    sites.seats[4].zone_holds_data = false;
-    sites.seats.iter_mut().zip([1, 1, 2, 2, 3]).for_each(|(seat, zone)| seat.zone = zone);
+    sites.vote_slots[4].zone_holds_data = false;
+    sites
+        .vote_slots
+        .iter_mut()
+        .zip([1, 1, 2, 2, 3])
+        .for_each(|(vote_slot, zone)| vote_slot.zone = zone);
     assert!(sites.is_durable(0b01110) && sites.is_durable(0b11010) && !sites.is_durable(0b11100));
     assert!(Quorum { shortcut: Some(Bug("QuorumIgnoresZones")), ..sites }.is_durable(0b11100));
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::testing::PATIENCE;
-use conclave_cluster::{Published, VoteSeat};
+use conclave_cluster::{Published, VoteSlot};
 use conclave_simulator::DiskFault::{Lies, Shows};
-use conclave_simulator::{Budget, DiskFault, Lane, Outcome, World, simulate};
+use conclave_simulator::{Budget, DiskFault, NetworkPath, Outcome, World, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
 use parking_lot::Mutex;
 
@@ -21,8 +21,8 @@ struct Play {
     budget: Arc<Mutex<Budget>>,
     /// What each vote disk held of the ring at earlier moments.
     images: BTreeMap<u16, Vec<Vec<Bytes>>>,
-    /// The seats whose disks have been stopped.
-    away: Vec<VoteSeat>,
+    /// The vote slots whose disks have been stopped.
+    away: Vec<VoteSlot>,
     /// What was appended and not acknowledged.
     doubtful: Records,
     next_disk: u16,
@@ -41,10 +41,10 @@ impl Play {
         self.world.runtime().probe(name);
     }
 
-    /// A seat for which the budget has room, if the draw finds one.
-    async fn victim(&self, fault: DiskFault) -> Option<VoteSeat> {
-        let seat = *self.world.choose(&self.scene.seats().await);
-        self.budget.lock().try_spend(fault, seat.group).then_some(seat)
+    /// A vote slot for which the budget has room, if the draw finds one.
+    async fn victim(&self, fault: DiskFault) -> Option<VoteSlot> {
+        let vote_slot = *self.world.choose(&self.scene.vote_slots().await);
+        self.budget.lock().try_spend(fault, vote_slot.group).then_some(vote_slot)
     }
 
     fn take_images(&mut self) {
@@ -69,26 +69,27 @@ impl Play {
     /// A disk leaves, if the votes can spare it, or one returns.
     async fn come_or_go(&mut self) {
         if self.away.len() < self.scene.disks().len() / 2 && self.world.chance(0.6) {
-            let seat = self.victim(Shows).await;
-            if let Some(seat) = seat.filter(|it| self.away.iter().all(|away| away.disk != it.disk))
+            let vote_slot = self.victim(Shows).await;
+            if let Some(vote_slot) =
+                vote_slot.filter(|it| self.away.iter().all(|away| away.disk != it.disk))
             {
-                self.scene.stop(&[seat.disk.0]).await;
-                self.away.push(seat);
+                self.scene.stop(&[vote_slot.disk.0]).await;
+                self.away.push(vote_slot);
             }
-        } else if let Some(seat) = self.away.pop() {
+        } else if let Some(vote_slot) = self.away.pop() {
             if self.world.chance(0.4) {
                 self.probe("a disk returns blank");
-                self.scene.cluster.drive(seat.disk.0).wipe();
+                self.scene.cluster.drive(vote_slot.disk.0).wipe();
             }
-            self.scene.bring_back(&[seat.disk.0]).await;
+            self.scene.bring_back(&[vote_slot.disk.0]).await;
         }
     }
 
-    async fn move_a_seat(&mut self) {
-        if let Some(seat) = self.victim(Shows).await.filter(|_| self.away.is_empty()) {
+    async fn move_a_vote_slot(&mut self) {
+        if let Some(vote_slot) = self.victim(Shows).await.filter(|_| self.away.is_empty()) {
             self.probe("a seat moves");
             self.next_disk += 1;
-            self.scene.move_seat(seat.disk.0, self.next_disk).await;
+            self.scene.move_vote_slot(vote_slot.disk.0, self.next_disk).await;
             self.take_images();
         }
     }
@@ -96,14 +97,18 @@ impl Play {
     /// Its last commits may lack a failure group, and it has writes under way.
     async fn end_the_writer(&mut self) {
         let (cluster, world) = (self.scene.cluster.clone(), self.world.clone());
-        let (redo, seats) = (self.scene.writer().await, self.scene.seats().await);
+        let (redo, vote_slots) = (self.scene.writer().await, self.scene.vote_slots().await);
         if redo.usage().used > redo.usage().capacity / 4 {
             self.scene.cut().await;
         }
         self.take_images();
-        let slow = world.chance(0.6).then(|| world.choose(&seats).group);
-        for seat in seats.iter().filter(|seat| Some(seat.group) == slow) {
-            world.cut_lane(&cluster.node(2), &cluster.disk(seat.disk.0), Lane::DiskData);
+        let slow = world.chance(0.6).then(|| world.choose(&vote_slots).group);
+        for vote_slot in vote_slots.iter().filter(|vote_slot| Some(vote_slot.group) == slow) {
+            world.cut_path(
+                &cluster.node(2),
+                &cluster.disk(vote_slot.disk.0),
+                NetworkPath::DiskData,
+            );
         }
         for _ in 0..world.random_in(1..5) {
             let record = self.record();
@@ -111,7 +116,7 @@ impl Play {
                 .push((redo.append(redo.try_reserve(record.len()).unwrap(), &record), record));
             world.sleep(world.random_duration(Duration::ZERO..SECOND / 300)).await;
         }
-        let mut missing = Vec::from_iter(self.away.iter().map(|seat| seat.group));
+        let mut missing = Vec::from_iter(self.away.iter().map(|vote_slot| vote_slot.group));
         missing.dedup();
         cluster.node(2).cut_power();
         if world.chance(0.4) && !self.budget.lock().may_cold_start_wait(missing.len()) {
@@ -139,8 +144,8 @@ impl Play {
     }
 
     async fn rot(&self, last: u64) {
-        let (Some(seat), scene) = (self.victim(Shows).await, &self.scene) else { return };
-        let (drive, disk) = (scene.cluster.drive(seat.disk.0), seat.disk.0);
+        let (Some(vote_slot), scene) = (self.victim(Shows).await, &self.scene) else { return };
+        let (drive, disk) = (scene.cluster.drive(vote_slot.disk.0), vote_slot.disk.0);
         let blocks = DIRECTORY.chain(CUT_MARK).chain([REACH, last - 1, last, scene.after(last)]);
         for block in blocks.filter(|_| self.world.chance(0.7)) {
             match self.world.random_in(0..4) {
@@ -154,7 +159,7 @@ impl Play {
 
     /// A disk drops all writes since some moment, or some sectors of them.
     async fn lie(&self) {
-        let Some(VoteSeat { disk, .. }) = self.victim(Lies).await else { return };
+        let Some(VoteSlot { disk, .. }) = self.victim(Lies).await else { return };
         let (world, images) = (&self.world, &self.images[&disk.0]);
         let image = if world.chance(0.6) { images.last().unwrap() } else { world.choose(images) };
         let (drive, share) = (self.scene.cluster.drive(disk.0), *world.choose(&[1.0, 1.0, 0.3]));
@@ -205,7 +210,7 @@ impl Play {
         self.take_images();
         for _ in 0..self.world.random_in(1..8) {
             match self.world.random_in(0..8) {
-                0 => self.move_a_seat().await,
+                0 => self.move_a_vote_slot().await,
                 1..4 => self.come_or_go().await,
                 _ => self.work(self.world.random_in(1..30)).await,
             }
@@ -235,13 +240,13 @@ impl Play {
 }
 
 async fn faults_from_the_budget(world: World) {
-    let (seats, groups) = *world.choose(&[(5, 5), (5, 5), (5, 4), (5, 3), (3, 3)]);
-    let scene = Scene::with(&world, seats, groups, *world.choose(&[160 << 10, 1 << 20])).await;
+    let (vote_slots, groups) = *world.choose(&[(5, 5), (5, 5), (5, 4), (5, 3), (3, 3)]);
+    let scene = Scene::with(&world, vote_slots, groups, *world.choose(&[160 << 10, 1 << 20])).await;
     let budget = Arc::new(Mutex::new(Budget::within_tolerance(groups.into())));
     let unasked = budget.clone();
     world.observe(move |_, Published { view, .. }| {
-        let away = view.seats().into_iter().filter(|seat| !seat.online);
-        away.for_each(|seat| unasked.lock().spend(Shows, seat.group));
+        let away = view.vote_slots().into_iter().filter(|vote_slot| !vote_slot.online);
+        away.for_each(|vote_slot| unasked.lock().spend(Shows, vote_slot.group));
     });
     let (images, away, doubtful) = Default::default();
     let mut play = Play { world, scene, budget, images, away, doubtful, next_disk: 10 };

@@ -54,7 +54,7 @@ fn one_sound_copy_of_each_block_is_enough() {
 }
 
 #[test]
-fn a_check_mends_the_blocks_of_an_earlier_life_from_their_last_copies() {
+fn a_check_repairs_the_blocks_of_an_earlier_life_from_their_last_copies() {
     simulate(0..4, |world| async move {
         let (scene, blocks) = filled(&world).await;
         let redo = restart(&scene.cluster, 2).await.layers.redo;
@@ -252,23 +252,23 @@ fn a_block_that_is_damaged_on_every_copy_that_is_online_waits_for_another() {
 }
 
 #[test]
-fn mending_the_place_that_the_log_writes_next_does_not_overwrite_a_commit() {
+fn repairing_the_place_that_the_log_writes_next_does_not_overwrite_a_commit() {
     simulate(0..8, |world| async move {
         let scene = Scene::set(&world, 3).await;
-        let (redo, is_mending) = (scene.writer().await, Watched::new(false));
+        let (redo, is_repairing) = (scene.writer().await, Watched::new(false));
         let next = scene.last_block() + 1;
         scene.poke(1, next, &GARBAGE);
         // Writes that are under way together then land in any order.
         let speed = DeviceSpeed { latency: SECOND / 1000..SECOND / 20, ..Default::default() };
         scene.cluster.drive(1).set_speed(speed);
-        let flag = is_mending.clone();
+        let flag = is_repairing.clone();
         world.observe(move |_, Probe(name)| {
             if *name == "redo: damaged copies are mended" {
                 flag.set(true);
             }
         });
         let race = async {
-            is_mending.wait_until(|&it| it).await;
+            is_repairing.wait_until(|&it| it).await;
             commit(&redo, b"the second record").await.unwrap();
         };
         let (flaws, ()) = tokio::join!(biased; redo.check(NodeId(2), 0..1 << 20, true), race);

@@ -129,8 +129,8 @@ fn blocks_on(drive: &Drive, member: Member) -> BTreeMap<u64, Bytes> {
     drive.used_blocks().into_iter().filter_map(whole).collect()
 }
 
-/// When a log is sealed, most seats have each of its blocks, and all copies are equal. Unless a later epoch
-/// has come, the last block is on every seat that is online.
+/// When a log is sealed, most vote slots have each of its blocks, and all copies are equal. Unless a later epoch
+/// has come, the last block is on every vote slot that is online.
 async fn watch_the_copies(cluster: &Cluster) {
     let newest = Watched::new(cluster.whole().await);
     let outset = newest.get().epoch;
@@ -145,20 +145,24 @@ async fn watch_the_copies(cluster: &Cluster) {
         if view.control != *sealer {
             return;
         }
-        let seats = view.seats();
-        let held =
-            Vec::from_iter(seats.iter().map(|it| blocks_on(&drives.drive(it.disk.0), *member)));
+        let vote_slots = view.vote_slots();
+        let held = Vec::from_iter(
+            vote_slots.iter().map(|it| blocks_on(&drives.drive(it.disk.0), *member)),
+        );
         for number in blocks.clone() {
             let copies = Vec::from_iter(held.iter().filter_map(|it| it.get(&number)));
-            let is_spread =
-                seats.iter().zip(&held).all(|(seat, it)| !seat.online || it.contains_key(&number));
-            // Of the seats that have never left, a commit passes only one of five, and none of three.
-            let steady = seats.iter().zip(&held).filter(|(seat, _)| seat.changed <= outset);
+            let is_spread = vote_slots
+                .iter()
+                .zip(&held)
+                .all(|(vote_slot, it)| !vote_slot.online || it.contains_key(&number));
+            // Of the vote slots that have never left, a commit passes only one of five, and none of three.
+            let steady =
+                vote_slots.iter().zip(&held).filter(|(vote_slot, _)| vote_slot.changed <= outset);
             let passed = steady.filter(|(_, it)| !it.contains_key(&number)).count();
             let must_be_spread = number + 1 == blocks.end && view.epoch == *epoch;
             assert!(
-                copies.len() > seats.len() / 2
-                    && passed <= seats.len() / 5
+                copies.len() > vote_slots.len() / 2
+                    && passed <= vote_slots.len() / 5
                     && (is_spread || !must_be_spread),
                 "block {number} of {member} has too few copies"
             );

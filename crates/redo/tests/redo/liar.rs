@@ -13,7 +13,8 @@ use conclave_disk::RESERVED_BYTES;
 use conclave_redo::{Error, Lsn, Redo, Settings};
 use conclave_runtime::{Runtime, Watched};
 use conclave_simulator::{
-    BlocksWritten, Budget, DiskFault, Drive, Lane, Outcome, Process, Snapshot, World, simulate,
+    BlocksWritten, Budget, DiskFault, Drive, NetworkPath, Outcome, Process, Snapshot, World,
+    simulate,
 };
 use conclave_storage::{DiskGroup, NewDisk, Options, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId, Member};
@@ -220,10 +221,11 @@ impl Play {
         let cluster = start(world, clients.clone()).await;
         let life = cluster.next_life(1).await;
         let newest = Watched::new(life.membership.view());
-        let mut seats = life.membership.view().seats();
-        let groups = BTreeSet::from_iter(seats.iter().map(|seat| seat.group)).len();
+        let mut vote_slots = life.membership.view().vote_slots();
+        let groups = BTreeSet::from_iter(vote_slots.iter().map(|vote_slot| vote_slot.group)).len();
         let budget = Arc::new(Mutex::new(Budget::within_tolerance(groups)));
-        let mut draw = || seats.remove(world.random_in(0..seats.len() as u64) as usize).disk;
+        let mut draw =
+            || vote_slots.remove(world.random_in(0..vote_slots.len() as u64) as usize).disk;
         let (id, others) = (draw(), (0..world.random_in(1..3)).map(|_| draw().0).collect());
         let play = Self { cluster, clients, id, liar: Arc::default(), others, budget, newest };
         play.watch();
@@ -241,8 +243,10 @@ impl Play {
             let before = newest.read(|it| it.epoch);
             if before < view.epoch {
                 newest.set(view.clone());
-                let changed = view.seats().into_iter().filter(|seat| seat.changed > before);
-                changed.for_each(|seat| budget.lock().spend(DiskFault::Shows, seat.group));
+                let changed =
+                    view.vote_slots().into_iter().filter(|vote_slot| vote_slot.changed > before);
+                changed
+                    .for_each(|vote_slot| budget.lock().spend(DiskFault::Shows, vote_slot.group));
             }
         });
         let (liar, drive) = (self.liar.clone(), self.cluster.drive(id.0));
@@ -257,10 +261,10 @@ impl Play {
 
     /// A write that it drops may be a filler, which shows.
     fn count_a_lie(&self) {
-        let seats = self.newest.read(|view| view.seats());
-        for seat in seats.iter().filter(|seat| seat.disk == self.id) {
-            self.budget.lock().spend(DiskFault::Lies, seat.group);
-            self.budget.lock().spend(DiskFault::Shows, seat.group);
+        let vote_slots = self.newest.read(|view| view.vote_slots());
+        for vote_slot in vote_slots.iter().filter(|vote_slot| vote_slot.disk == self.id) {
+            self.budget.lock().spend(DiskFault::Lies, vote_slot.group);
+            self.budget.lock().spend(DiskFault::Shows, vote_slot.group);
         }
     }
 
@@ -341,7 +345,10 @@ impl Play {
         let is_aloof = |disk: &u16| *disk != self.id.0 && !self.others.contains(disk);
         if world.chance(0.3) {
             for disk in (1..=cluster.shape.disks).filter(is_aloof).map(|it| cluster.disk(it)) {
-                cluster.nodes().iter().for_each(|node| world.cut_lane(node, &disk, Lane::DiskData));
+                cluster
+                    .nodes()
+                    .iter()
+                    .for_each(|node| world.cut_path(node, &disk, NetworkPath::DiskData));
             }
         }
         self.work().await;
@@ -474,7 +481,8 @@ impl Play {
         let seen = conclave_cluster::observe(&runtime, &config).await.unwrap();
         let view = seen.view.unwrap();
         let group = |disk| view.disks[&disk].failure_group;
-        let is_kin = |it| it != self.id && view.has_online_seat(it) && group(it) == group(self.id);
+        let is_kin =
+            |it| it != self.id && view.has_online_vote_slot(it) && group(it) == group(self.id);
         let is_blank = seen.disks[&self.id].as_ref().is_ok_and(|it| it.stamp == Default::default());
         seen.blank_or_old.contains(&self.id) && (is_blank || view.vote_disks().any(is_kin))
     }

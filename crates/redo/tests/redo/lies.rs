@@ -2,7 +2,7 @@
 
 use conclave_cluster::{DiskWait, Need};
 use conclave_runtime::Bug;
-use conclave_simulator::{Lane, Outcome, World, catch_bug_by, simulate};
+use conclave_simulator::{NetworkPath, Outcome, World, catch_bug_by, simulate};
 use conclave_types::DiskId;
 
 use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, Scene, ZEROS};
@@ -39,7 +39,8 @@ fn so_it_is_in_two_failure_groups_while_none_is_away() {
 }
 
 #[test]
-fn on_three_seats_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_it_is_given_up() {
+fn on_three_vote_slots_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_it_is_given_up()
+{
     holds_unless(&[Bug("SealerTrustsEveryDisk"), Bug("DamageDenies")], |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
@@ -63,7 +64,7 @@ fn on_three_seats_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_i
 /// Nothing is lost, but the disks say just what they do in the test above.
 #[test]
 #[should_panic(expected = "the outcome is Stops")]
-fn known_issue_a_log_on_three_seats_outlasts_a_dropped_filler_while_one_is_away() {
+fn known_issue_a_log_on_three_vote_slots_outlasts_a_dropped_filler_while_one_is_away() {
     simulate(0..1, |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
@@ -77,7 +78,7 @@ fn known_issue_a_log_on_three_seats_outlasts_a_dropped_filler_while_one_is_away(
 
 /// So no rule can serve in the one history without losing a commit in the other.
 #[test]
-fn a_dropped_filler_and_a_lost_commit_leave_the_same_bytes_on_all_three_seats() {
+fn a_dropped_filler_and_a_lost_commit_leave_the_same_bytes_on_all_three_vote_slots() {
     simulate(0..2, |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
@@ -99,13 +100,13 @@ fn a_dropped_filler_and_a_lost_commit_leave_the_same_bytes_on_all_three_seats() 
 #[test]
 fn a_dropped_commit_is_not_missed_after_a_restart_beside_blank_disks() {
     simulate(0..8, |world| async move {
-        let (seats, blank, outcome) = [
+        let (vote_slots, blank, outcome) = [
             (3, &[2][..], Outcome::Whole),
             (3, &[2, 3], Outcome::Stops),
             (5, &[2, 3], Outcome::Whole),
             (5, &[2, 3, 4, 5], Outcome::Stops),
         ][world.seed() as usize % 4];
-        let mut scene = Scene::set(&world, seats).await;
+        let mut scene = Scene::set(&world, vote_slots).await;
         let last = scene.commit(b"a payment").await;
         scene.kill_writer().await;
         scene.drop_write(1, last);
@@ -122,8 +123,9 @@ fn three_of_five_disks_that_are_online_are_no_quorum() {
     holds_unless(&[Bug("AnyThreeMakeAQuorum")], |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         let (cluster, redo) = (scene.cluster.clone(), scene.writer().await);
-        (4..=5)
-            .for_each(|disk| world.cut_lane(&cluster.node(2), &cluster.disk(disk), Lane::DiskData));
+        (4..=5).for_each(|disk| {
+            world.cut_path(&cluster.node(2), &cluster.disk(disk), NetworkPath::DiskData)
+        });
         let told = world.runtime().timeout(SECOND / 10, commit(&redo, b"a payment")).await;
         scene.written.extend(told.map(|position| (position.unwrap(), b"a payment".to_vec())));
         cluster.node(2).cut_power();
@@ -149,7 +151,7 @@ fn disks_that_were_away_for_a_commit_cannot_outvote_it() {
     });
 }
 
-/// Disk 3 has missed the fillers at the log's end, and no seat is as it was.
+/// Disk 3 has missed the fillers at the log's end, and no vote slot is as it was.
 #[test]
 fn disks_that_only_come_and_go_never_need_the_operator() {
     simulate(0..4, |world| async move {
@@ -213,7 +215,7 @@ fn a_log_outlives_all_the_disks_that_it_was_written_to() {
         scene.commit(b"a payment").await;
         for disk in 1..=5 {
             if world.chance(0.5) {
-                scene.move_seat(disk, 10 + disk).await;
+                scene.move_vote_slot(disk, 10 + disk).await;
             } else {
                 scene.writer().await.wait_until_whole().await.unwrap();
                 scene.make_blank(disk).await;
@@ -226,21 +228,21 @@ fn a_log_outlives_all_the_disks_that_it_was_written_to() {
 }
 
 #[test]
-fn a_seat_that_moves_does_not_take_the_last_copy_of_a_commit_along() {
+fn a_vote_slot_that_moves_does_not_take_the_last_copy_of_a_commit_along() {
     simulate(0..4, |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         let last = scene.commit(b"a payment").await;
         scene.commit(b"another").await;
         scene.drop_write(1, last);
         scene.poke(3, last, &GARBAGE);
-        scene.move_seat(2, 12).await;
+        scene.move_vote_slot(2, 12).await;
         scene.kill_writer().await;
         scene.expect(Outcome::Whole).await;
     });
 }
 
 #[test]
-fn a_disk_that_stays_away_keeps_its_seat_while_it_has_the_last_copy_of_a_commit() {
+fn a_disk_that_stays_away_keeps_its_vote_slot_while_it_has_the_last_copy_of_a_commit() {
     simulate(0..4, |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         let last = scene.commit(b"a payment").await;
@@ -271,7 +273,7 @@ fn a_dropped_write_that_was_never_acknowledged_stops_no_recovery() {
 async fn write_only_to(scene: &Scene, disk: u16) -> u64 {
     let (cluster, redo, before) = (&scene.cluster, scene.writer().await, scene.last_block());
     for other in scene.disks().into_iter().filter(|&other| other != disk) {
-        cluster.world.cut_lane(&cluster.node(2), &cluster.disk(other), Lane::DiskData);
+        cluster.world.cut_path(&cluster.node(2), &cluster.disk(other), NetworkPath::DiskData);
     }
     redo.append(redo.try_reserve(5).unwrap(), b"doubt");
     cluster.world.until(SECOND, || scene.last_block() != before).await;
@@ -283,8 +285,8 @@ async fn write_only_to(scene: &Scene, disk: u16) -> u64 {
 #[test]
 fn a_dropped_filler_stops_no_recovery() {
     simulate(0..8, |world| async move {
-        let seats = [3, 5][world.seed() as usize % 2];
-        let mut scene = Scene::with(&world, seats, u16::MAX, 128 << 10).await;
+        let vote_slots = [3, 5][world.seed() as usize % 2];
+        let mut scene = Scene::with(&world, vote_slots, u16::MAX, 128 << 10).await;
         let mut last = scene.last_block();
         // In the second lap it is an earlier block that has turned to zeros.
         for _ in 0..[0, 40][world.seed() as usize / 2 % 2] {
@@ -293,7 +295,7 @@ fn a_dropped_filler_stops_no_recovery() {
         }
         scene.kill_writer().await;
         scene.poke(1, scene.after(last), &ZEROS);
-        match (seats, world.seed() / 4 % 2) {
+        match (vote_slots, world.seed() / 4 % 2) {
             (5, 0) => scene.stop(&[2]).await,
             (5, _) => scene.make_blank(2).await,
             _ => {}
@@ -426,7 +428,7 @@ fn a_misplaced_block_is_damage_like_any_other() {
 /// The two that deny the next block would do, if the sealer knew that the liar is another.
 #[test]
 #[should_panic(expected = "the outcome is Stops")]
-fn known_issue_five_seats_outlast_one_that_has_gone_back_beside_a_blank_and_a_rotten_one() {
+fn known_issue_five_vote_slots_outlast_one_that_has_gone_back_beside_a_blank_and_a_rotten_one() {
     simulate(0..1, |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         let earlier = scene.cluster.drive(3).snapshot();
@@ -443,7 +445,7 @@ fn known_issue_five_seats_outlast_one_that_has_gone_back_beside_a_blank_and_a_ro
 
 /// To believe those two would lose this commit. One of them was late for it, and the other has dropped it.
 #[test]
-fn five_seats_in_that_state_have_the_bytes_of_five_that_have_lost_a_commit() {
+fn five_vote_slots_in_that_state_have_the_bytes_of_five_that_have_lost_a_commit() {
     simulate(0..2, |world| async move {
         let mut scene = Scene::set(&world, 5).await;
         let earlier = scene.cluster.drive(3).snapshot();
@@ -464,10 +466,10 @@ fn five_seats_in_that_state_have_the_bytes_of_five_that_have_lost_a_commit() {
     });
 }
 
-/// The seats do not say that the third was away only after the writer had died.
+/// The vote slots do not say that the third was away only after the writer had died.
 #[test]
 #[should_panic(expected = "the outcome is Stops")]
-fn known_issue_three_hosts_outlast_two_blank_seats_and_a_third_that_is_late() {
+fn known_issue_three_hosts_outlast_two_blank_vote_slots_and_a_third_that_is_late() {
     simulate(0..1, |world| async move {
         let scene = Scene::with(&world, 5, 3, 1 << 20).await;
         scene.kill_writer().await;

@@ -1,20 +1,20 @@
-//! Seats that move at the worst moment, and who may put a vote disk out.
+//! Vote slots that move at the worst moment, and who may put a vote disk out.
 
 use conclave_cluster::Published;
 use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
 use conclave_runtime::Bug;
-use conclave_simulator::{Lane, Outcome, Probe, World, catch_bug, simulate};
+use conclave_simulator::{NetworkPath, Outcome, Probe, World, catch_bug, simulate};
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
 
 use crate::scene::{GARBAGE, Scene};
 use crate::{SECOND, commit, ring_of, start_as};
 
-/// The seat of disk 11 is then blank, and no block of the log knows of it.
+/// The vote slot of disk 11 is then blank, and no block of the log knows of it.
 fn kill_the_writer_at_the_move(scene: &Scene) {
     let mut writer = Some(scene.cluster.node(2));
     scene.cluster.world.observe(move |_, Published { view, .. }| {
-        if view.has_online_seat(DiskId(11)) {
+        if view.has_online_vote_slot(DiskId(11)) {
             writer.take().inspect(|writer| writer.cut_power());
         }
     });
@@ -45,17 +45,17 @@ async fn the_writer_dies_as_hosts_are_added(scene: Scene, disks: &[u16], remove:
 }
 
 #[test]
-fn a_writer_that_dies_as_a_seat_moves_needs_no_operator() {
-    for (seats, groups) in [(3, 3), (5, 3), (5, 4), (5, 5)] {
-        simulate(0..2 * u64::from(seats), |world| async move {
-            let scene = Scene::with(&world, seats, groups, 1 << 20).await;
+fn a_writer_that_dies_as_a_vote_slot_moves_needs_no_operator() {
+    for (vote_slots, groups) in [(3, 3), (5, 3), (5, 4), (5, 5)] {
+        simulate(0..2 * u64::from(vote_slots), |world| async move {
+            let scene = Scene::with(&world, vote_slots, groups, 1 << 20).await;
             kill_the_writer_at_the_move(&scene);
-            let old = 1 + world.seed() as u16 % seats;
+            let old = 1 + world.seed() as u16 % vote_slots;
             scene.order_move(old, 11).await;
             world.sleep(10 * SECOND).await;
             assert!(!scene.cluster.node(2).is_alive());
             scene.expect(Outcome::Whole).await;
-            // The old disk is kept until the log is retired, or until its node has refilled the new seat.
+            // The old disk is kept until the log is retired, or until its node has refilled the new vote slot.
             if world.seed() % 2 == 0 {
                 scene.retire_and_await_removal(old).await;
             } else {
@@ -69,7 +69,7 @@ fn a_writer_that_dies_as_a_seat_moves_needs_no_operator() {
 }
 
 #[test]
-fn nor_does_one_that_dies_as_three_seats_become_five() {
+fn nor_does_one_that_dies_as_three_vote_slots_become_five() {
     simulate(0..4, |world| async move {
         the_writer_dies_as_hosts_are_added(Scene::set(&world, 3).await, &[11, 12], None).await;
     });
@@ -77,10 +77,10 @@ fn nor_does_one_that_dies_as_three_seats_become_five() {
 
 #[test]
 fn nor_does_one_that_dies_as_two_hosts_become_three() {
-    for seats in [3, 5] {
+    for vote_slots in [3, 5] {
         simulate(0..2, |world| async move {
             the_writer_dies_as_hosts_are_added(
-                Scene::with(&world, seats, 2, 1 << 20).await,
+                Scene::with(&world, vote_slots, 2, 1 << 20).await,
                 &[11],
                 Some(DiskId(1)),
             )
@@ -90,16 +90,16 @@ fn nor_does_one_that_dies_as_two_hosts_become_three() {
 }
 
 #[test]
-fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
+fn a_writer_may_die_as_one_of_three_vote_slots_moves_and_another_is_away() {
     simulate(0..16, |world| async move {
         let scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
-        // The seat first moves to another disk, and then the three become five.
+        // The vote slot first moves to another disk, and then the three become five.
         kill_the_writer_at_the_move(&scene);
         let mut writer = (world.seed() / 2 % 2 == 1).then(|| scene.cluster.node(2));
         world.observe(move |_, Published { view, .. }| {
             writer
-                .take_if(|_| !view.has_online_seat(DiskId(2)))
+                .take_if(|_| !view.has_online_vote_slot(DiskId(2)))
                 .inspect(|writer| writer.cut_power());
         });
         scene.order_move(2, 11).await;
@@ -119,10 +119,10 @@ fn a_writer_may_die_as_one_of_three_seats_moves_and_another_is_away() {
     });
 }
 
-/// The first life dies as the seat moves, and the next as its log opens, so neither has written its cut mark there.
-/// Another seat then leaves and returns.
-async fn end_two_lives_beside_an_untouched_seat(world: World) {
-    // With more failure groups, the three seats would become five.
+/// The first life dies as the vote slot moves, and the next as its log opens, so neither has written its cut mark there.
+/// Another vote slot then leaves and returns.
+async fn end_two_lives_beside_an_untouched_vote_slot(world: World) {
+    // With more failure groups, the three vote slots would become five.
     let scene = Scene::with(&world, 3, 3, 1 << 20).await;
     kill_the_writer_at_the_move(&scene);
     scene.order_move(1 + world.seed() as u16 % 2, 11).await;
@@ -138,20 +138,23 @@ async fn end_two_lives_beside_an_untouched_seat(world: World) {
     scene.stop(&[3]).await;
     scene.kill_writer().await;
     scene.bring_back(&[3]).await;
-    assert_eq!(scene.seats().await.len(), 3);
+    assert_eq!(scene.vote_slots().await.len(), 3);
     scene.expect(Outcome::Whole).await;
 }
 
 #[test]
-fn a_seat_that_no_life_has_written_denies_a_later_cut() {
-    simulate(0..4, end_two_lives_beside_an_untouched_seat)
+fn a_vote_slot_that_no_life_has_written_denies_a_later_cut() {
+    simulate(0..4, end_two_lives_beside_an_untouched_vote_slot)
         .assert_reached(&["redo: a seat is untouched since before a log's opening"]);
-    let failure =
-        catch_bug(Bug("UntouchedSeatDeniesNothing"), 0..1, end_two_lives_beside_an_untouched_seat);
+    let failure = catch_bug(
+        Bug("UntouchedSeatDeniesNothing"),
+        0..1,
+        end_two_lives_beside_an_untouched_vote_slot,
+    );
     assert!(failure.contains("how far it was cut"), "{failure}");
 }
 
-/// The seats then come to count in other groups, and nothing tells which of them is the new one.
+/// The vote slots then come to count in other groups, and nothing tells which of them is the new one.
 #[test]
 #[should_panic(expected = "the outcome is Stops")]
 fn known_issue_a_writer_and_a_vote_disk_may_die_just_as_two_hosts_become_three() {
@@ -159,15 +162,15 @@ fn known_issue_a_writer_and_a_vote_disk_may_die_just_as_two_hosts_become_three()
         let scene = Scene::with(&world, 3, 2, 1 << 20).await;
         let mut disk = Some(scene.cluster.disk(3));
         world.observe(move |_, Published { view, .. }| {
-            disk.take_if(|_| view.has_online_seat(DiskId(11))).inspect(|disk| disk.kill());
+            disk.take_if(|_| view.has_online_vote_slot(DiskId(11))).inspect(|disk| disk.kill());
         });
         the_writer_dies_as_hosts_are_added(scene, &[11], Some(DiskId(1))).await;
     });
 }
 
-/// The one seat that stays drops a commit, and the copy on the seat that moves rots: on its old disk, or on its new one.
+/// The one vote slot that stays drops a commit, and the copy on the vote slot that moves rots: on its old disk, or on its new one.
 #[test]
-fn a_moved_seat_denies_nothing_that_either_of_its_disks_may_have_had() {
+fn a_moved_vote_slot_denies_nothing_that_either_of_its_disks_may_have_had() {
     simulate(0..8, |world| async move {
         let (mut scene, is_late) = (Scene::set(&world, 3).await, world.seed() % 2 == 1);
         scene.stop(&[3]).await;
@@ -182,7 +185,7 @@ fn a_moved_seat_denies_nothing_that_either_of_its_disks_may_have_had() {
             scene.look_up_ring().await;
         }
         world.until(PATIENCE, || world.probe_count(moment) > 0).await;
-        let holder = scene.seats().await[1].disk.0;
+        let holder = scene.vote_slots().await[1].disk.0;
         assert_eq!(holder != 2, is_late);
         let last = scene.commit(b"a payment").await;
         scene.cluster.node(2).pause();
@@ -196,9 +199,13 @@ fn a_moved_seat_denies_nothing_that_either_of_its_disks_may_have_had() {
     });
 }
 
-/// A commit follows the last look at the log. One seat drops it, the copies of others rot, and one is merely late.
-async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, writer_dies: bool) {
-    let mut scene = Scene::set(&world, seats).await;
+/// A commit follows the last look at the log. One vote slot drops it, the copies of others rot, and one is merely late.
+async fn leave_the_last_copy_on_the_vote_slot_that_moves(
+    world: World,
+    vote_slots: u16,
+    writer_dies: bool,
+) {
+    let mut scene = Scene::set(&world, vote_slots).await;
     let (control, redo) = (scene.cluster.node(1), scene.writer().await);
     let (moment, mut to_pause) = ("storage: a seat is about to move", Some(control.clone()));
     world.observe(move |_, Probe(name)| {
@@ -206,8 +213,8 @@ async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, wr
     });
     scene.order_move(2, 11).await;
     world.until(PATIENCE, || world.probe_count(moment) > 0).await;
-    if seats == 5 {
-        world.cut_lane(&scene.cluster.node(2), &scene.cluster.disk(4), Lane::DiskData);
+    if vote_slots == 5 {
+        world.cut_path(&scene.cluster.node(2), &scene.cluster.disk(4), NetworkPath::DiskData);
     }
     let last = scene.commit(b"a payment").await;
     let filler = scene.peek(1, last + 20);
@@ -216,15 +223,17 @@ async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, wr
         scene.written.push((commit(&redo, b"another").await.unwrap(), b"another".to_vec()));
     }
     scene.poke(1, last, &filler);
-    (3..=seats).step_by(2).for_each(|disk| scene.poke(disk, last, &GARBAGE));
+    (3..=vote_slots).step_by(2).for_each(|disk| scene.poke(disk, last, &GARBAGE));
     let mut writer = writer_dies.then(|| scene.cluster.node(2));
     world.observe(move |_, Published { view, .. }| {
-        writer.take_if(|_| !view.has_online_seat(DiskId(2))).inspect(|writer| writer.cut_power());
+        writer
+            .take_if(|_| !view.has_online_vote_slot(DiskId(2)))
+            .inspect(|writer| writer.cut_power());
     });
     control.resume();
     world.sleep(10 * SECOND).await;
     let view = scene.cluster.next_life(1).await.membership.view();
-    assert!(!view.has_online_seat(DiskId(2)));
+    assert!(!view.has_online_vote_slot(DiskId(2)));
     assert!(writer_dies || view.removed_disks.contains(&DiskId(2)));
     scene.kill_writer().await;
     scene.expect(Outcome::Whole).await;
@@ -232,11 +241,13 @@ async fn leave_the_last_copy_on_the_seat_that_moves(world: World, seats: u16, wr
 }
 
 #[test]
-fn a_seat_that_moves_does_not_take_along_a_commit_of_its_last_moment() {
-    for (seats, writer_dies) in [(3, false), (3, true), (5, true)] {
-        simulate(0..4, |it| leave_the_last_copy_on_the_seat_that_moves(it, seats, writer_dies));
+fn a_vote_slot_that_moves_does_not_take_along_a_commit_of_its_last_moment() {
+    for (vote_slots, writer_dies) in [(3, false), (3, true), (5, true)] {
+        simulate(0..4, |it| {
+            leave_the_last_copy_on_the_vote_slot_that_moves(it, vote_slots, writer_dies)
+        });
     }
-    let scenario = |it| leave_the_last_copy_on_the_seat_that_moves(it, 5, true);
+    let scenario = |it| leave_the_last_copy_on_the_vote_slot_that_moves(it, 5, true);
     let failure = catch_bug(Bug("SeatLeavesWithItsRings"), 0..2, scenario);
     assert!(failure.contains("the outcome is Stops"), "{failure}");
 }
@@ -256,9 +267,9 @@ fn a_vote_disk_that_only_one_writer_cannot_reach_stays_online() {
             let (node, disk) = (cluster.node(victim), cluster.disk(1));
             match delay {
                 Some(delay) => {
-                    world.delay_lane(&node, &disk, Lane::DiskData, delay..delay * 21 / 20)
+                    world.delay_path(&node, &disk, NetworkPath::DiskData, delay..delay * 21 / 20)
                 }
-                None => world.cut_lane(&node, &disk, Lane::DiskData),
+                None => world.cut_path(&node, &disk, NetworkPath::DiskData),
             }
             let work = async {
                 while commit(&redo, b"a payment").await.is_ok() {
@@ -271,7 +282,7 @@ fn a_vote_disk_that_only_one_writer_cannot_reach_stays_online() {
     }
 }
 
-/// Each change of the seats is followed by an empty frame. A cut releases those, and leaves the log's start where it was.
+/// Each change of the vote slots is followed by an empty frame. A cut releases those, and leaves the log's start where it was.
 #[test]
 fn a_log_is_read_from_its_start_once_it_has_overwritten_the_empty_frames_there() {
     simulate(0..2, |world| async move {

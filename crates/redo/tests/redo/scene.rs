@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
-use conclave_cluster::{LogEnd, VoteSeat};
+use conclave_cluster::{LogEnd, VoteSlot};
 use conclave_disk::RESERVED_BYTES;
 use conclave_redo::{Error, Lsn, Redo, log_block_claim};
 use conclave_simulator::{Outcome, Process, World};
@@ -33,14 +33,20 @@ pub struct Scene {
 }
 
 impl Scene {
-    pub async fn set(world: &World, seats: u16) -> Self {
-        Self::with(world, seats, u16::MAX, 1 << 20).await
+    pub async fn set(world: &World, vote_slots: u16) -> Self {
+        Self::with(world, vote_slots, u16::MAX, 1 << 20).await
     }
 
-    /// The first disks have the `seats` and nothing else, so that any of them can leave.
-    pub async fn with(world: &World, seats: u16, failure_groups: u16, ring_bytes: u64) -> Self {
-        let shape = Shape::new(2, seats + 2);
-        let shape = Shape { vote_disks: seats, vote_only_disks: seats, failure_groups, ..shape };
+    /// The first disks have the `vote_slots` and nothing else, so that any of them can leave.
+    pub async fn with(
+        world: &World,
+        vote_slots: u16,
+        failure_groups: u16,
+        ring_bytes: u64,
+    ) -> Self {
+        let shape = Shape::new(2, vote_slots + 2);
+        let shape =
+            Shape { vote_disks: vote_slots, vote_only_disks: vote_slots, failure_groups, ..shape };
         let cluster = start_as(world, shape, ring_of(ring_bytes)).await;
         let blocks = ring_bytes / BLOCK_SIZE as u64;
         let mut scene = Self { cluster, written: Vec::new(), extents: Vec::new(), blocks };
@@ -59,13 +65,13 @@ impl Scene {
         self.cluster.next_life(2).await.layers.redo
     }
 
-    pub async fn seats(&self) -> Vec<VoteSeat> {
-        self.cluster.next_life(1).await.membership.view().seats()
+    pub async fn vote_slots(&self) -> Vec<VoteSlot> {
+        self.cluster.next_life(1).await.membership.view().vote_slots()
     }
 
     /// Waits until every vote disk that is well has the record too. Returns where in the file it ends.
     pub async fn commit(&mut self, record: &[u8]) -> u64 {
-        // The empty block that follows a change of seats comes first.
+        // The empty block that follows a change of vote slots comes first.
         self.cluster.world.sleep(SECOND / 10).await;
         let position =
             self.cluster.world.within(PATIENCE, commit(&self.writer().await, record)).await;
@@ -133,12 +139,14 @@ impl Scene {
 
     pub async fn stop(&self, disks: &[u16]) {
         disks.iter().for_each(|&disk| self.cluster.disk(disk).kill());
-        self.await_seats(|seat| !seat.online || !disks.contains(&seat.disk.0)).await;
+        self.await_vote_slots(|vote_slot| !vote_slot.online || !disks.contains(&vote_slot.disk.0))
+            .await;
     }
 
     pub async fn bring_back(&self, disks: &[u16]) {
         disks.iter().for_each(|&disk| self.cluster.disk(disk).revive());
-        self.await_seats(|seat| seat.online || !disks.contains(&seat.disk.0)).await;
+        self.await_vote_slots(|vote_slot| vote_slot.online || !disks.contains(&vote_slot.disk.0))
+            .await;
     }
 
     pub async fn make_blank(&self, disk: u16) {
@@ -163,7 +171,7 @@ impl Scene {
     }
 
     /// The same, and it returns once the old disk is gone.
-    pub async fn move_seat(&mut self, old: u16, new: u16) {
+    pub async fn move_vote_slot(&mut self, old: u16, new: u16) {
         self.order_move(old, new).await;
         self.await_removal(old).await;
         self.look_up_ring().await;
@@ -182,7 +190,7 @@ impl Scene {
         let life = self.cluster.next_life(1).await;
         let is_gone = || !life.membership.view().disks.contains_key(&DiskId(old));
         self.cluster.world.until(PATIENCE, is_gone).await;
-        // The seat may have gone to another disk first, and move again.
+        // The vote slot may have gone to another disk first, and move again.
         let end_of_moves = async {
             while life.layers.group.status().await.unwrap().rebalancing.is_some() {
                 self.cluster.world.sleep(SECOND / 100).await;
@@ -191,9 +199,9 @@ impl Scene {
         self.cluster.world.within(PATIENCE, end_of_moves).await;
     }
 
-    async fn await_seats(&self, is_so: impl Fn(&VoteSeat) -> bool) {
+    async fn await_vote_slots(&self, is_so: impl Fn(&VoteSlot) -> bool) {
         let view = || self.cluster.life(1).map(|life| life.membership.view());
-        let all_are = || view().is_some_and(|view| view.seats().iter().all(&is_so));
+        let all_are = || view().is_some_and(|view| view.vote_slots().iter().all(&is_so));
         self.cluster.world.until(PATIENCE, all_are).await;
     }
 

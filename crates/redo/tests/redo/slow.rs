@@ -13,12 +13,13 @@ fn assert_disk_1_has_caught_up(scene: &Scene) {
 }
 
 #[test]
-fn a_host_with_two_seats_that_stutters_holds_up_no_commit_and_no_reader() {
+fn a_host_with_two_vote_slots_that_stutters_holds_up_no_commit_and_no_reader() {
     simulate(0..4, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let scene = Scene::with(&world, 5, 4, 16 << 20).await;
         let (redo, reader) = (scene.writer().await, scene.cluster.next_life(1).await.layers.redo);
-        let (seats, host) = (scene.seats().await, [1, 5].map(|disk| scene.cluster.disk(disk)));
+        let (vote_slots, host) =
+            (scene.vote_slots().await, [1, 5].map(|disk| scene.cluster.disk(disk)));
         for _ in 0..4 {
             host.iter().for_each(|disk| disk.pause());
             let (start, until) = (redo.end(), world.elapsed() + SECOND / 5);
@@ -37,7 +38,7 @@ fn a_host_with_two_seats_that_stutters_holds_up_no_commit_and_no_reader() {
             world.sleep(SECOND * 7 / 10).await;
             assert_disk_1_has_caught_up(&scene);
         }
-        assert_eq!(scene.seats().await, seats);
+        assert_eq!(scene.vote_slots().await, vote_slots);
     });
 }
 
@@ -51,7 +52,12 @@ fn a_disk_that_falls_too_far_behind_goes_offline_and_is_refilled_when_it_returns
         let slow = DeviceSpeed { service: SECOND / 3, ..Default::default() };
         scene.cluster.drive(1).set_speed(slow);
         let load = async {
-            while scene.seats().await.iter().any(|seat| seat.disk == DiskId(1) && seat.online) {
+            while scene
+                .vote_slots()
+                .await
+                .iter()
+                .any(|vote_slot| vote_slot.disk == DiskId(1) && vote_slot.online)
+            {
                 commit(&redo, b"a payment").await.unwrap();
                 world.sleep(SECOND / 20).await;
             }
@@ -80,7 +86,7 @@ fn with_three_disks_online_commits_wait_for_each() {
 
 /// The disks take the place of the reader's link, whose bandwidth the simulator does not limit.
 #[test]
-fn a_reader_that_finds_every_seat_busy_does_not_ask_them_all() {
+fn a_reader_that_finds_every_vote_slot_busy_does_not_ask_them_all() {
     simulate(0..4, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let scene = Scene::with(&world, 5, u16::MAX, 16 << 20).await;

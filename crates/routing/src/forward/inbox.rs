@@ -1,8 +1,8 @@
-//! The requests that wait here, and the *seats* of the workers that take them.
+//! The requests that wait here, and the *permits* of the workers that take them.
 //!
-//! Only a worker with a seat takes requests, so the seats bound how many run at once, and all the rest wait in the fair
+//! Only a worker with a permit takes requests, so the permits bound how many run at once, and all the rest wait in the fair
 //! queue. Local transactions that have a task of their own would crowd the workers out. So while the queue is long,
-//! or its door is narrow, they wait in it too.
+//! or its throttle is narrow, they wait in it too.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -20,15 +20,15 @@ use super::{Forwarded, GROUP_CALLS};
 
 /// A queue that is no longer than this may be passed.
 pub(super) const SHORT_QUEUE: usize = 64;
-/// How often a narrow door is looked at, if no worker comes by.
-const DOOR_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a narrow throttle is looked at, if no worker comes by.
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Inbox {
     runtime: Runtime,
     state: Shared,
     is_long: AtomicBool,
     is_narrow: Watched<bool>,
-    /// Gives a seat to a worker that has yet to be started.
+    /// Gives a permit to a worker that has yet to be started.
     pub(super) vacancy: Notify,
 }
 
@@ -40,8 +40,8 @@ struct State {
     /// These were taken by a worker that has since had to wait. They go first.
     returned: VecDeque<Forwarded>,
     width: Width,
-    seated: usize,
-    /// A worker has been given a seat, and has yet to take requests.
+    permitted: usize,
+    /// A worker has been given a permit, and has yet to take requests.
     is_one_called: bool,
     /// The last is called first, as its memory is the warmest. Dropping one ends it.
     idle: Vec<oneshot::Sender<()>>,
@@ -57,7 +57,7 @@ enum Entry {
 
 /// What a worker has when it comes for requests.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Seat {
+pub(super) enum Permit {
     JustGiven,
     Kept,
     GivenUp,
@@ -74,7 +74,7 @@ impl Inbox {
         let (queue, returned, idle, is_long, is_narrow, vacancy) = Default::default();
         let width = Width::new(runtime.parallelism());
         let state =
-            State { queue, returned, width, seated: 0, is_one_called: false, idle, spare: 0 };
+            State { queue, returned, width, permitted: 0, is_one_called: false, idle, spare: 0 };
         Self {
             runtime: runtime.clone(),
             state: Shared(Mutex::new(state)),
@@ -88,7 +88,7 @@ impl Inbox {
         if calls_per_second.is_some() || self.is_narrow.get() {
             self.is_narrow.set(calls_per_second.is_some());
             let mut state = self.state.0.lock();
-            state.queue.door.limit(calls_per_second, self.runtime.now());
+            state.queue.throttle.limit(calls_per_second, self.runtime.now());
             self.review(state);
         }
     }
@@ -102,16 +102,16 @@ impl Inbox {
     }
 
     pub fn admitted_calls(&self) -> u64 {
-        self.state.0.lock().queue.door.admitted_calls
+        self.state.0.lock().queue.throttle.admitted_calls
     }
 
-    /// Calls a worker whenever a narrow door has opened again.
-    pub(super) async fn keep_door(&self) {
+    /// Calls a worker whenever a narrow throttle has opened again.
+    pub(super) async fn keep_throttle(&self) {
         loop {
             self.is_narrow.wait_until(|&is_narrow| is_narrow).await;
-            self.runtime.sleep(DOOR_INTERVAL).await;
+            self.runtime.sleep(THROTTLE_INTERVAL).await;
             let mut state = self.state.0.lock();
-            state.queue.door.pass_time(self.runtime.now());
+            state.queue.throttle.pass_time(self.runtime.now());
             state.queue.expire(self.runtime.now());
             self.review(state);
         }
@@ -140,15 +140,15 @@ impl Inbox {
     /// Returns the length of the queue.
     fn review(&self, mut state: MutexGuard<State>) -> usize {
         let length = state.queue.len() + state.returned.len();
-        let is_long = length > SHORT_QUEUE || state.queue.door.is_narrow();
+        let is_long = length > SHORT_QUEUE || state.queue.throttle.is_narrow();
         if self.is_long() != is_long {
             self.is_long.store(is_long, Relaxed);
         }
-        if state.has_next() && !state.is_one_called && state.seated < state.width.get() {
-            (state.seated, state.is_one_called) = (state.seated + 1, true);
+        if state.has_next() && !state.is_one_called && state.permitted < state.width.get() {
+            (state.permitted, state.is_one_called) = (state.permitted + 1, true);
             let worker = state.idle.pop();
             state.spare = state.spare.min(state.idle.len());
-            let needs_thread = state.seated > 1 && state.queue.waiting_calls() >= GROUP_CALLS;
+            let needs_thread = state.permitted > 1 && state.queue.waiting_calls() >= GROUP_CALLS;
             drop(state);
             match worker {
                 Some(worker) => _ = worker.send(()),
@@ -182,21 +182,21 @@ impl Inbox {
     }
 
     /// Adds requests to `group` until it has `enough` calls, and returns how many it has. Otherwise the worker has no
-    /// seat, and must wait for its next. `conflicts` counts the runs that this instance has thrown away.
+    /// permit, and must wait for its next. `conflicts` counts the runs that this instance has thrown away.
     pub(super) fn take(
         &self,
-        seat: Seat,
+        permit: Permit,
         (group, enough): (&mut VecDeque<Forwarded>, u32),
         conflicts: impl FnOnce() -> u64,
     ) -> Result<u32, oneshot::Receiver<()>> {
         let (now, mut places) = (self.runtime.now(), SmallVec::<[_; 4]>::new());
         let mut state = self.state.0.lock();
-        state.is_one_called &= seat != Seat::JustGiven;
-        state.seated += usize::from(seat == Seat::GivenUp);
-        state.queue.door.pass_time(now);
-        if state.seated > state.width.get() || !state.has_next() {
+        state.is_one_called &= permit != Permit::JustGiven;
+        state.permitted += usize::from(permit == Permit::GivenUp);
+        state.queue.throttle.pass_time(now);
+        if state.permitted > state.width.get() || !state.has_next() {
             let (call, called) = oneshot::channel();
-            state.seated -= 1;
+            state.permitted -= 1;
             state.idle.push(call);
             return Err(called);
         }
@@ -235,10 +235,10 @@ impl Inbox {
     }
 
     /// For a worker that has to wait. Others take the `rest` of its group.
-    pub(super) fn give_up_seat(&self, rest: &mut VecDeque<Forwarded>) {
+    pub(super) fn give_up_permit(&self, rest: &mut VecDeque<Forwarded>) {
         let mut state = self.state.0.lock();
         rest.drain(..).rev().for_each(|request| state.returned.push_front(request));
-        state.seated -= 1;
+        state.permitted -= 1;
         self.review(state);
     }
 

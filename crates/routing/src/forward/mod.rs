@@ -8,12 +8,12 @@
 mod blame;
 mod cancels;
 mod chain;
-mod door;
 pub(crate) mod inbox;
 mod note;
 mod pressure;
 mod queue;
 pub(crate) mod replies;
+mod throttle;
 mod width;
 mod workers;
 

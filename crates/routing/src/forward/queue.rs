@@ -1,7 +1,7 @@
 //! The order in which a hub takes what waits for it, and what it refuses (invariant 6).
 //!
 //! Each role has a line, and the line that has had the fewest calls goes next. A call that has taken long counts as
-//! several. A line saves nothing up while it is empty. This is start-time fair queueing. While the door is shut, only transactions that have begun go on.
+//! several. A line saves nothing up while it is empty. This is start-time fair queueing. While the throttle is shut, only transactions that have begun go on.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use conclave_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::door::Door;
+use super::throttle::Throttle;
 
 /// A line may hold no more of this than it leaves free.
 const BYTES_MAX: usize = 64 << 20;
@@ -41,7 +41,7 @@ pub struct Terms {
 /// How far a request's transaction has come. A role has a line for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// Others may be waiting for it, so it passes the door, and is never refused.
+    /// Others may be waiting for it, so it passes the throttle, and is never refused.
     #[default]
     Begun,
     Whole,
@@ -79,7 +79,7 @@ pub(super) struct FairQueue<T> {
     lines: BTreeMap<LineName, Line<T>>,
     /// The lines that are not empty, by their counts of calls: those of work that has begun, and those of new work.
     order: [BinaryHeap<Reverse<(u64, LineName)>>; 2],
-    pub door: Door,
+    pub throttle: Throttle,
     /// The count at which the last was taken.
     calls: u64,
     /// These go first.
@@ -106,9 +106,9 @@ struct Entry<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lines, order, door, calls, overdue, length, waiting_calls, bytes, next_search) =
+        let (lines, order, throttle, calls, overdue, length, waiting_calls, bytes, next_search) =
             Default::default();
-        Self { lines, order, door, calls, overdue, length, waiting_calls, bytes, next_search }
+        Self { lines, order, throttle, calls, overdue, length, waiting_calls, bytes, next_search }
     }
 }
 
@@ -127,7 +127,7 @@ impl<T> FairQueue<T> {
     }
 
     fn open_orders(&self) -> usize {
-        1 + usize::from(self.door.is_open())
+        1 + usize::from(self.throttle.is_open())
     }
 
     pub fn has_other_role_than(&self, role: u32) -> bool {
@@ -180,10 +180,10 @@ impl<T> FairQueue<T> {
         let Reverse((_, name)) = *first;
         let line = self.lines.get_mut(&name).expect("only empty lines are dropped");
         let Entry { item, calls, bytes, .. } = line.entries.pop_front().expect("it is not empty");
-        // Nor has it saved anything up behind the door.
+        // Nor has it saved anything up behind the throttle.
         self.calls = self.calls.max(line.calls);
         line.calls = self.calls + u64::from(calls);
-        self.door.let_in(if name.1.is_new() { calls } else { 0 });
+        self.throttle.let_in(if name.1.is_new() { calls } else { 0 });
         line.bytes -= bytes;
         self.bytes -= bytes;
         self.waiting_calls -= calls as usize;
@@ -275,14 +275,14 @@ mod tests {
     }
 
     #[test]
-    fn a_narrow_door_holds_back_only_new_work_and_no_refusal() {
+    fn a_narrow_throttle_holds_back_only_new_work_and_no_refusal() {
         let mut queue = FairQueue::default();
-        queue.door.limit(Some(100.0), at(0));
+        queue.throttle.limit(Some(100.0), at(0));
         (0..6).for_each(|number| queue.push(number, of(1, 1), 0, at(0)));
         assert_eq!(drain(&mut queue), [(0, None), (1, None)]);
         queue.push(6, Terms { standing: Standing::Begun, ..of(1, 50) }, 0, at(0));
         assert_eq!(drain(&mut queue), [(6, None)]);
-        queue.door.pass_time(at(15));
+        queue.throttle.pass_time(at(15));
         assert_eq!(drain(&mut queue), [(2, None), (3, None)]);
         queue.expire(at(0) + LONGEST_WAIT);
         assert_eq!(drain(&mut queue), [4, 5].map(|it| (it, Some(Refusal::Overloaded))));
@@ -317,9 +317,9 @@ mod tests {
     }
 
     #[test]
-    fn an_open_transaction_waits_at_the_door_and_is_let_in_when_a_whole_one_is_refused() {
+    fn an_open_transaction_waits_at_the_throttle_and_is_let_in_when_a_whole_one_is_refused() {
         let mut queue = FairQueue::default();
-        queue.door.limit(Some(0.0), at(0));
+        queue.throttle.limit(Some(0.0), at(0));
         queue.push(1, of(1, 1), 0, at(0));
         queue.push(2, Terms { standing: Standing::Opening, ..of(1, 1) }, 0, at(0));
         assert_eq!(queue.pop(), None);

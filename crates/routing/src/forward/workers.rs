@@ -1,7 +1,7 @@
 //! The tasks that run requests.
 //!
 //! A worker takes a group of calls, so that their leaves can be found together, and runs them one after the other in
-//! memory that it keeps. Nearly all end without waiting. When one does wait, its worker gives up its seat and the rest
+//! memory that it keeps. Nearly all end without waiting. When one does wait, its worker gives up its permit and the rest
 //! of its group, and another is called or started.
 
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use conclave_runtime::{Bug, Runtime};
 use futures::FutureExt;
 
-use super::inbox::Seat;
+use super::inbox::Permit;
 use super::{Chain, Forwarded, Kind};
 use crate::Router;
 
@@ -59,7 +59,7 @@ impl Pauses {
 struct Shift<W> {
     router: Router,
     worker: W,
-    seat: Seat,
+    permit: Permit,
     group: VecDeque<Forwarded>,
     /// Their replies are handed in together.
     ended: Vec<Chain>,
@@ -71,7 +71,7 @@ impl Router {
         self.forwarder.serve();
         let (router, runtime) = (self.clone(), self.database().runtime().clone());
         let forwarder = self.forwarder.clone();
-        runtime.spawn(async move { forwarder.inbox.keep_door().await });
+        runtime.spawn(async move { forwarder.inbox.keep_throttle().await });
         self.database().runtime().spawn(async move {
             let (inbox, mut review) = (&router.forwarder.inbox, runtime.sleep(IDLE_LIMIT));
             loop {
@@ -83,7 +83,7 @@ impl Router {
                     }
                     () = inbox.vacancy.notified() => {
                         let (router, group, ended) = (router.clone(), VecDeque::new(), Vec::new());
-                        runtime.spawn(Shift { router, worker: new(), seat: Seat::JustGiven, group, ended }.work());
+                        runtime.spawn(Shift { router, worker: new(), permit: Permit::JustGiven, group, ended }.work());
                     }
                 }
             }
@@ -98,12 +98,12 @@ impl<W: Worker> Shift<W> {
         loop {
             match forwarder
                 .inbox
-                .take(self.seat, (&mut self.group, enough), || database.counts().conflicts)
+                .take(self.permit, (&mut self.group, enough), || database.counts().conflicts)
             {
-                Ok(calls) => (self.seat, since_pause) = (Seat::Kept, since_pause + calls),
+                Ok(calls) => (self.permit, since_pause) = (Permit::Kept, since_pause + calls),
                 Err(call) => {
                     let Ok(()) = call.await else { return };
-                    (self.seat, since_pause) = (Seat::JustGiven, 0);
+                    (self.permit, since_pause) = (Permit::JustGiven, 0);
                     continue;
                 }
             }
@@ -116,7 +116,7 @@ impl<W: Worker> Shift<W> {
             self.router.replies.owe_all(&mut self.ended);
             self.worker.rest();
             // While requests keep waiting, most of a large group would be prepared in vain.
-            enough = if self.seat == Seat::GivenUp {
+            enough = if self.permit == Permit::GivenUp {
                 enough.div_ceil(4)
             } else {
                 (2 * enough).min(GROUP_CALLS as u32)
@@ -133,7 +133,7 @@ impl<W: Worker> Shift<W> {
 
     #[inline]
     async fn run(&mut self, request: &Forwarded) {
-        let (Self { router, worker, seat, group, ended }, pauses) = (self, Pauses::default());
+        let (Self { router, worker, permit, group, ended }, pauses) = (self, Pauses::default());
         let work = pin!(async {
             if matches!(request.kind, Kind::Work) {
                 return worker.run(request, &pauses).await;
@@ -152,14 +152,16 @@ impl<W: Worker> Shift<W> {
             time += (runtime.now() - began).min(LONGEST_POLL);
             if polled.is_pending() {
                 router.replies.owe_all(ended);
-                if !pauses.0.load(Relaxed) && std::mem::replace(seat, Seat::GivenUp) == Seat::Kept {
+                if !pauses.0.load(Relaxed)
+                    && std::mem::replace(permit, Permit::GivenUp) == Permit::Kept
+                {
                     if !group.is_empty() {
                         router
                             .database()
                             .runtime()
                             .probe("forward: a worker passed on the rest of its group");
                     }
-                    router.forwarder.inbox.give_up_seat(group);
+                    router.forwarder.inbox.give_up_permit(group);
                 }
             }
             polled

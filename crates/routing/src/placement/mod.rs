@@ -64,7 +64,7 @@ use self::map::DividedTrees;
 pub use self::planner::{PlacedGroup, Restraint};
 use self::routes::{Hub, Routes};
 use self::shed::Shedding;
-use self::succession::Standbys;
+use self::succession::WarmSpares;
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
 use crate::forward::Forwarder;
@@ -178,7 +178,7 @@ impl Placement {
     }
 
     fn guess_hub(&self) -> Hub {
-        Hub::successor(&self.membership.view(), Standbys::default())
+        Hub::successor(&self.membership.view(), WarmSpares::default())
     }
 
     /// The hub comes first.
@@ -322,7 +322,7 @@ impl Placement {
             }
             let standing = Standing {
                 load,
-                stands_in_for: self.play_standby(&routes),
+                stands_in_for: self.play_warm_spare(&routes),
                 is_leaving: self.is_leaving.load(Relaxed),
                 is_recovering: self.forest.pages().statistics().is_recovering,
             };

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hot::Verdict;
 use super::map::Map;
-use super::succession::{Backing, Standbys};
+use super::succession::{Backing, WarmSpares};
 
 /// Of two live members that both think they are the hub, the smaller of these is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,11 +21,11 @@ pub(super) struct Hub {
 }
 
 impl Hub {
-    /// The standby, or else the last member. The first is usually the control node, and one death
+    /// The warm spare, or else the last member. The first is usually the control node, and one death
     /// should not cost both.
-    pub fn successor(view: &View, standbys: Standbys) -> Self {
+    pub fn successor(view: &View, warm_spares: WarmSpares) -> Self {
         let member =
-            standbys.heir(view).or(view.on_duty().next_back()).expect("somebody is on duty");
+            warm_spares.heir(view).or(view.on_duty().next_back()).expect("somebody is on duty");
         Self { since: view.epoch, precedence: 0, member }
     }
 }
@@ -60,9 +60,9 @@ impl Routes {
         self.epoch = view.epoch;
         let Some(mut hub) = self.hub else { return };
         for home in self.homes().into_iter().filter(|&home| !view.is_on_duty(home)) {
-            let Backing { standbys, is_busy } = self.backing(home);
+            let Backing { warm_spares, is_busy } = self.backing(home);
             let is_hub = home == hub.member;
-            runtime.probe(match (is_hub, view.contains(home), standbys.first_ready(view)) {
+            runtime.probe(match (is_hub, view.contains(home), warm_spares.first_ready(view)) {
                 (true, true, _) => "placement: the hub drained",
                 (true, false, Some(_)) => "placement: the hub died, and its standby was ready",
                 (true, false, None) => "placement: the hub died",
@@ -73,13 +73,13 @@ impl Routes {
                 (false, false, None) => "placement: another home died",
             });
             if is_hub {
-                hub = Hub::successor(view, standbys);
+                hub = Hub::successor(view, warm_spares);
             }
-            let heir = standbys.heir(view).unwrap_or(hub.member);
+            let heir = warm_spares.heir(view).unwrap_or(hub.member);
             self.map.replace(home, heir);
             self.heirs.insert(home, heir);
-            let standbys = standbys.after(heir, view);
-            self.backings.entry(heir).or_insert(Backing { standbys, is_busy });
+            let warm_spares = warm_spares.after(heir, view);
+            self.backings.entry(heir).or_insert(Backing { warm_spares, is_busy });
         }
         self.hub = Some(hub);
         self.map.leave_out(hub.member);

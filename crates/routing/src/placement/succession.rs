@@ -1,9 +1,9 @@
 //! Who is to take each home's place.
 //!
-//! A home that runs much work from its cache has the pages in use, and their redo. So it gets a standby,
+//! A home that runs much work from its cache has the pages in use, and their redo. So it gets a warm spare,
 //! which keeps copies of them (see `conclave_pages`). If that is ready when the home dies or drains, the
 //! work stays together and merely goes to another address. A member stands by for one home at most.
-//! A hub that is the only home has a second standby, which then moves up, so the next is never without one.
+//! A hub that is the only home has a second warm spare, which then moves up, so the next is never without one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -17,7 +17,7 @@ use super::Placement;
 use super::hot::LINGER;
 use super::judge::{Heard, Load};
 use super::routes::Routes;
-use crate::{Settings, StandbyPolicy};
+use crate::{Settings, WarmSparePolicy};
 
 /// With fewer, a recovery from the disks is quick.
 const LEAST_COMMITS_PER_SECOND: f64 = 500.0;
@@ -31,37 +31,37 @@ const IDLE_TRANSACTIONS: u64 = 20;
 /// Fewer pages than this are moved in a moment.
 const PAGES_WORTH_FOLLOWING: u64 = 3_000;
 
-/// A new home has enough to do for this many intervals, without lending a standby its pages.
+/// A new home has enough to do for this many intervals, without lending a warm spare its pages.
 const INTERVALS_OF_SETTLING: u32 = 12;
 
-/// A standby outlasts a lull this many times longer than work that stays at its origins, or is not cached.
+/// A warm spare outlasts a lull this many times longer than work that stays at its origins, or is not cached.
 const STRAIN_WEIGHT: u32 = 6;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Standby {
+struct WarmSpare {
     member: Member,
     is_ready: bool,
 }
 
 /// In the order of succession.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Standbys([Option<Standby>; 2]);
+pub(super) struct WarmSpares([Option<WarmSpare>; 2]);
 
-impl Standbys {
-    fn of(mut named: impl Iterator<Item = Standby>) -> Self {
+impl WarmSpares {
+    fn of(mut named: impl Iterator<Item = WarmSpare>) -> Self {
         Self([named.next(), named.next()])
     }
 
-    fn all(self) -> impl Iterator<Item = Standby> {
+    fn all(self) -> impl Iterator<Item = WarmSpare> {
         self.0.into_iter().flatten()
     }
 
-    fn on_duty(self, view: &View) -> impl Iterator<Item = Standby> {
+    fn on_duty(self, view: &View) -> impl Iterator<Item = WarmSpare> {
         self.all().filter(|it| view.is_on_duty(it.member))
     }
 
     fn add(&mut self, member: Member) {
-        *self = Self::of(self.all().chain([Standby { member, is_ready: false }]));
+        *self = Self::of(self.all().chain([WarmSpare { member, is_ready: false }]));
     }
 
     pub fn first_ready(self, view: &View) -> Option<Member> {
@@ -75,19 +75,19 @@ impl Standbys {
     /// Those that are left once `heir` is the home.
     pub fn after(self, heir: Member, view: &View) -> Self {
         let others = self.on_duty(view).filter(|it| it.member != heir);
-        Self::of(others.take(1).map(|it| Standby { is_ready: false, ..it }))
+        Self::of(others.take(1).map(|it| WarmSpare { is_ready: false, ..it }))
     }
 }
 
 /// What is done about a home's failure.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Backing {
-    pub standbys: Standbys,
+    pub warm_spares: WarmSpares,
     /// It runs much of the others' work, from its cache.
     pub is_busy: bool,
 }
 
-impl StandbyPolicy {
+impl WarmSparePolicy {
     fn calls_for_one(self, is_busy: bool) -> bool {
         self == Self::Always || self == Self::UnderLoad && is_busy
     }
@@ -127,17 +127,17 @@ impl Succession {
             let is_busy = tenure.close_interval(own.load, at_origins, interval);
             let rate = own.load.commits as f64 / interval.as_secs_f64();
             // It stays up to a higher rate than that at which it is named, since naming one costs much.
-            let leeway = if last.standbys.0[1].is_some() { 1.5 } else { 1.0 };
+            let leeway = if last.warm_spares.0[1].is_some() { 1.5 } else { 1.0 };
             let has_second = homes.len() == 1
                 && settings
-                    .second_standby_rate_max
+                    .second_warm_spare_rate_max
                     .is_none_or(|most| rate <= leeway * f64::from(most));
             let most = if settings.standby.calls_for_one(is_busy) {
                 1 + usize::from(has_second)
             } else {
                 0
             };
-            let review = |it: Standby| Standby {
+            let review = |it: WarmSpare| WarmSpare {
                 is_ready: standing(it.member)
                     .map_or(it.is_ready, |it| it.stands_in_for == Some(home)),
                 ..it
@@ -147,28 +147,30 @@ impl Succession {
                 routes
                     .backings
                     .values()
-                    .flat_map(|it| it.standbys.all())
+                    .flat_map(|it| it.warm_spares.all())
                     .any(|standby| standby.member == it)
             };
             let has_better = view.on_duty().any(|it| are_apart(view, home, it) && !is_taken(it));
-            let stays = |it: &Standby| !has_better || are_apart(view, home, it.member);
-            let standbys =
-                Standbys::of(last.standbys.on_duty(view).filter(stays).take(most).map(review));
+            let stays = |it: &WarmSpare| !has_better || are_apart(view, home, it.member);
+            let warm_spares =
+                WarmSpares::of(last.warm_spares.on_duty(view).filter(stays).take(most).map(review));
             let has_settled = tenure.intervals > INTERVALS_OF_SETTLING || own.is_leaving;
             // One at a time, as each borrows all the pages in use.
-            if has_settled && standbys.all().count() < most && standbys.all().all(|it| it.is_ready)
+            if has_settled
+                && warm_spares.all().count() < most
+                && warm_spares.all().all(|it| it.is_ready)
             {
                 wanting.push(home);
             }
-            backings.insert(home, Backing { standbys, is_busy });
+            backings.insert(home, Backing { warm_spares, is_busy });
         }
-        wanting.into_iter().for_each(|home| name_standby(home, &mut backings, view));
+        wanting.into_iter().for_each(|home| name_warm_spare(home, &mut backings, view));
         backings
     }
 }
 
 impl Tenure {
-    /// A member's own judgement of whether the others wait for it, as they do for a busy home that has no standby too.
+    /// A member's own judgement of whether the others wait for it, as they do for a busy home that has no warm spare too.
     pub fn is_waited_for(&mut self, own: Load, is_home: bool, interval: Duration) -> bool {
         let load = Load { commits: if is_home { own.commits } else { 0 }, ..Load::default() };
         self.close_interval(load, 0, interval) && is_home
@@ -196,9 +198,10 @@ fn are_apart(view: &View, one: Member, other: Member) -> bool {
 }
 
 /// Those of another zone are named first, and then those that are no homes, which have more to spare.
-fn name_standby(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &View) {
-    let taken =
-        BTreeSet::from_iter(backings.values().flat_map(|it| it.standbys.all()).map(|it| it.member));
+fn name_warm_spare(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &View) {
+    let taken = BTreeSet::from_iter(
+        backings.values().flat_map(|it| it.warm_spares.all()).map(|it| it.member),
+    );
     let free = view.on_duty().filter(|it| *it != home && !taken.contains(it));
     let mut named =
         free.max_by_key(|it| (are_apart(view, home, *it), !backings.contains_key(it), *it));
@@ -206,12 +209,12 @@ fn name_standby(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &V
     if named.is_none()
         && !taken.contains(&home)
         && let Some((_, other)) =
-            backings.iter_mut().find(|it| *it.0 != home && it.1.standbys.0[0].is_some())
+            backings.iter_mut().find(|it| *it.0 != home && it.1.warm_spares.0[0].is_some())
     {
-        named = std::mem::take(&mut other.standbys).all().next().map(|it| it.member);
-        other.standbys.add(home);
+        named = std::mem::take(&mut other.warm_spares).all().next().map(|it| it.member);
+        other.warm_spares.add(home);
     }
-    named.into_iter().for_each(|member| backings.entry(home).or_default().standbys.add(member));
+    named.into_iter().for_each(|member| backings.entry(home).or_default().warm_spares.add(member));
 }
 
 /// The member that had better be the hub, if all is idle and it is not: the one that has most of
@@ -225,19 +228,19 @@ pub(super) fn better_hub(hub: Member, loads: &BTreeMap<Member, Load>) -> Option<
 }
 
 impl Placement {
-    pub fn standby_of(&self, home: Member) -> Option<Member> {
-        self.routes().backing(home).standbys.first_ready(&self.membership.view())
+    pub fn warm_spare_of(&self, home: Member) -> Option<Member> {
+        self.routes().backing(home).warm_spares.first_ready(&self.membership.view())
     }
 
     /// For an instance that is about to drain: waits until it is no home, or can be done without.
-    pub async fn await_standby(&self) {
+    pub async fn await_warm_spare(&self) {
         let me = self.membership.me();
         self.is_leaving.store(true, Ordering::Relaxed);
-        self.forest.pages().hurry_standby();
+        self.forest.pages().hurry_warm_spare();
         while self.homes().contains(&me)
             && self.settings.standby.calls_for_one(self.routes().backing(me).is_busy)
             && self.membership.view().on_duty().any(|member| member != me)
-            && self.standby_of(me).is_none()
+            && self.warm_spare_of(me).is_none()
         {
             self.runtime.sleep(self.settings.placement_interval / 4).await;
         }
@@ -248,10 +251,10 @@ impl Placement {
     }
 
     /// Follows the home that it has been named for. Returns that one, if this is ready to replace it.
-    pub(super) fn play_standby(&self, routes: &Routes) -> Option<Member> {
+    pub(super) fn play_warm_spare(&self, routes: &Routes) -> Option<Member> {
         let (pages, me) = (self.forest.pages(), self.membership.me());
         let role = routes.backings.iter().find_map(|(&home, backing)| {
-            Some((home, backing.standbys.all().position(|it| it.member == me)?))
+            Some((home, backing.warm_spares.all().position(|it| it.member == me)?))
         });
         let is_ready = match role {
             Some((home, 0)) => pages.stand_by_for(Some(home)),

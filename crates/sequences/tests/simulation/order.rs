@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_runtime::Bug;
 use conclave_sequences::{Definition, Error, Result};
-use conclave_simulator::{Lane, Mayhem, Probe, World, catch_bug_by, simulate};
+use conclave_simulator::{Mayhem, NetworkPath, Probe, World, catch_bug_by, simulate};
 use conclave_transaction::testing::Cluster;
 use parking_lot::Mutex;
 
@@ -98,7 +98,7 @@ fn through_moves_drains_and_joins() {
         under(world.clone(), async move |cluster| {
             for node in 1..=NODES {
                 let (one, other) = (cluster.node(node), cluster.node(node % NODES + 1));
-                world.delay_lane(&one, &other, Lane::Mesh, Duration::ZERO..10 * MILLISECOND);
+                world.delay_path(&one, &other, NetworkPath::Mesh, Duration::ZERO..10 * MILLISECOND);
                 world.sleep(world.random_duration(SECOND..3 * SECOND)).await;
                 world.repair_network();
                 let life = cluster.next_life(node).await;
@@ -175,7 +175,7 @@ async fn lose_a_raise(world: World) {
     under(world.clone(), async |cluster| {
         let (its_world, disks) = (world.clone(), cluster.disks());
         let fault = move |master: &conclave_simulator::Process| {
-            disks.iter().for_each(|disk| its_world.cut_lane(master, disk, Lane::DiskData));
+            disks.iter().for_each(|disk| its_world.cut_path(master, disk, NetworkPath::DiskData));
             let (master, delay) = (master.clone(), its_world.sleep(SECOND / 2));
             its_world.runtime().spawn(async move {
                 delay.await;

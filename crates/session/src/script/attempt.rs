@@ -56,11 +56,11 @@ impl Script {
         self.prepare_attempt(engine, start, access_set).await?;
         let own = origin.as_deref_mut().map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
-        if start == 0 && executor.work.is_draft() {
-            Box::pin(prepare_draft(&mut executor)).await?;
+        if start == 0 && executor.work.is_bulk_transaction() {
+            Box::pin(prepare_bulk_transaction(&mut executor)).await?;
         }
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
-        let draft_began = executor.work.is_draft().then(|| engine.runtime().now());
+        let bulk_began = executor.work.is_bulk_transaction().then(|| engine.runtime().now());
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.attempt.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
@@ -92,8 +92,8 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
-            if let Stop::Detour(Detour::Barred(table)) = stop {
-                Box::pin(executor.holding().outlast_hold(table)).await?;
+            if let Stop::Detour(Detour::LockedOut(table)) = stop {
+                Box::pin(executor.holding().outlast_table_lock(table)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
             // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
@@ -106,7 +106,7 @@ impl Script {
         assert!(failed.is_none() || ending != Ending::Committed, "invariant 2: an error commits");
         let stays = ending == Ending::Stays;
         executor.locking().secure_locks(stays, ending == Ending::Committed).await?;
-        vouch_for_answers(&mut executor, stays, draft_began).await?;
+        vouch_for_answers(&mut executor, stays, bulk_began).await?;
         // An error, and the rows that precede it or a rollback, are answers too.
         if matches!(ending, Ending::Stays | Ending::Committed)
             || self.steps[self.first..].iter().any(|it| !it.is_framing() && !it.is_way_out())
@@ -116,8 +116,8 @@ impl Script {
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
         }
-        if ending == Ending::Committed && executor.work.is_draft_with_changes() {
-            let commit = commit_draft(&mut executor, &mut self.phase);
+        if ending == Ending::Committed && executor.work.is_bulk_transaction_with_changes() {
+            let commit = commit_bulk_transaction(&mut executor, &mut self.phase);
             return Box::pin(commit).await.map(|()| (ending, failed));
         }
         let deadline = executor.deadline;
@@ -195,7 +195,7 @@ impl Script {
         if ending == Ending::Stays {
             self.work.settle_locks();
         }
-        if ending == Ending::Stays && self.work.tape.has_holds() {
+        if ending == Ending::Stays && self.work.tape.has_table_locks() {
             Box::pin(self.work.give_up_tables(engine)).await?;
         }
         Ok(())
@@ -233,14 +233,14 @@ fn only_roll_back(steps: &[Step]) -> bool {
     })
 }
 
-async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
-    executor.holding().keep_other_drafts_out().await?;
-    executor.holding().bar_readers_again().await?;
+async fn prepare_bulk_transaction(executor: &mut Executor<'_>) -> Flow<()> {
+    executor.holding().keep_other_bulk_transactions_out().await?;
+    executor.holding().exclude_readers_again().await?;
     executor.holding().prepare_for_newcomers().await?;
     executor.holding().hold_feed_for_run().await
 }
 
-/// Must follow the last of the new steps. If it is a draft, they `began` then.
+/// Must follow the last of the new steps. If it is a bulk transaction, they `began` then.
 #[inline]
 async fn vouch_for_answers(
     executor: &mut Executor<'_>,
@@ -287,8 +287,8 @@ async fn take_step(
     }
     let has_answered = outcome.is_ok();
     let outcome = match outcome {
-        Err(Stop::Detour(Detour::Barred(table))) => {
-            Box::pin(wait_out_bar(step, table, executor)).await
+        Err(Stop::Detour(Detour::LockedOut(table))) => {
+            Box::pin(wait_out_exclusive_lock(step, table, executor)).await
         }
         outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.holding().has_unsettled_absences() => {
             Box::pin(executor.holding().settle_absences()).await.and(outcome)
@@ -357,18 +357,18 @@ async fn reach_end(is_guarded: bool, executor: &mut Executor<'_>) -> Flow<bool> 
     Ok(is_guarded)
 }
 
-async fn wait_out_bar(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
+async fn wait_out_exclusive_lock(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
     let is_query = !executor.work.history.expects_writes
         && matches!(step, Step::Execute(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
     let identity = executor.identity().ok().filter(|_| is_query);
-    let _noted = identity.map(|it| it.activity.note_barred_query());
-    executor.holding().outlast_hold(table).await
+    let _noted = identity.map(|it| it.activity.note_locked_out_query());
+    executor.holding().outlast_table_lock(table).await
 }
 
-async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
-    let targets = Vec::from_iter(executor.work.draft().targets.iter().copied());
+async fn commit_bulk_transaction(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    let targets = Vec::from_iter(executor.work.bulk_transaction().targets.iter().copied());
     let _excuse = executor.holding().excuse_last_round(&targets);
-    let settled = Changer::new(executor).settle_draft().await?;
+    let settled = Changer::new(executor).settle_bulk_transaction().await?;
     // Others' rows may have got values from its own sequences meanwhile.
     executor.drawing().store_places()?;
     *phase = Phase::InDoubt;

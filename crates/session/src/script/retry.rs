@@ -75,7 +75,7 @@ impl Script {
             }
         }
         if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
-            Box::pin(self.work.transaction.follow_into_lane()).await;
+            Box::pin(self.work.transaction.follow_into_serial_queue()).await;
         }
         let mut series = Series { origin, access_set: Some(access_set), ..Series::default() };
         series.start_clock(engine);
@@ -122,7 +122,8 @@ impl Script {
             self.work.transaction.rely_on_reads();
             return Ok(());
         }
-        let would_read_rows = !self.work.is_draft() && self.new_steps().iter().any(Step::is_query);
+        let would_read_rows =
+            !self.work.is_bulk_transaction() && self.new_steps().iter().any(Step::is_query);
         if self.work.history.is_replayable
             && (would_read_rows || self.work.has_old_catalog(engine).await?)
         {
@@ -211,10 +212,10 @@ impl Script {
             match next.wait {
                 Wait::Nothing => {}
                 Wait::BackOff(time) => {
-                    self.executor(engine, series).holding().rest_before_turn(time).await?
+                    self.executor(engine, series).holding().rest_before_priority(time).await?
                 }
-                Wait::TableLocks => {
-                    self.executor(engine, series).holding().hold_against_rivals().await?
+                Wait::LockStatements => {
+                    self.executor(engine, series).holding().lock_against_rivals().await?
                 }
                 Wait::InQueue(queue) => {
                     self.enter_queue(engine, queue, series).await;
@@ -245,7 +246,7 @@ impl Script {
             }
             Place::Origin => return Err(Stop::declined(Decline::NeedsBulk)),
         }
-        let becomes_bulk = next.strategy.reads() == Reads::Bulk && !self.work.is_draft();
+        let becomes_bulk = next.strategy.reads() == Reads::Bulk && !self.work.is_bulk_transaction();
         let groundwork = Groundwork {
             tables: becomes_bulk.then(|| self.tables_in_use()).flatten(),
             statements: series.statements.as_mut().map(|it| &mut it.start),
@@ -321,12 +322,14 @@ impl Script {
     }
 
     async fn enter_queue(&mut self, engine: &Engine, queue: Queue, series: &mut Series<'_, '_>) {
-        let Queue::OfLong(written) = queue else { return self.work.transaction.enter_lane().await };
+        let Queue::OfLong(written) = queue else {
+            return self.work.transaction.enter_serial_queue().await;
+        };
         let identity = series.origin.as_ref().expect("only its origin queues it there").identity;
         // The next attempt notices a cancel, or that the time is up.
         let timeout = self.work.attempt.configuration.statement_timeout;
         let deadline = timeout.map(|it| engine.runtime().now() + it);
-        let entering = self.work.transaction.enter_lane_of_long(written);
+        let entering = self.work.transaction.enter_serial_queue_of_long(written);
         interruptible(engine, identity, deadline, entering).await;
     }
 
@@ -343,7 +346,7 @@ impl Script {
         self.first == 0
             && !self.work.request.is_interactive
             && self.work.locks.locker().is_none()
-            && !self.work.is_draft()
+            && !self.work.is_bulk_transaction()
     }
 
     /// All that the transaction will use, if that can be told.

@@ -2,8 +2,8 @@
 
 use conclave_simulator::simulate;
 
+use crate::bulk_transactions::start;
 use crate::connect;
-use crate::large_work::start;
 
 const SETUP: &str = "DROP TABLE IF EXISTS rate, booked, refused, account, heap, upload, new;
     CREATE TABLE rate AS SELECT 1 AS n, 0 AS unread; CREATE TABLE heap AS SELECT generate_series(1, 2) id, 0 AS n;

@@ -88,7 +88,7 @@ fn long_calls_on_one_row_run_one_at_a_time() {
     simulate(0..2, |world| long_calls_take_turns(world, work));
 }
 
-/// Their scan makes them large work.
+/// Their scan makes them a bulk transaction.
 #[test]
 #[should_panic(expected = "runs were lost")]
 fn known_issue_calls_with_long_scans_on_one_row_run_one_at_a_time() {
@@ -110,7 +110,7 @@ fn a_hub_takes_eight_thousand_calls() {
 }
 
 #[test]
-fn a_batch_that_waits_for_a_lock_leaves_the_lane() {
+fn a_batch_that_waits_for_a_lock_leaves_the_serial_queue() {
     simulate(0..3, |world| async move {
         let (cluster, mut holder, _) = hot_table(&world).await;
         holder.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 2").await;
@@ -128,12 +128,12 @@ fn a_batch_that_waits_for_a_lock_leaves_the_lane() {
 }
 
 #[test]
-fn a_slow_transaction_loses_its_place_in_the_lane() {
+fn a_slow_transaction_loses_its_place_in_the_serial_queue() {
     simulate(0..1, |world| async move {
         let (_cluster, a, _) = hot_table(&world).await;
         let enter = async || {
             let mut transaction = a.engine.as_ref().unwrap().database().begin();
-            transaction.enter_lane().await;
+            transaction.enter_serial_queue().await;
             transaction
         };
         let (slow, began) = (enter().await, world.elapsed());

@@ -134,7 +134,7 @@ fn a_hold_that_the_last_release_has_left_behind_stops_nobody() {
         transaction.commit().await.unwrap();
         let version = read_version(&mut transaction).await.unwrap();
         let catalog = Catalog::default().catch_up(&mut transaction, version).await.unwrap();
-        assert!(catalog.is_name_taken("t") && !catalog.has_holds());
+        assert!(catalog.is_name_taken("t") && !catalog.has_table_locks());
     });
 }
 

@@ -1,4 +1,4 @@
-//! Changes of schema in drafts, which commit only the last state of each object.
+//! Changes of schema in bulk transactions, which commit only the last state of each object.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -11,7 +11,7 @@ const LARGE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
     INSERT INTO t SELECT i, i FROM generate_series(1, 200) i";
 
 #[test]
-fn a_routine_that_a_draft_made_outlives_later_ones() {
+fn a_routine_that_a_bulk_transaction_made_outlives_later_ones() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(LARGE).await;
@@ -28,7 +28,7 @@ fn a_routine_that_a_draft_made_outlives_later_ones() {
 }
 
 #[test]
-fn the_oid_of_a_default_that_a_draft_dropped_is_not_given_again() {
+fn the_oid_of_a_default_that_a_bulk_transaction_dropped_is_not_given_again() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(LARGE).await;
@@ -45,7 +45,7 @@ fn the_oid_of_a_default_that_a_draft_dropped_is_not_given_again() {
 }
 
 #[test]
-fn a_draft_may_swap_the_names_of_tables_and_indexes() {
+fn a_bulk_transaction_may_swap_the_names_of_tables_and_indexes() {
     simulate(0..1, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
         a.run(&format!("{LARGE}; CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE v ()")).await;
@@ -151,7 +151,7 @@ async fn take_turns(world: World, before: &str) {
 }
 
 #[test]
-fn a_change_in_with_waits_for_its_reader_in_a_draft_too() {
+fn a_change_in_with_waits_for_its_reader_in_a_bulk_transaction_too() {
     for before in ["", "LOCK t"] {
         simulate(0..1, move |world| take_turns(world, before));
     }
@@ -214,7 +214,7 @@ fn a_copy_that_also_replaces_a_view_keeps_no_writer_of_its_source_waiting() {
     });
 }
 
-/// Makes the `change` in large work, while another client keeps making objects.
+/// Makes the `change` in a bulk transaction, while another client keeps making objects.
 async fn change_beside_a_maker(world: World, before: &str, change: &str, proof: (&str, &str)) {
     let (cluster, mut a, mut b) = pair(&world).await;
     a.run(&format!("{LARGE}; {before}")).await;
@@ -262,7 +262,7 @@ fn large_work_may_make_a_routine_a_type_and_a_view_while_others_make_tables() {
 
 /// Whichever comes first, the other sees it.
 #[test]
-fn a_draft_notices_what_others_attach_to_that_which_it_drops() {
+fn a_bulk_transaction_notices_what_others_attach_to_that_which_it_drops() {
     const SETUP: &str = "ALTER TABLE t ADD number serial; CREATE TABLE u (id int PRIMARY KEY);
         CREATE SEQUENCE s; CREATE SCHEMA z; CREATE DOMAIN d AS int;
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";

@@ -473,7 +473,7 @@ fn what_was_rolled_back_holds_up_no_lock_after_a_replay() {
 #[test]
 fn no_kind_of_undone_change_of_schema_harms_a_table_that_is_locked_since() {
     simulate(0..2, async |world| {
-        let cluster = crate::large_work::start(&world).await;
+        let cluster = crate::bulk_transactions::start(&world).await;
         let (mut client, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
         let rows = [3, 5000][world.seed() as usize % 2];
         client.run(&format!("{SCHEMA}; SET lock_timeout = 2000")).await;

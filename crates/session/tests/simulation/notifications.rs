@@ -90,7 +90,7 @@ fn bursts_are_heard_as_the_queue_wraps_but_not_by_one_who_falls_behind() {
 }
 
 #[test]
-fn a_draft_sends_its_own_among_those_of_others() {
+fn a_bulk_transaction_sends_its_own_among_those_of_others() {
     simulate(0..3, async |world| {
         let (_cluster, mut sender, mut listener) = pair(&world).await;
         sender.run("CREATE TABLE large AS SELECT n FROM generate_series(1, 100000) n").await;

@@ -223,7 +223,7 @@ fn a_cursor_keeps_its_rows_while_other_statements_see_later_ones() {
     });
 }
 
-/// One that may write stays serializable if it has only asked. Nor can large work, or a cursor's function, leave a snapshot.
+/// One that may write stays serializable if it has only asked. Nor can a bulk transaction, or a cursor's function, leave a snapshot.
 #[test]
 fn a_statement_that_cannot_have_the_latest_rows_gets_no_older_ones() {
     simulate(0..2, |world| async move {
@@ -340,7 +340,7 @@ fn no_statement_of_large_work_misses_an_earlier_commit() {
         (NEW, &["DECLARE c CURSOR FOR SELECT FROM rates FOR SHARE", "MOVE ALL c"], "MOVE 4"),
     ];
     simulate(0..2, move |world| async move {
-        let cluster = crate::large_work::start(&world).await;
+        let cluster = crate::bulk_transactions::start(&world).await;
         let mut other = connect(&cluster, 2).await;
         other.run(GRANT).await;
         let mut client = log_in(&cluster, 1).await;

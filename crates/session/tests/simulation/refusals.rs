@@ -113,7 +113,7 @@ fn a_repeatable_read_may_pass_a_changed_row_that_it_does_not_want() {
 #[should_panic(expected = "it is refused only at its commit")]
 fn known_issue_large_work_with_triggers_is_refused_as_soon_as_it_is_too_large() {
     simulate(0..1, async |world| {
-        let cluster = crate::large_work::start(&world).await;
+        let cluster = crate::bulk_transactions::start(&world).await;
         let mut client = connect(&cluster, 1).await;
         let log = "CREATE TABLE log (id int PRIMARY KEY, entry text);
             CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -78,7 +78,7 @@ fn a_writer_fails_rather_than_see_a_later_commit() {
             let before = b.run(&format!("{READ}; {ADD}")).await;
             match a.query(next).await {
                 Err(state) => assert_eq!(state, "40001"),
-                // Large work has a snapshot of its own.
+                // A bulk transaction has a snapshot of its own.
                 Ok(_) => assert_eq!((first, a.run(READ).await), (large, before), "{next}"),
             }
             a.run("ROLLBACK").await;
@@ -169,7 +169,7 @@ fn skip_locked_skips_no_row_of_the_snapshot_that_nobody_holds() {
 #[test]
 fn a_report_that_loses_its_snapshot_is_not_given_another_in_silence() {
     simulate(0..2, |world| async move {
-        let cluster = crate::large_work::start(&world).await;
+        let cluster = crate::bulk_transactions::start(&world).await;
         let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
         b.run("CREATE TABLE aged (id int PRIMARY KEY) WITH (retention_column = id)").await;
         b.run(&format!("{TABLES}; INSERT INTO aged SELECT generate_series(1, 100)")).await;
@@ -225,7 +225,7 @@ fn a_report_sees_what_the_holder_of_its_table_has_committed() {
 #[test]
 fn a_bulk_change_finds_the_rows_of_the_snapshot_whatever_becomes_of_others() {
     simulate(0..2, |world| async move {
-        let cluster = crate::large_work::start(&world).await;
+        let cluster = crate::bulk_transactions::start(&world).await;
         let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
         b.run(&format!("{TABLES}; INSERT INTO child (t) SELECT 1 FROM generate_series(1, 1000)"))
             .await;

@@ -19,7 +19,7 @@ fn with_two(
 ) {
     for (seed, nodes) in (0..).zip([(1, 1), (1, 2), (2, 1), (2, 2)]) {
         simulate(seed..seed + 1, move |world| async move {
-            let cluster = crate::large_work::start(&world).await;
+            let cluster = crate::bulk_transactions::start(&world).await;
             let (mut a, mut b) =
                 (connect(&cluster, nodes.0).await, connect(&cluster, nodes.1).await);
             a.run(&format!("{TABLES}; SET lock_blocking_budget = 0")).await;
@@ -315,7 +315,7 @@ fn a_table_is_not_replaced_under_a_lock() {
             "LOCK t IN SHARE UPDATE EXCLUSIVE MODE",
         ] {
             simulate(0..1, move |world| async move {
-                let cluster = crate::large_work::start(&world).await;
+                let cluster = crate::bulk_transactions::start(&world).await;
                 let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
                 let mut c = connect(&cluster, 1).await;
                 a.run(TABLES).await;
@@ -366,7 +366,7 @@ fn draws_are_ordered_by_a_key_that_a_later_transaction_deletes() {
     ] {
         simulate(0..2, move |world| async move {
             world.configure(|settings| settings.buggify = false);
-            let cluster = crate::large_work::start(&world).await;
+            let cluster = crate::bulk_transactions::start(&world).await;
             // Anywhere else their locks would be real, and one would wait for the other.
             let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
             let (mut slow, mut quick) =
@@ -401,9 +401,9 @@ fn the_keys_that_a_bulk_delete_returns_are_waited_for() {
         ] {
             a.run("DELETE FROM t WHERE id > 3").await;
             a.run("INSERT INTO t SELECT n, 0, n FROM generate_series(4, 3000) n").await;
-            let patches = world.probe_count("sql: made a patch of a large change");
+            let ingested_runs = world.probe_count("sql: made a patch of a large change");
             a.run("BEGIN; DELETE FROM t WHERE id > 3 RETURNING id").await;
-            assert!(world.probe_count("sql: made a patch of a large change") > patches);
+            assert!(world.probe_count("sql: made a patch of a large change") > ingested_runs);
             let text = format!("INSERT INTO t VALUES {text} RETURNING 1");
             assert!(waits(b, &text).await, "{text}");
             let patient = format!("SET LOCAL lock_timeout = 0; {text}");
@@ -423,9 +423,9 @@ fn a_bulk_change_waits_for_a_key_or_a_child_that_is_being_removed() {
         ] {
             a.run("INSERT INTO child (t) SELECT id FROM t WHERE id = 2500").await;
             a.run(&format!("BEGIN; {removal}")).await;
-            let patches = world.probe_count("sql: made a patch of a large change");
+            let ingested_runs = world.probe_count("sql: made a patch of a large change");
             join(b.run(bulk), later(world, 3000, a, "COMMIT")).await.1.unwrap();
-            assert!(world.probe_count("sql: made a patch of a large change") > patches);
+            assert!(world.probe_count("sql: made a patch of a large change") > ingested_runs);
         }
     });
 }

@@ -18,7 +18,8 @@ use crate::mirror::{Payload, Put, Span};
 use crate::protocol::FileState;
 use crate::register::Register;
 use crate::{
-    BlockFormat, Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, RUN_FILE_PREFIX, Room,
+    BlockFormat, Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, RUN_FILE_PREFIX,
+    SearchedSpace,
 };
 
 /// For so many extents that are free on all disks together, each vote disk keeps one. That is enough for the
@@ -71,8 +72,8 @@ impl Control {
             None => self.zero(runs).await?,
         }
         if file.is_ring() && file.size == 0 && has_grown {
-            let seated = node.disks.view()?.vote_disks().collect();
-            self.mark_untouched(&extents.data, &(&extents.data.disks() - &seated)).await?;
+            let voting = node.disks.view()?.vote_disks().collect();
+            self.mark_untouched(&extents.data, &(&extents.data.disks() - &voting)).await?;
         }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
         if has_grown || file.options.kind == Kind::Plain && size > file.size {
@@ -150,7 +151,7 @@ impl Control {
                 self.node.runtime.probe("storage: a compaction waited for a whole pair");
                 let free = space.free_in(&geometry.clone().only(whole.pairs));
                 let [needed, free] = [count, free].map(|it| it * geometry.extent_size);
-                Err(Error::NoSpace { needed, place: Room::WholePairs, free })
+                Err(Error::NoSpace { needed, place: SearchedSpace::WholePairs, free })
             }
             planned => Ok(planned.unwrap_or(anywhere)),
         }

@@ -9,13 +9,13 @@ mod changes;
 mod commit;
 mod intents;
 mod log;
-mod mend;
 mod moves;
 mod rebalance;
 mod renewal;
+mod repair;
 mod reserve;
 mod resync;
-mod seats;
+mod vote_slots;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -59,7 +59,7 @@ pub(crate) struct Control {
     /// What kept the rebalancing from its last step.
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// Why the copies of a disk that is overdue have not begun to leave it.
-    refused_mending: parking_lot::Mutex<Option<Obstacle>>,
+    refused_repair: parking_lot::Mutex<Option<Obstacle>>,
     /// When a move first read some junk from a disk, by its checksum, in blocks that no mirror has.
     junk_since: parking_lot::Mutex<BTreeMap<(DiskId, u64), Instant>>,
     /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
@@ -100,7 +100,7 @@ impl Control {
             tidying: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
-            refused_mending: parking_lot::Mutex::default(),
+            refused_repair: parking_lot::Mutex::default(),
             junk_since: parking_lot::Mutex::default(),
             unvouched: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
@@ -227,7 +227,7 @@ impl Control {
     }
 
     /// Reads the catalog back from the disks, which also proves that no extent has two owners and
-    /// that none is missing from the free space. A new checkpoint mends a damaged log.
+    /// that none is missing from the free space. A new checkpoint repairs a damaged log.
     pub async fn check(&self, repair: bool) -> Result<Vec<Problem>, Error> {
         let mut log = self.log.lock().await;
         let (node, halves) = (&*self.node, &log.halves);
@@ -255,11 +255,13 @@ impl Control {
         let changing = self.changing.lock().await;
         let (view, geometry, files) = (self.node.disks.view()?, self.geometry()?, self.list());
         drop(changing);
-        let has_every_seat =
+        let has_every_vote_slot =
             |lane: &Mirrors| view.vote_disks().all(|it| disks_of(lane).contains(&it));
         let misplaced = files.into_iter().filter(|file| match file.options.placement {
             Placement::Pairs => !geometry.is_safe(&file.extents),
-            Placement::VoteDisks => !file.extents.lanes().all(|(_, lane)| has_every_seat(lane)),
+            Placement::VoteDisks => {
+                !file.extents.lanes().all(|(_, lane)| has_every_vote_slot(lane))
+            }
         });
         let misplaced = misplaced.map(|file| Problem {
             description: format!("one failure could take every copy of part of {:?}", file.name),

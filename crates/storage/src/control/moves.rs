@@ -26,7 +26,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::sync::MutexGuard;
 
 use super::Control;
-use super::mend::is_rescue;
+use super::repair::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
@@ -209,8 +209,8 @@ impl Mover<'_> {
     /// A move can take minutes, so it gives way to the vote of a dead disk.
     async fn may_go_on(&self) -> Result<bool, Error> {
         let view = self.control.node.disks.view()?;
-        let is_vote_due = view.seats().iter().any(|seat| !seat.online)
-            && self.control.votes_to_mend(&view).is_some_and(|votes| is_rescue(&view, &votes));
+        let is_vote_due = view.vote_slots().iter().any(|vote_slot| !vote_slot.online)
+            && self.control.votes_to_repair(&view).is_some_and(|votes| is_rescue(&view, &votes));
         Ok(!is_vote_due && self.is_undisturbed().await?)
     }
 

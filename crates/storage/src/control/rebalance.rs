@@ -14,7 +14,7 @@ use conclave_types::{DiskId, Member};
 use tokio::sync::MutexGuard;
 
 use super::Control;
-use super::mend::{PAUSES_BEFORE_RETRY, is_rescue};
+use super::repair::{PAUSES_BEFORE_RETRY, is_rescue};
 use crate::headroom::{headroom_bytes, slack_bytes};
 use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::Geometry;
@@ -26,7 +26,7 @@ use crate::{Error, Mistake, NewDisk, Obstacle, Placement, Rebalancing, Reshape};
 /// How long an order waits to see a disk either answer or go offline.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
 
-const REFUSED_MENDING: &str = "the data of an absent disk cannot be copied to the others";
+const REFUSED_REPAIR: &str = "the data of an absent disk cannot be copied to the others";
 
 const NO_ROOM_FOR_A_VOTE: &str = "no disk that could take the vote has room for its logs and other \
     files; add a disk, which may be --vote-only, or delete some data";
@@ -84,7 +84,7 @@ impl Control {
             let votes = self.votes_that_fit(&view, &staying, &online);
             // The votes move first, and so take their room from the data.
             for disk in votes.map_err(Error::Refused)? {
-                let lacking = self.catalog.read(|it| it.extents_lacking_for_a_seat(disk));
+                let lacking = self.catalog.read(|it| it.extents_lacking_for_a_vote_slot(disk));
                 geometry
                     .disks
                     .entry(disk)
@@ -147,7 +147,7 @@ impl Control {
         let mut roomy = online.clone();
         roomy.retain(|disk| {
             let fits =
-                |shape| self.catalog.read(|it| it.room_beside_a_seat(*disk, shape).is_some());
+                |shape| self.catalog.read(|it| it.room_beside_a_vote_slot(*disk, shape).is_some());
             staying.disks.get(disk).is_some_and(fits)
         });
         let fewest = wanted.len().min(view.vote_disks().count());
@@ -158,8 +158,9 @@ impl Control {
     /// Refuses a new disk that is meant for a vote, and could never hold one.
     fn require_room_for_a_vote(&self, view: &View, request: &Reshape) -> Result<(), Error> {
         let votes = |disk: DiskId| view.disks.get(&disk).is_some_and(|it| it.vote);
-        let needed = self.catalog.read(|it| it.maps_of_a_seat().map(|map| map.len()).sum::<u64>())
-            * self.node.root.extent_size;
+        let needed =
+            self.catalog.read(|it| it.maps_of_a_vote_slot().map(|map| map.len()).sum::<u64>())
+                * self.node.root.extent_size;
         match &request.add {
             Some(new)
                 if new.capacity_bytes < needed
@@ -242,7 +243,7 @@ impl Control {
 
     pub(super) fn rebalancing(&self) -> Option<Rebalancing> {
         let (refusal, extent_size) =
-            (self.refused_mending.lock().clone(), self.node.root.extent_size);
+            (self.refused_repair.lock().clone(), self.node.root.extent_size);
         let obstacle = self.obstacle.lock().clone();
         let Some(goal) = self.goal() else {
             let obstacle = Some(refusal.or(obstacle)?);
@@ -269,21 +270,21 @@ impl Control {
     pub(super) async fn rebalance(self: Arc<Self>) -> Result<(), Error> {
         let node = &self.node;
         self.finish_move().await?;
-        let (pause, mut mend_at) = (node.settings.retry_pause, node.runtime.now());
-        let mut mended_in = node.disks.view()?.epoch;
+        let (pause, mut repair_at) = (node.settings.retry_pause, node.runtime.now());
+        let mut repaired_in = node.disks.view()?.epoch;
         loop {
             let view = node.disks.view()?;
-            if node.runtime.now() >= mend_at || view.epoch > mended_in {
-                let refusal = self.mend_pairs().await.err().map(|error| {
-                    tracing::warn!(%error, "{REFUSED_MENDING}");
-                    mend_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;
-                    Obstacle::Other(format!("{REFUSED_MENDING}: {error}"))
+            if node.runtime.now() >= repair_at || view.epoch > repaired_in {
+                let refusal = self.repair_pairs().await.err().map(|error| {
+                    tracing::warn!(%error, "{REFUSED_REPAIR}");
+                    repair_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;
+                    Obstacle::Other(format!("{REFUSED_REPAIR}: {error}"))
                 });
-                (*self.refused_mending.lock(), mended_in) = (refusal, view.epoch);
+                (*self.refused_repair.lock(), repaired_in) = (refusal, view.epoch);
             }
             if self.goal().is_none()
-                && self.are_seats_tidy(&view)
-                && self.votes_to_mend(&view).is_none()
+                && self.are_vote_slots_tidy(&view)
+                && self.votes_to_repair(&view).is_none()
             {
                 *self.obstacle.lock() = None;
                 let ordered =
@@ -310,13 +311,13 @@ impl Control {
         // The goal stays as it is while the epoch record is changed to suit it.
         let reshaping = self.reshaping.lock().await;
         let view = self.node.disks.catch_up().await?;
-        let (goal, mended) = (self.goal(), self.votes_to_mend(&view));
+        let (goal, repaired) = (self.goal(), self.votes_to_repair(&view));
         // An order that cannot go on must not keep a vote on a dead disk.
         let Some(goal) =
-            goal.filter(|_| mended.as_ref().is_none_or(|votes| !is_rescue(&view, votes)))
+            goal.filter(|_| repaired.as_ref().is_none_or(|votes| !is_rescue(&view, votes)))
         else {
-            let votes = mended.unwrap_or_else(|| view.vote_disks().collect());
-            return self.move_seats(&view, votes).await.map(drop);
+            let votes = repaired.unwrap_or_else(|| view.vote_disks().collect());
+            return self.move_vote_slots(&view, votes).await.map(drop);
         };
         let geometry = goal.geometry(&view, self.node.root.extent_size);
         if let Some(change) = preparation(&view, &geometry)? {
@@ -326,7 +327,7 @@ impl Control {
         staying.disks.retain(|disk, shape| !goal.leaving.contains(disk) && shape.extents > 0);
         let online = view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
         let stuck_votes = match self.votes_that_fit(&view, &staying, &online) {
-            Ok(votes) => match self.move_seats(&view, votes).await? {
+            Ok(votes) => match self.move_vote_slots(&view, votes).await? {
                 true => return Ok(()),
                 false => None,
             },
@@ -420,9 +421,9 @@ impl Control {
         let has_died = |id, disk: &Disk| {
             disk.capacity > 0 && self.is_overdue(view, id, self.node.settings.vote_patience)
         };
-        let unseated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
-        let unseated = unseated.filter(|(id, disk)| !has_died(**id, disk));
-        let mut needed = geometry.disks.keys().chain(unseated.map(|(id, _)| id));
+        let vacated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
+        let vacated = vacated.filter(|(id, disk)| !has_died(**id, disk));
+        let mut needed = geometry.disks.keys().chain(vacated.map(|(id, _)| id));
         if let Some(&disk) = needed.find(|disk| !view.is_online(**disk)) {
             return Some(Obstacle::Away(disk));
         }

@@ -72,9 +72,13 @@ impl Control {
     }
 
     /// Fills the copies of a disk that is about to get a vote, and has been online `since`. Returns whether it could.
-    pub(super) async fn fill_new_seat(&self, disk: DiskId, since: Epoch) -> Result<bool, Error> {
+    pub(super) async fn fill_new_vote_slot(
+        &self,
+        disk: DiskId,
+        since: Epoch,
+    ) -> Result<bool, Error> {
         let changes = Changes { anywhere: true, has_gone_back: true, ..Changes::default() };
-        match (Resync { control: self, disk, since }).catch_up_as_a_seat(&changes).await {
+        match (Resync { control: self, disk, since }).catch_up_as_a_vote_slot(&changes).await {
             Err(Stop::Evicted) => Err(Error::Evicted),
             outcome => Ok(outcome.is_ok()),
         }
@@ -117,10 +121,11 @@ impl Resync<'_> {
         if changes.mirrored_since.is_some() {
             node.runtime.probe("storage: mirrors told where a dead member had written");
         }
-        if !self.view()?.has_online_seat(self.disk) {
-            self.catch_up_as_a_seat(&changes).await?;
+        if !self.view()?.has_online_vote_slot(self.disk) {
+            self.catch_up_as_a_vote_slot(&changes).await?;
             if self.view()?.disks[&self.disk].vote {
-                self.propose(Change::SeatResynced { disk: self.disk, since: self.since }).await?;
+                self.propose(Change::VoteSlotResynced { disk: self.disk, since: self.since })
+                    .await?;
             }
         }
         let suspects = self.suspects(&changes, Placement::Pairs).await?;
@@ -151,7 +156,7 @@ impl Resync<'_> {
 
     /// Copies the metadata and the other files of the vote disks, if the disk has any. They come first, and are small
     /// enough to keep to no rate.
-    async fn catch_up_as_a_seat(&self, changes: &Changes) -> Result<(), Stop> {
+    async fn catch_up_as_a_vote_slot(&self, changes: &Changes) -> Result<(), Stop> {
         let suspects = self.suspects(changes, Placement::VoteDisks).await?;
         self.rewrite_metadata().await?;
         self.copy_all(self.without_holes(suspects).await?, None).await?;
@@ -393,8 +398,8 @@ impl Resync<'_> {
         let has_lied = view.disks[&self.disk]
             .behind
             .is_some_and(|it| it.rolled_back && it.lowest_stamp > Some(Stamp::default()));
-        let seat = view.seats().into_iter().find(|seat| seat.disk == self.disk);
-        let liar = seat.filter(|_| has_lied).map(|it| it.group);
+        let vote_slot = view.vote_slots().into_iter().find(|vote_slot| vote_slot.disk == self.disk);
+        let liar = vote_slot.filter(|_| has_lied).map(|it| it.group);
         let absence = Absence::of(self.disk, view).filter(|_| suspect.is_listed);
         let missed =
             absence.map(|it| self.control.catalog.read(|all| all.contents().absences.missed(it)));

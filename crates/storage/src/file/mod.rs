@@ -3,8 +3,8 @@
 mod cache;
 mod plain;
 mod records;
-mod seats;
 mod unstoppable;
+mod vote_slots;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use crate::mirror::{Misreads, Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{BlockFormat, Error, Location, Placement, Room};
+use crate::{BlockFormat, Error, Location, Placement, SearchedSpace};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -166,7 +166,7 @@ impl File {
             map.extents().filter(|all| all.iter().filter(|it| view.is_online(it.disk)).count() < 2);
         match lone.count() as u64 * self.node.root.extent_size {
             0 => Ok(()),
-            needed => Err(Error::NoSpace { needed, place: Room::WholePairs, free: 0 }),
+            needed => Err(Error::NoSpace { needed, place: SearchedSpace::WholePairs, free: 0 }),
         }
     }
 

@@ -209,7 +209,7 @@ impl File {
             let Some(turn) = self.turn(now).await else { break };
             let start = blocks.start.max(group * GROUP_BYTES);
             let blocks = turn.access.within(start..blocks.end.min((group + 1) * GROUP_BYTES));
-            turn.mend(blocks, |_| true).await?;
+            turn.repair(blocks, |_| true).await?;
         }
         Ok(())
     }
@@ -233,7 +233,7 @@ impl File {
         disks.write(&puts.collect::<Vec<Put>>(), Priority::Read).await
     }
 
-    /// Verifies every online copy of some `blocks`. With `repair`, mends what has a sound copy, and renews old sums.
+    /// Verifies every online copy of some `blocks`. With `repair`, repairs what has a sound copy, and renews old sums.
     pub(crate) async fn check(&self, blocks: Range<u64>, repair: bool) -> Result<Extent, Error> {
         let Some(survey) = self.survey_within(&blocks).await? else { return Ok(Extent::Equal) };
         let renews = repair && survey.renewable().next().is_some();
@@ -253,7 +253,7 @@ impl File {
                 }
                 if repair && let Some(turn) = file.turn(began_at).await {
                     match turn
-                        .mend(turn.access.within(blocks.clone()), |it| !it.is_on_every_copy)
+                        .repair(turn.access.within(blocks.clone()), |it| !it.is_on_every_copy)
                         .await
                     {
                         Ok(()) | Err(Error::Rotten { .. }) => {}
@@ -276,7 +276,7 @@ impl File {
         File::from_id(&self.node, self.cached.id.next()).await.map(drop)
     }
 
-    /// Whether all `blocks` should be zeros, and no copy of their checksums needs mending. It may overlook what others have
+    /// Whether all `blocks` should be zeros, and no copy of their checksums needs repairing. It may overlook what others have
     /// written since [`Self::refresh_sums`].
     pub(crate) async fn has_sound_sums_of_zeros(&self, blocks: Range<u64>) -> Result<bool, Error> {
         let Some(map) = self.sums_file().await?.cached.map() else { return Ok(true) };
@@ -355,7 +355,7 @@ impl Turn<'_> {
 
     /// Writes the right contents of those of `blocks` that are `chosen` to every copy. One that has
     /// no sound copy is left as it is.
-    async fn mend(&self, blocks: Range<u64>, chosen: fn(&Finding) -> bool) -> Result<(), Error> {
+    async fn repair(&self, blocks: Range<u64>, chosen: fn(&Finding) -> bool) -> Result<(), Error> {
         // The file has shrunk, and the group in which it now ends is not part of this turn.
         if blocks.is_empty() {
             return Ok(());
@@ -374,7 +374,7 @@ impl Turn<'_> {
         self.write_sums(&mut sums).await
     }
 
-    /// A group that is in doubt is left for [`Self::mend`].
+    /// A group that is in doubt is left for [`Self::repair`].
     async fn renew_sums(&self, blocks: Range<u64>) -> Result<(), Error> {
         if blocks.is_empty() {
             return Ok(());
@@ -423,8 +423,9 @@ impl Turn<'_> {
         let before = node.disks.view()?;
         self.write_editions(sums).await?;
         let after = node.disks.view()?;
-        let steady = after.seats().into_iter().filter(|it| it.online && it.changed <= before.epoch);
-        let is_scarce = span_of(steady.map(|seat| seat.group)) < AMPLE_GROUPS;
+        let steady =
+            after.vote_slots().into_iter().filter(|it| it.online && it.changed <= before.epoch);
+        let is_scarce = span_of(steady.map(|vote_slot| vote_slot.group)) < AMPLE_GROUPS;
         let news = sums.0.iter().map(|it| (it.number, is_scarce.then_some(it.version))).collect();
         node.ask_control(ControlRequest::Attest(self.file.id().next(), news)).await
     }

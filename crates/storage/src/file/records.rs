@@ -52,7 +52,7 @@ pub enum Verdict<T> {
 pub struct Flaws {
     /// In blocks.
     pub checked: u64,
-    /// Blocks that are bad on some copies. They have been mended, if that was asked for.
+    /// Blocks that are bad on some copies. They have been repaired, if that was asked for.
     pub damaged: u64,
     /// Whether anything that counts is sound on no copy that is online.
     pub has_gap: bool,
@@ -186,7 +186,7 @@ impl File {
             for (index, place) in (0..count).zip(first..) {
                 match copies.sound_block(seed, (index, place)) {
                     Some(right) => {
-                        self.mend((&copies, index), (place, right), repair, &mut flaws).await?
+                        self.repair((&copies, index), (place, right), repair, &mut flaws).await?
                     }
                     None => flaws.has_gap = true,
                 }
@@ -195,7 +195,7 @@ impl File {
         Ok(flaws)
     }
 
-    async fn mend(
+    async fn repair(
         &self,
         (copies, index): (&Copies, usize),
         (place, right): (u64, &[u8]),
@@ -311,7 +311,7 @@ impl Records {
                 None => right.as_ref().and_then(|it| it.chunks(BLOCK_SIZE).nth(index)),
             };
             self.file
-                .mend((copies, index), (place, right.expect("it was sound")), repair, flaws)
+                .repair((copies, index), (place, right.expect("it was sound")), repair, flaws)
                 .await?;
         }
         Ok(())

@@ -295,20 +295,23 @@ impl Catalog {
     }
 
     /// Of the metadata, and of the other files that each vote disk has.
-    pub fn maps_of_a_seat(&self) -> impl Iterator<Item = &ExtentMap> {
+    pub fn maps_of_a_vote_slot(&self) -> impl Iterator<Item = &ExtentMap> {
         let files = self.contents.files.values();
         let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
         files.map(|file| &file.extents).chain([&self.metadata])
     }
 
-    pub fn extents_lacking_for_a_seat(&self, disk: DiskId) -> u64 {
-        self.maps_of_a_seat().filter(|map| !map.disks().contains(&disk)).map(|map| map.len()).sum()
+    pub fn extents_lacking_for_a_vote_slot(&self, disk: DiskId) -> u64 {
+        self.maps_of_a_vote_slot()
+            .filter(|map| !map.disks().contains(&disk))
+            .map(|map| map.len())
+            .sum()
     }
 
     /// How many extents `disk` would have free with a vote. `None` if it has no room for one.
-    pub fn room_beside_a_seat(&self, disk: DiskId, shape: &DiskShape) -> Option<u64> {
+    pub fn room_beside_a_vote_slot(&self, disk: DiskId, shape: &DiskShape) -> Option<u64> {
         let free = shape.extents.saturating_sub(self.space.taken_on(disk));
-        u64::from(free).checked_sub(self.extents_lacking_for_a_seat(disk))
+        u64::from(free).checked_sub(self.extents_lacking_for_a_vote_slot(disk))
     }
 
     /// The id that the next file will get.

@@ -157,7 +157,7 @@ impl Geometry {
         !self.fail_together(one, other) && (zone == 0 || zone != self.disks[&other].zone)
     }
 
-    /// Just these pairs, and their disks. Only a disk in a mirror set is mended from its mirrors
+    /// Just these pairs, and their disks. Only a disk in a mirror set is repaired from its mirrors
     /// when it restarts, so no other may hold even a third copy.
     pub fn only(mut self, pairs: Vec<[DiskId; 2]>) -> Self {
         self.disks.retain(|disk, _| pairs.as_flattened().contains(disk));

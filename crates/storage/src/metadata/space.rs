@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::layout::Geometry;
 use super::map::{ExtentMap, Location, Mirrors, Run};
-use crate::{Error, Room};
+use crate::{Error, SearchedSpace};
 
 /// The disks of one lane of a stripe.
 pub(crate) type Lane = SmallVec<[DiskId; 3]>;
@@ -96,7 +96,7 @@ impl Space {
                 let needed = count.saturating_mul(geometry.extent_size);
                 return Err(Error::NoSpace {
                     needed,
-                    place: Room::Pairs { copies },
+                    place: SearchedSpace::Pairs { copies },
                     free: free * geometry.extent_size,
                 });
             };
@@ -162,7 +162,7 @@ impl Space {
     fn no_room_on(&self, geometry: &Geometry, disk: DiskId, count: u64) -> Error {
         let free = u64::from(self.gaps(disk, geometry.disks[&disk].extents).total);
         let [needed, free] = [count, free].map(|it| it.saturating_mul(geometry.extent_size));
-        Error::NoSpace { needed, place: Room::VoteDisk(disk), free }
+        Error::NoSpace { needed, place: SearchedSpace::VoteDisk(disk), free }
     }
 
     /// The lowest free run of at least `wanted` among the `extents` of `disk`, or else the longest.

@@ -105,9 +105,9 @@ impl Verifier<'_> {
         let verdicts = join_all(asked).await;
         for ((index, block), _) in outranked.iter().zip(verdicts).filter(|(_, is_last)| *is_last) {
             for copy in &mut sources.current {
-                let mut mended = copy.to_vec();
-                mended[index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(block);
-                *copy = mended.into();
+                let mut repaired = copy.to_vec();
+                repaired[index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(block);
+                *copy = repaired.into();
             }
         }
     }
@@ -321,7 +321,7 @@ impl Verifier<'_> {
 /// What the disks that are online hold.
 enum Sources<'a> {
     Mirrors(Copies),
-    Seats(Register<'a>, Box<Answers>),
+    VoteSlots(Register<'a>, Box<Answers>),
 }
 
 impl Disks {
@@ -343,9 +343,9 @@ impl Disks {
         let found = client.read(offset, span.len(), priority);
         let mut sources = match verifier.register {
             Some(register) => {
-                let answers = self.seats_as_sources(span, priority).await?;
+                let answers = self.vote_slots_as_sources(span, priority).await?;
                 register.judge_all(verifier.first, span.len() / BLOCK_SIZE, &answers)?;
-                Sources::Seats(register, answers)
+                Sources::VoteSlots(register, answers)
             }
             None => Sources::Mirrors(self.sources(span, priority).await?),
         };
@@ -374,7 +374,7 @@ impl Disks {
             match &sources {
                 _ if kept.contains(&index) => Cow::Borrowed(found),
                 Sources::Mirrors(copies) => verifier.remedy(index, (found, copies), is_suspect),
-                Sources::Seats(register, answers) => {
+                Sources::VoteSlots(register, answers) => {
                     let number = verifier.first + index as u64;
                     register
                         .remedy((number, found), (answers, index), is_suspect, verifier.liar)
@@ -445,12 +445,12 @@ impl Disks {
         Ok(self.finish_read(client, (0, BLOCK_SIZE), read, Priority::Read).await.is_ok())
     }
 
-    async fn seats_as_sources(
+    async fn vote_slots_as_sources(
         &self,
         span: &Span,
         priority: Priority,
     ) -> Result<Box<Answers>, Error> {
-        let mut answers = self.read_seats(span, |_| false, priority).await?;
+        let mut answers = self.read_vote_slots(span, |_| false, priority).await?;
         if self.runtime.planted(Bug("ResyncFromOneVoteDisk")) {
             answers.groups_needed = 1;
         }

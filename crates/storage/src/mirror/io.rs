@@ -253,7 +253,7 @@ impl Disks {
         Ok(Skipped { puts: self.send(puts, priority).await?, _tracked })
     }
 
-    /// Like [`Disks::write`], but it goes on after this member's bequest.
+    /// Like [`Disks::write`], but it goes on after this member's handover.
     pub async fn write_metadata(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
         let _tracked = self.track_as(puts, true).await?;
         self.send(puts, priority).await.map(drop)

@@ -69,10 +69,10 @@ impl Disks {
             return;
         }
         // If the way to it is blocked, all members together find out whether the disk goes, or this member.
-        self.membership.doubt_data_lanes();
+        self.membership.doubt_data_paths();
         for client in clients.iter().filter(|it| {
             it.silent_for() < self.membership.settings().suspicion
-                || self.membership.data_lane_works(it.disk())
+                || self.membership.data_path_works(it.disk())
         }) {
             self.runtime.probe("storage: a disk is far slower than its mirrors");
             let (disk, boot) = (client.disk(), client.boot());

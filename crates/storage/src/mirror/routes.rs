@@ -18,7 +18,7 @@ use super::laggards::Lags;
 use super::omissions::Omissions;
 use super::receipts::Receipts;
 use super::tracker::Tracker;
-use super::{Bequest, Bequests, Changes, Estate, Grain};
+use super::{Changes, Estate, Grain, Handover, Handovers};
 use crate::Mirrors;
 use crate::{Error, Settings};
 
@@ -34,7 +34,7 @@ pub(crate) struct Disks {
     pub(super) membership: Membership,
     pub(super) settings: Settings,
     pub grain: Grain,
-    pub bequests: Bequests,
+    pub handovers: Handovers,
     pub(super) read_times: ReadTimes,
     /// Reads and writes of files and metadata, one for each copy.
     pub ios: AtomicU64,
@@ -112,15 +112,15 @@ fn inherit_writes(
     (view, is_first_view): (&View, bool),
     disk: DiskId,
     tracker: &Tracker,
-    bequests: Option<Vec<Bequest>>,
+    handovers: Option<Vec<Handover>>,
 ) {
     match view.disks[&disk].behind {
         // The fence that shut them out was a stamp.
         None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
         // It was online until the cold start, which replays whatever followed the last stamp.
         Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
-        Some(_) => match bequests {
-            Some(bequests) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
+        Some(_) => match handovers {
+            Some(handovers) => handovers.iter().for_each(|handover| tracker.inherit(handover)),
             None if is_first_view => tracker.start_without_past(),
             // The mirrors cannot tell: a write may have reached them many epochs before it gave the disk up.
             None => tracker.lose_track(),
@@ -143,7 +143,7 @@ impl Disks {
             membership: membership.clone(),
             settings: settings.clone(),
             grain,
-            bequests: Bequests::default(),
+            handovers: Handovers::default(),
             read_times: ReadTimes::new(),
             ios: AtomicU64::default(),
             omissions: Omissions::default(),
@@ -167,11 +167,11 @@ impl Disks {
         }
         if inherit {
             for (id, link) in &links {
-                let bequests = self.bequests.of_those_gone(&old.view, &view, *id);
-                inherit_writes((&view, old.links.is_empty()), *id, &link.tracker, bequests);
+                let handovers = self.handovers.of_those_gone(&old.view, &view, *id);
+                inherit_writes((&view, old.links.is_empty()), *id, &link.tracker, handovers);
             }
         }
-        self.bequests.forget_those_gone(&view);
+        self.handovers.forget_those_gone(&view);
         self.state.update(|state| {
             if let Some(routes) = &mut state.routes {
                 *routes = Arc::new(Routes { view, links, adopted_by_all: routes.adopted_by_all });
@@ -214,27 +214,27 @@ impl Disks {
         }
     }
 
-    /// Stops all new writes for good. Returns the view that the bequests are for, and the bequests.
-    pub fn bequeath(&self) -> Result<(Arc<View>, BTreeMap<DiskId, Bequest>), Error> {
+    /// Stops all new writes for good. Returns the view that the handovers are for, and the handovers.
+    pub fn hand_over(&self) -> Result<(Arc<View>, BTreeMap<DiskId, Handover>), Error> {
         let routes = self.routes()?;
-        let bequest =
-            |(id, link): (&DiskId, &Link)| (*id, link.tracker.bequeath(routes.view.members_since));
-        Ok((routes.view.clone(), routes.links.iter().map(bequest).collect()))
+        let handover =
+            |(id, link): (&DiskId, &Link)| (*id, link.tracker.hand_over(routes.view.members_since));
+        Ok((routes.view.clone(), routes.links.iter().map(handover).collect()))
     }
 
     /// Takes over `estate`, as far as it holds for this member's `first` view.
     pub fn inherit_estate(&self, estate: &Estate, first: &View) -> Result<(), Error> {
         for (disk, link) in &self.routes()?.links {
-            if let Some(bequest) = estate.bequest_for(first, *disk) {
+            if let Some(handover) = estate.handover_for(first, *disk) {
                 self.runtime.probe("storage: the last member's estate was inherited");
-                link.tracker.inherit_past(bequest);
+                link.tracker.inherit_past(handover);
             }
         }
         Ok(())
     }
 
     /// For each disk that is behind in the view that has just been adopted.
-    pub fn make_wills(&self) -> Result<Vec<(DiskId, Bequest)>, Error> {
+    pub fn make_wills(&self) -> Result<Vec<(DiskId, Handover)>, Error> {
         let routes = self.routes()?;
         let behind = routes.links.iter().filter(|(_, link)| link.state != DiskState::Online);
         Ok(behind.map(|(&disk, link)| (disk, link.tracker.make_will(&routes.view))).collect())
@@ -376,13 +376,13 @@ impl Disks {
                 self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
                 self.lags.glance(&*self.routes()?);
                 if self.any_client(|client| client.silent_for() > WATCH_INTERVAL / 2) {
-                    self.membership.doubt_data_lanes();
+                    self.membership.doubt_data_paths();
                 }
             }
             let routes = self.routes()?;
             let clients = routes.links.values().filter_map(|link| link.client.as_ref());
             let clear_for =
-                |client: &DataClient| self.membership.data_lane_clear_for(client.disk());
+                |client: &DataClient| self.membership.data_path_clear_for(client.disk());
             let silent: Vec<_> = clients
                 .filter(|client| clear_for(client) > self.settings.disk_silence_limit / 2)
                 .filter(|client| client.silent_for() > self.settings.disk_silence_limit)

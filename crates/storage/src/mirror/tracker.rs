@@ -11,7 +11,7 @@ use conclave_types::Epoch;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::{Bequest, Blocks, Chunks, Grain};
+use super::{Blocks, Chunks, Grain, Handover};
 use crate::protocol::WatchId;
 
 /// Where a disk may differ from its mirrors.
@@ -77,7 +77,7 @@ struct State {
     relied_on: Stamp,
     watch: Option<Watch>,
     /// No more writes may begin.
-    is_bequeathed: bool,
+    is_handed_over: bool,
 }
 
 struct Write {
@@ -100,11 +100,11 @@ pub(crate) struct TrackedWrite {
 }
 
 impl State {
-    fn bequest(&self, members_since: Epoch) -> Bequest {
+    fn handover(&self, members_since: Epoch) -> Handover {
         let mut changes = self.older.clone();
         changes.merge(&self.recent);
         self.writes.iter().for_each(|(_, write)| changes.add(self.grain, write.bytes.clone()));
-        Bequest { members_since, changes, relied_on: self.relied_on, made_in: None }
+        Handover { members_since, changes, relied_on: self.relied_on, made_in: None }
     }
 
     fn watch_over(&self, bytes: &Range<u64>) -> Option<&Watch> {
@@ -115,7 +115,7 @@ impl State {
 
 impl Tracker {
     pub fn new(grain: Grain) -> Self {
-        let (writes_begun, writes, recent, older, relied_on, watch, is_bequeathed) =
+        let (writes_begun, writes, recent, older, relied_on, watch, is_handed_over) =
             Default::default();
         Self(Watched::new(State {
             grain,
@@ -125,12 +125,12 @@ impl Tracker {
             older,
             relied_on,
             watch,
-            is_bequeathed,
+            is_handed_over,
         }))
     }
 
     /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
-    /// After a bequest only a write `of_metadata` begins: a resync writes that anew in any case.
+    /// After a handover only a write `of_metadata` begins: a resync writes that anew in any case.
     pub async fn begin(
         &self,
         runtime: &Runtime,
@@ -139,7 +139,7 @@ impl Tracker {
     ) -> TrackedWrite {
         loop {
             let begun = self.0.update(|state| match state.watch_over(&bytes) {
-                _ if state.is_bequeathed && !of_metadata => Err(None),
+                _ if state.is_handed_over && !of_metadata => Err(None),
                 Some(watch) if runtime.now() < watch.held_until => Err(Some(watch.held_until)),
                 _ => {
                     state.writes_begun += 1;
@@ -183,33 +183,33 @@ impl Tracker {
         self.0.update(|state| state.recent.before_joining = true);
     }
 
-    /// Takes `bequest` for the writes of all who were gone before this member joined.
-    pub fn inherit_past(&self, bequest: &Bequest) {
-        self.rely_on(bequest.relied_on);
+    /// Takes `handover` for the writes of all who were gone before this member joined.
+    pub fn inherit_past(&self, handover: &Handover) {
+        self.rely_on(handover.relied_on);
         self.0.update(|state| {
             (state.recent.before_joining, state.older.before_joining) = (false, false);
-            state.recent.merge(&bequest.changes);
+            state.recent.merge(&handover.changes);
         });
     }
 
     /// Lets no more writes begin, ever, and returns all that the disk may lack of the others.
-    pub fn bequeath(&self, members_since: Epoch) -> Bequest {
+    pub fn hand_over(&self, members_since: Epoch) -> Handover {
         self.0.update(|state| {
-            state.is_bequeathed = true;
-            state.bequest(members_since)
+            state.is_handed_over = true;
+            state.handover(members_since)
         })
     }
 
     /// The same in case of death, for a disk that is behind in `view`, by which all writes now go.
-    pub fn make_will(&self, view: &View) -> Bequest {
-        let mut will = self.0.read(|state| state.bequest(view.members_since));
+    pub fn make_will(&self, view: &View) -> Handover {
+        let mut will = self.0.read(|state| state.handover(view.members_since));
         will.changes.merge(&Changes { mirrored_since: Some(view.epoch), ..Changes::default() });
-        Bequest { made_in: Some(view.epoch), ..will }
+        Handover { made_in: Some(view.epoch), ..will }
     }
 
-    pub fn inherit(&self, bequest: &Bequest) {
-        self.rely_on(bequest.relied_on);
-        self.0.update(|state| state.recent.merge(&bequest.changes));
+    pub fn inherit(&self, handover: &Handover) {
+        self.rely_on(handover.relied_on);
+        self.0.update(|state| state.recent.merge(&handover.changes));
     }
 
     pub fn has_changes(&self) -> bool {
@@ -289,13 +289,13 @@ mod tests {
     }
 
     #[test]
-    fn an_heir_compares_in_full_a_disk_that_lacks_the_stamp_of_its_bequest() {
+    fn an_heir_compares_in_full_a_disk_that_lacks_the_stamp_of_its_handover() {
         let (grain, stamp) = (Grain::new(4 << 20), |count| Stamp { epoch: Epoch(1), count });
         let testator = Tracker::new(grain);
         testator.after_stamp(stamp(2));
         for inherit in [Tracker::inherit, Tracker::inherit_past] {
             let heir = Tracker::new(grain);
-            inherit(&heir, &testator.bequeath(Epoch(1)));
+            inherit(&heir, &testator.hand_over(Epoch(1)));
             let is_lost = |count| heir.drain(Some(stamp(count))).now_or_never().unwrap().anywhere;
             assert!(is_lost(1) && !is_lost(2));
         }

@@ -12,7 +12,7 @@ use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::balance::{Distribution, Shift};
-pub(crate) use self::votes::{Candidate, Overdue, mended_votes, votes_after};
+pub(crate) use self::votes::{Candidate, Overdue, repaired_votes, votes_after};
 use crate::metadata::layout::{DiskShape, Geometry};
 use crate::register::span_of;
 
@@ -93,7 +93,7 @@ pub enum Mistake {
     OneDataZone,
 }
 
-/// A rebalancing that is under way, or a mending that is due and cannot begin.
+/// A rebalancing that is under way, or a repairing that is due and cannot begin.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rebalancing {
     /// The disks that are removed as soon as they are empty.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use conclave_cluster::{VOTE_GROUPS_MIN, View, VoteSeat};
+use conclave_cluster::{VOTE_GROUPS_MIN, View, VoteSlot};
 use conclave_types::{DiskId, Epoch};
 
 use crate::metadata::layout::Geometry;
@@ -20,7 +20,7 @@ pub(crate) fn votes_after(
 ) -> Option<BTreeSet<DiskId>> {
     let old: BTreeSet<DiskId> = view.vote_disks().collect();
     if old.iter().all(|disk| staying.disks.contains_key(disk)) {
-        return Some(in_three_groups(with_idle_disk_seated(old, staying, online), staying, online));
+        return Some(in_three_groups(with_idle_disk_voting(old, staying, online), staying, online));
     }
     let was_spread = is_spread(old.iter().map(|disk| view.disks[disk].failure_group).collect());
     let group = |disk: &DiskId| staying.disks[disk].failure_group;
@@ -89,7 +89,7 @@ fn in_three_groups(
     votes
 }
 
-/// How many of `count` votes a zone should have at most. One without data may be far away, and commits can pass only one seat.
+/// How many of `count` votes a zone should have at most. One without data may be far away, and commits can pass only one vote slot.
 fn share_of(geometry: &Geometry, zone: u16, count: usize) -> usize {
     let holds_data = geometry.disks.values().any(|disk| disk.zone == zone && disk.holds_data);
     match zone {
@@ -117,7 +117,7 @@ fn evens_out_zones(
 /// A disk that holds no data is there to vote. It relieves a data disk of the failure group with most votes,
 /// unless that would bring the votes closer together. Three votes become five if such disks are left over, or
 /// have left failure groups without one.
-fn with_idle_disk_seated(
+fn with_idle_disk_voting(
     mut votes: BTreeSet<DiskId>,
     staying: &Geometry,
     online: &BTreeSet<DiskId>,
@@ -174,56 +174,61 @@ pub(crate) enum Overdue {
 
 /// The vote disks after one vote has moved: off a disk that is `overdue`, to a zone that lacks its share, or back to a
 /// better place that has returned since it last moved. No move gives a failure group a majority that it lacked.
-pub(crate) fn mended_votes(
+pub(crate) fn repaired_votes(
     (view, geometry): (&View, &Geometry),
     overdue: impl Fn(DiskId) -> Overdue,
     candidates: &[&Candidate],
 ) -> Option<BTreeSet<DiskId>> {
-    let (seats, group) = (view.seats(), |disk: DiskId| view.disks[&disk].failure_group);
+    let (vote_slots, group) = (view.vote_slots(), |disk: DiskId| view.disks[&disk].failure_group);
     let votes = BTreeSet::from_iter(view.vote_disks());
     if votes.len() < 3 {
-        return with_more_seats(geometry, votes, 3, candidates);
+        return with_more_vote_slots(geometry, votes, 3, candidates);
     }
-    let moves = candidates.iter().flat_map(|new| seats.iter().map(move |seat| (seat, *new)));
-    let rank = |(seat, new): (&VoteSeat, &Candidate)| {
-        let others = || seats.iter().filter(|other| other.disk != seat.disk);
+    let moves =
+        candidates.iter().flat_map(|new| vote_slots.iter().map(move |vote_slot| (vote_slot, *new)));
+    let rank = |(vote_slot, new): (&VoteSlot, &Candidate)| {
+        let others = || vote_slots.iter().filter(|other| other.disk != vote_slot.disk);
         let crowd = |disk| others().filter(|other| group(other.disk) == group(disk)).count();
         let demerit = |disk| (crowd(disk), view.disks[&disk].holds_data);
-        let goes_back = (Epoch(1)..view.disks[&new.disk].since).contains(&seat.moved)
-            && view.disks[&seat.disk].holds_data
-            && demerit(new.disk) < demerit(seat.disk);
+        let goes_back = (Epoch(1)..view.disks[&new.disk].since).contains(&vote_slot.moved)
+            && view.disks[&vote_slot.disk].holds_data
+            && demerit(new.disk) < demerit(vote_slot.disk);
         // A zone can be lost only while the other votes are in three failure groups.
-        let thins_out = !view.zones.is_empty() && crowd(new.disk) < crowd(seat.disk);
+        let thins_out = !view.zones.is_empty() && crowd(new.disk) < crowd(vote_slot.disk);
         let zone = view.zone_of(new.disk);
-        let is_near = zone == view.zone_of(seat.disk);
-        let evens_out = evens_out_zones(geometry, &votes, seat.disk, new.disk);
-        let is_due = match overdue(seat.disk) {
+        let is_near = zone == view.zone_of(vote_slot.disk);
+        let evens_out = evens_out_zones(geometry, &votes, vote_slot.disk, new.disk);
+        let is_due = match overdue(vote_slot.disk) {
             Overdue::No => {
-                seat.online && new.has_settled && (is_near && (goes_back || thins_out) || evens_out)
+                vote_slot.online
+                    && new.has_settled
+                    && (is_near && (goes_back || thins_out) || evens_out)
             }
             Overdue::Alone => is_near || evens_out,
             Overdue::WithItsZone => view.data_disks_in(zone).any(|disk| view.is_online(disk)),
         };
-        let stays_spread = group(new.disk) == group(seat.disk) || crowd(new.disk) < seats.len() / 2;
+        let stays_spread =
+            group(new.disk) == group(vote_slot.disk) || crowd(new.disk) < vote_slots.len() / 2;
         // The last disk of a pair cannot go offline, so commits would wait whenever it is slow.
         let merit = (new.has_begun, view.irreplaceable_since(new.disk).is_none(), new.room_left);
-        // Of a zone's seats, those that it was lent go first.
-        let need = evens_out.then(|| Reverse((demerit(seat.disk), seat.moved)));
+        // Of a zone's vote slots, those that it was lent go first.
+        let need = evens_out.then(|| Reverse((demerit(vote_slot.disk), vote_slot.moved)));
         let groups = others().map(|other| group(other.disk)).chain([group(new.disk)]);
-        (is_due && stays_spread && keeps_its_groups(view, groups))
-            .then(|| (seat.online, demerit(new.disk), need, Reverse(merit), seat.disk, new.disk))
+        (is_due && stays_spread && keeps_its_groups(view, groups)).then(|| {
+            (vote_slot.online, demerit(new.disk), need, Reverse(merit), vote_slot.disk, new.disk)
+        })
     };
     let Some((.., old, new)) = moves.filter_map(rank).min() else {
-        // With three seats, every commit would wait for the far zone.
+        // With three vote slots, every commit would wait for the far zone.
         let settled = Vec::from_iter(candidates.iter().copied().filter(|it| it.has_settled));
-        let five = with_more_seats(geometry, votes, 5, &settled)?;
+        let five = with_more_vote_slots(geometry, votes, 5, &settled)?;
         return is_spread(five.iter().map(|&disk| view.zone_of(disk)).collect()).then_some(five);
     };
     Some(view.vote_disks().filter(|disk| *disk != old).chain([new]).collect())
 }
 
 /// `votes` and enough of the `candidates` to make `count`, if those are more than there are.
-fn with_more_seats(
+fn with_more_vote_slots(
     geometry: &Geometry,
     mut votes: BTreeSet<DiskId>,
     count: usize,
@@ -275,8 +280,8 @@ mod tests {
         let mut geometry = Geometry::example(&[1, 1, 2, 2, 3, 4, 5], 1);
         geometry.disks.values_mut().skip(5).for_each(|disk| disk.holds_data = false);
         let online = geometry.disks.keys().copied().collect();
-        let votes = with_idle_disk_seated((1..=5).map(DiskId).collect(), &geometry, &online);
+        let votes = with_idle_disk_voting((1..=5).map(DiskId).collect(), &geometry, &online);
         assert_eq!(votes, [1, 3, 5, 6, 7].map(DiskId).into());
-        assert_eq!(with_idle_disk_seated(votes.clone(), &geometry, &online), votes);
+        assert_eq!(with_idle_disk_voting(votes.clone(), &geometry, &online), votes);
     }
 }

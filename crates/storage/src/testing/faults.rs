@@ -69,7 +69,7 @@ impl DiskFaults {
         budget: impl FnOnce(usize) -> Budget,
         machine: impl Fn(u16) -> (Process, Drive),
     ) -> Self {
-        let groups = span_of(view.seats().iter().map(|seat| seat.group));
+        let groups = span_of(view.vote_slots().iter().map(|vote_slot| vote_slot.group));
         let (budget, do_lies_show) = (budget(groups), groups < 5);
         let are_groups_few = span_of(view.disks.values().map(|disk| disk.failure_group)) < 3;
         let group_of = move |view: &View, id: DiskId| {

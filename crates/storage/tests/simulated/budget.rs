@@ -124,7 +124,7 @@ async fn scenario(world: World, hunts_registers: bool) {
     }
     drop(workers);
     cluster.stop_everything();
-    // Nobody is left who could mend these from memory.
+    // Nobody is left who could repair these from memory.
     faults.strikes_only_blocks = true;
     (0..world.random_in(0..12)).for_each(|_| faults.strike(at_risk));
     world.heal();

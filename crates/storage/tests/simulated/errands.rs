@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use conclave_cluster::DiskState;
 use conclave_disk::Event;
 use conclave_runtime::{Bug, Watched};
-use conclave_simulator::{Lane, catch_bug, simulate};
+use conclave_simulator::{NetworkPath, catch_bug, simulate};
 use conclave_storage::Options;
 use conclave_types::{DiskId, NodeId};
 
@@ -75,7 +75,7 @@ async fn end_a_member_during_an_errand(world: World, victim: u16) {
     let set_busy = async |node| cluster.next_life(node).await.membership.set_pivotal(true);
     futures::future::join_all([1, 2].map(set_busy)).await;
     let delay = SECOND * 8 / 10..SECOND * 9 / 10;
-    world.delay_lane(&cluster.node(3), &cluster.disk(7), Lane::DiskData, delay);
+    world.delay_path(&cluster.node(3), &cluster.disk(7), NetworkPath::DiskData, delay);
     blank(&cluster, &[7]).await;
     world.until(PATIENCE, || world.probe_count(ERRAND) > 0).await;
     cluster.next_life(2).await.membership.set_pivotal(false);
@@ -129,7 +129,7 @@ fn a_write_that_straddles_an_epoch_is_copied_although_its_member_has_left_no_wil
         let (file, writer, disk) =
             (cluster.file(3, "file").await, cluster.node(3), cluster.disk(7));
         world.sleep(5 * SECOND).await;
-        world.cut_lane(&writer, &disk, Lane::DiskData);
+        world.cut_path(&writer, &disk, NetworkPath::DiskData);
         let lose_the_disk = async {
             world.sleep(SECOND / 50).await;
             cluster.disk(5).kill();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_simulator::simulate;
-use conclave_storage::{Error, Options, Priority, Purpose, Room};
+use conclave_storage::{Error, Options, Priority, Purpose, SearchedSpace};
 use futures::future::join_all;
 
 use crate::*;
@@ -237,7 +237,10 @@ async fn extents_go_to_whole_pairs(world: World) {
         assert!(map.extents().flatten().all(|copy| copy.disk.0 != 4), "an extent has one copy");
         for purpose in [Purpose::Merging, Purpose::Compacting] {
             let refusal = create("merged", 1 << 20, purpose).await;
-            assert!(matches!(refusal, Err(Error::NoSpace { place: Room::WholePairs, .. })));
+            assert!(matches!(
+                refusal,
+                Err(Error::NoSpace { place: SearchedSpace::WholePairs, .. })
+            ));
         }
         create("flushed", 1 << 20, Purpose::Growth).await.unwrap();
         group.delete("flushed").await.unwrap();

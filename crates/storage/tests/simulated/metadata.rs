@@ -67,7 +67,7 @@ async fn files_named(world: &World, names: [&str; 3]) -> (Cluster, Vec<(DiskId, 
 }
 
 #[test]
-fn one_whole_copy_of_a_record_is_enough_to_start_and_mends_the_others() {
+fn one_whole_copy_of_a_record_is_enough_to_start_and_repairs_the_others() {
     simulate(0..6, |world| async move {
         let (cluster, mut copies) = three_files(&world).await;
         cluster.stop_everything();
@@ -140,7 +140,7 @@ fn damage_every_copy(names: [&'static str; 3]) {
         let refusal = refusal_to_open(&cluster).await.expect("the damage is noticed");
         assert!(matches!(refusal, Error::Damaged(_)), "{refusal}");
 
-        // Nothing was changed, so whoever can mend the record has lost nothing.
+        // Nothing was changed, so whoever can repair the record has lost nothing.
         cluster.stop_everything();
         poke(&original);
         world.heal_and_demand(PATIENCE, cluster.whole()).await;

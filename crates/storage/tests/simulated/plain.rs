@@ -290,7 +290,7 @@ fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_ret
 
 /// A disk that drops the first writes of a block shows zeros, and so cannot be told from one that has rotted.
 #[test]
-fn a_plain_file_on_three_seats_outlasts_dropped_checksums_while_one_is_away() {
+fn a_plain_file_on_three_vote_slots_outlasts_dropped_checksums_while_one_is_away() {
     simulate(0..12, |world| async move {
         let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
         let group = cluster.group(1).await;

@@ -185,29 +185,29 @@ fn a_read_does_not_wait_for_one_vote_disk_that_stands_still() {
 
 const UNTOUCHED: u64 = u64::MAX;
 
-async fn seat_of(ring: &File, disk: u16) -> Option<u64> {
-    let block = ring.read_seat(DiskId(disk), 0, BLOCK_SIZE, Priority::Redo).await.unwrap();
+async fn vote_slot_of(ring: &File, disk: u16) -> Option<u64> {
+    let block = ring.read_vote_slot(DiskId(disk), 0, BLOCK_SIZE, Priority::Redo).await.unwrap();
     block.map(
         |block| if conclave_storage::is_untouched(&block) { UNTOUCHED } else { value_of(&block) },
     )
 }
 
 /// Stands in for the owners of the rings.
-async fn let_seats_move(cluster: &Cluster) {
+async fn let_vote_slots_move(cluster: &Cluster) {
     for node in 1..=2 {
-        cluster.group(node).await.before_a_seat_moves(|| Box::pin(async {}));
+        cluster.group(node).await.before_a_vote_slot_moves(|| Box::pin(async {}));
     }
 }
 
-/// If it has had the seat before, what it then held would deny the blocks that have been written since.
+/// If it has had the vote slot before, what it then held would deny the blocks that have been written since.
 #[test]
-fn a_new_seat_has_blank_rings_although_its_disk_was_away_for_the_zeros() {
+fn a_new_vote_slot_has_blank_rings_although_its_disk_was_away_for_the_zeros() {
     simulate(0..2, |world| async move {
         let shape = Shape { disk_capacity: CAPACITY, ..one_pair() };
         let cluster = Cluster::start(&world, shape, testing::settings()).await;
         let group = cluster.group(1).await;
         let ring = group.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
-        let_seats_move(&cluster).await;
+        let_vote_slots_move(&cluster).await;
         let mut order = replace(1, 11);
         cluster.start_disk(11);
         let (drive, mut server) = (cluster.drive(11), Some(cluster.disk(11)));
@@ -223,15 +223,15 @@ fn a_new_seat_has_blank_rings_although_its_disk_was_away_for_the_zeros() {
         until_state(&cluster, 11, DiskState::Offline, PATIENCE).await;
         cluster.disk(11).revive();
         world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
-        assert_eq!(seat_of(&ring, 11).await, Some(UNTOUCHED));
-        let rest = ring.read_seat(DiskId(11), 5 * BLOCK, 3 * BLOCK_SIZE, Priority::Redo).await;
+        assert_eq!(vote_slot_of(&ring, 11).await, Some(UNTOUCHED));
+        let rest = ring.read_vote_slot(DiskId(11), 5 * BLOCK, 3 * BLOCK_SIZE, Priority::Redo).await;
         assert!(rest == Ok(Some(block_of(0).repeat(3).into())));
     });
 }
 
 /// As at a cold start, where the control node goes on with a move before any log has been looked at.
 #[test]
-fn no_seat_moves_while_there_is_a_ring_and_nobody_to_ask_about_it() {
+fn no_vote_slot_moves_while_there_is_a_ring_and_nobody_to_ask_about_it() {
     simulate(0..2, |world| async move {
         let cluster = Cluster::with_five_votes(&world).await;
         cluster.group(1).await.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
@@ -239,8 +239,11 @@ fn no_seat_moves_while_there_is_a_ring_and_nobody_to_ask_about_it() {
         cluster.begin(&replace(2, 11)).await;
         world.sleep(PATIENCE).await;
         assert!(world.probe_count("storage: step seat filled") > 0);
-        assert!(cluster.whole().await.has_online_seat(DiskId(2)), "a copy of the ring is gone");
-        let_seats_move(&cluster).await;
+        assert!(
+            cluster.whole().await.has_online_vote_slot(DiskId(2)),
+            "a copy of the ring is gone"
+        );
+        let_vote_slots_move(&cluster).await;
         world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
     });
 }
@@ -251,14 +254,15 @@ fn no_resync_move_or_check_copies_a_block_of_a_ring() {
         let scene = Scene::on_five(&world).await;
         let (cluster, group) = (&scene.cluster, scene.cluster.group(1).await);
         let ring = group.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
-        let_seats_move(cluster).await;
-        let write =
-            |disk: u16| ring.write_seat(DiskId(disk), 0, block_of(disk.into()), Priority::Redo);
+        let_vote_slots_move(cluster).await;
+        let write = |disk: u16| {
+            ring.write_vote_slot(DiskId(disk), 0, block_of(disk.into()), Priority::Redo)
+        };
         for disk in 1..=5 {
             assert_eq!(write(disk).await, Ok(true));
         }
         while_away(cluster, 1, async {
-            assert_eq!((write(1).await, seat_of(&ring, 1).await), (Ok(false), None));
+            assert_eq!((write(1).await, vote_slot_of(&ring, 1).await), (Ok(false), None));
             cluster.drive(1).wipe();
         })
         .await;
@@ -266,7 +270,7 @@ fn no_resync_move_or_check_copies_a_block_of_a_ring() {
         cluster.carry_out(&replace(2, 11)).await;
         assert!(group.check(true).await.unwrap().is_sound());
         for (disk, expected) in [(1, Some(0)), (2, None), (3, Some(3)), (11, Some(UNTOUCHED))] {
-            assert_eq!(seat_of(&ring, disk).await, expected, "disk {disk}");
+            assert_eq!(vote_slot_of(&ring, disk).await, expected, "disk {disk}");
         }
         // The register has come along to both.
         (3..=5).for_each(|disk| scene.rot(disk));
@@ -275,12 +279,12 @@ fn no_resync_move_or_check_copies_a_block_of_a_ring() {
 }
 
 #[test]
-fn no_seat_moves_until_every_member_has_its_logs_whole() {
+fn no_vote_slot_moves_until_every_member_has_its_logs_whole() {
     simulate(0..2, |world| async move {
         let cluster = Cluster::with_five_votes(&world).await;
         let (life, is_whole) = (cluster.next_life(2).await, Watched::new(world.seed() % 2 == 0));
         let shared = is_whole.clone();
-        life.layers.before_a_seat_moves(move || {
+        life.layers.before_a_vote_slot_moves(move || {
             let is_whole = shared.clone();
             Box::pin(async move { is_whole.wait_for(|it| it.then_some(())).await })
         });

@@ -223,7 +223,7 @@ fn a_disk_that_is_away_while_members_leave_or_die_is_not_compared_in_full() {
             let (life, file) = (cluster.next_life(node).await, cluster.file(node, "file").await);
             write_block(&file, node.into(), 2).await;
             if node != dies {
-                life.layers.bequeath().await.unwrap();
+                life.layers.hand_over().await.unwrap();
                 let (runtime, late) = (world.runtime(), write_block(&file, 0, 3));
                 let late = runtime.timeout(Duration::from_millis(50), late).await;
                 assert!(late.is_err(), "a write began that no bequest covers");
@@ -251,7 +251,7 @@ fn a_disk_that_is_away_while_members_leave_or_die_is_not_compared_in_full() {
 }
 
 #[test]
-fn a_bequest_does_not_speak_for_a_member_that_died_after_it_was_made() {
+fn a_handover_does_not_speak_for_a_member_that_died_after_it_was_made() {
     simulate(0..4, |world| async move {
         let (cluster, _) = cluster_with_file(&world, Options::database()).await;
         let (away, control) = (first_mirrors(&cluster).await[0], cluster.control().await);
@@ -260,7 +260,7 @@ fn a_bequest_does_not_speak_for_a_member_that_died_after_it_was_made() {
         cluster.disk(away).kill();
         write_block(&cluster.file(dies, "file").await, 0, 2).await;
         let life = cluster.next_life(control).await;
-        life.layers.bequeath().await.unwrap();
+        life.layers.hand_over().await.unwrap();
         cluster.node(dies).kill();
         cluster.members([control.min(heir), control.max(heir)]).await;
         life.membership.leave().await;

@@ -262,7 +262,7 @@ fn a_clean_stop_of_every_member_does_not_put_a_good_copy_in_doubt() {
                     (cluster.next_life(1).await, cluster.file(1, "file").await);
                 file.write(life * BLOCK, sealed_blocks([life], 2), Priority::Read).await.unwrap();
                 if life != crashes {
-                    layers.bequeath().await.unwrap();
+                    layers.hand_over().await.unwrap();
                     membership.leave().await;
                 }
                 cluster.node(1).restart();

@@ -118,7 +118,7 @@ async fn swap(cluster: &Cluster, disk: u16, image: Snapshot) {
     world.until(PATIENCE, is_judged).await;
 }
 
-/// Nothing here damages a copy, so the scrub must find no fault, and what it mends must do no harm.
+/// Nothing here damages a copy, so the scrub must find no fault, and what it repairs must do no harm.
 async fn scrub(Life { runtime, layers: group, .. }: Life) -> Result<(), Error> {
     loop {
         group.scrub_metadata().await?;

@@ -418,7 +418,7 @@ impl Collector {
         // The next stream begins above this one, and above a segment that is under way.
         register
             .skip_to(self.state.read(|state| state.shown).map_or(0, |it| it.offset + (1 << 32)));
-        // So each change mends all of the file.
+        // So each change repairs all of the file.
         file.note(self.group(), self.state.read(|state| state.shown)).await.map_err(for_now)?;
         file.save(self.group(), &mut register).await.map_err(for_now)?;
         self.state.update(|state| state.register = register);

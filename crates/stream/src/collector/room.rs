@@ -21,14 +21,14 @@ const AMPLE_BYTES: u64 = 16 << 30;
 /// A reader that keeps up needs no more files of full size than these.
 const FILES_WHEN_SHORT: usize = 3;
 
-pub(super) struct Room {
+pub(super) struct SpoolSpace {
     /// Of the spool, in one copy.
     limit_bytes: u64,
     pub file_bytes: u64,
     pub is_short: bool,
 }
 
-impl Room {
+impl SpoolSpace {
     /// A file of the spool must leave the last space to payments. Otherwise it must not queue behind those of
     /// compactions, since the rings wrap meanwhile.
     pub fn purpose(&self) -> Purpose {
@@ -37,12 +37,12 @@ impl Room {
 }
 
 impl Collector {
-    pub(super) async fn measure_room(&self) -> Result<Room> {
+    pub(super) async fn measure_room(&self) -> Result<SpoolSpace> {
         let disks = self.group().status().await.map_err(for_now)?;
         let eighth = disks.capacity_bytes() / 8;
         let limit_bytes = eighth.min(self.settings.spool_bytes);
         let is_short = disks.free_bytes() < disks.headroom_bytes() + eighth.min(AMPLE_BYTES);
-        Ok(Room { limit_bytes, file_bytes: (limit_bytes / 64).min(FILE_BYTES_MAX), is_short })
+        Ok(SpoolSpace { limit_bytes, file_bytes: (limit_bytes / 64).min(FILE_BYTES_MAX), is_short })
     }
 
     pub(super) async fn keep_making_room(&self, spool: u64) -> Result<Infallible> {

@@ -9,23 +9,23 @@ use super::{Committer, LARGE_COMMIT_BYTES, Obstacle, Proposal};
 use crate::RESERVED;
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
-use crate::patch::Mark;
+use crate::ingested_run::Mark;
 use crate::snapshot::{Departures, Timestamp};
 use crate::writes::Pending;
 
 impl Committer<'_> {
     /// Must precede the check of the locks, which counts the proposal as their last holder. Otherwise each rival
-    /// that a turn holds back would overtake the draws of the one whose turn it is.
-    pub(super) fn respect_turns(
+    /// that a priority holds back would overtake the draws of the one whose turn it is.
+    pub(super) fn respect_priorities(
         self,
         proposal: &Proposal,
         latched: &Latched,
     ) -> Result<(), Obstacle> {
         let pages = proposal.placed_writes().map(|(want, _)| latched.leaf(want).page());
         self.shared()
-            .turns
+            .priorities
             .blocker(proposal.request.age, pages)
-            .map_or(Ok(()), |it| Err(Obstacle::Turn(it)))
+            .map_or(Ok(()), |it| Err(Obstacle::Priority(it)))
     }
 
     pub(super) fn apply(
@@ -85,10 +85,10 @@ impl Committer<'_> {
     /// The manifest does not have the runs that this very commit lists. Every leaf above those has been
     /// copied, and one that never was would take a tombstone for a row.
     fn needs_tombstone(self, proposal: &Proposal, write: &Pending, leaf: &Leaf) -> bool {
-        let may_be_patched = proposal.patched.iter().any(|it| it.0 == write.tree)
+        let may_be_ingested = proposal.ingested.iter().any(|it| it.0 == write.tree)
             && leaf.marks().copied > Generation::NONE
             && !self.shared().runtime.planted(Bug("PatchDropsTombstones"));
-        may_be_patched || self.0.needs_tombstone(write.tree, leaf, write.key)
+        may_be_ingested || self.0.needs_tombstone(write.tree, leaf, write.key)
     }
 
     /// The reads have just been found to stand, so they give the rows that are in the runs.
@@ -140,8 +140,8 @@ impl Committer<'_> {
             return Err(Obstacle::Unread(unread));
         }
         departures.keep_in(&mut before_images);
-        for (tree, patch) in &proposal.patched {
-            patch.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
+        for (tree, ingested_run) in &proposal.ingested {
+            ingested_run.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
         }
         drop(before_images);
         let is_in_time = Timestamp(shared.pages.clock().now()).era() == timestamp.era();

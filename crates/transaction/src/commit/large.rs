@@ -35,7 +35,7 @@ struct Traffic {
 }
 
 impl Committer<'_> {
-    /// Whether this instance has committed more often, since this was last asked, than large work alone could.
+    /// Whether this instance has committed more often, since this was last asked, than a bulk transaction alone could.
     pub fn is_busy(self) -> bool {
         let (now, mut traffic) =
             (self.shared().runtime.now(), self.shared().committing.large.traffic.lock());
@@ -54,7 +54,7 @@ impl Committer<'_> {
         }
         let (now, mut until) =
             (self.shared().runtime.now(), self.shared().committing.large.rest_until.lock());
-        let rest = ((now - began) * REST_PER_WORK).min(self.shared().settings.turn_limit);
+        let rest = ((now - began) * REST_PER_WORK).min(self.shared().settings.priority_limit);
         *until = (*until).max(now + rest);
     }
 
@@ -84,6 +84,9 @@ impl Committer<'_> {
     pub(crate) async fn await_flushes(self) {
         let shared = self.shared();
         // With a full disk group they never catch up.
-        _ = shared.runtime.timeout(shared.settings.turn_limit, shared.meters.growth.slowed()).await;
+        _ = shared
+            .runtime
+            .timeout(shared.settings.priority_limit, shared.meters.growth.slowed())
+            .await;
     }
 }

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `proposal` | the value |
 //! | `locks`, `apply`, `rows` | what is done under the latches, once the reads stand |
-//! | `large` | large proposals take turns |
+//! | `large` | large proposals take priorities |
 //! | `release`, `last_writes` | the wait before anyone is told |
 
 mod apply;
@@ -25,9 +25,9 @@ pub(crate) use self::last_writes::LastWrites;
 pub(crate) use self::proposal::{Goal, Proposal};
 pub use self::release::{Commit, Confirmation, Validated};
 use crate::database::Shared;
+use crate::priorities::Blocker;
 use crate::reads::Verdict;
 use crate::snapshot::Timestamp;
-use crate::turns::Blocker;
 use crate::{Database, KeyBuffer};
 
 /// A commit with so many bytes of writes is always measured, and may be slowed.
@@ -60,7 +60,7 @@ pub(crate) enum Obstacle {
     /// It is large, and its before-images had better wait for one.
     Crowded,
     /// An older transaction has priority on one of its leaves.
-    Turn(Blocker),
+    Priority(Blocker),
     /// Another transaction may hold a lock that it needs.
     Locked,
     /// Another may have held one since a value was drawn under it.
@@ -72,7 +72,7 @@ pub(crate) enum Obstacle {
 
 impl Obstacle {
     pub fn lasts_long(&self) -> bool {
-        matches!(self, Self::Turn(_) | Self::Spill | Self::Crowded)
+        matches!(self, Self::Priority(_) | Self::Spill | Self::Crowded)
     }
 }
 
@@ -117,7 +117,7 @@ impl<'a> Committer<'a> {
             shared.meters.footprints.add(proposal, shared.settings.growth_sampling);
         }
         if header.is_some() {
-            self.respect_turns(proposal, latched)?;
+            self.respect_priorities(proposal, latched)?;
         }
         self.check_locks(proposal)?;
         let logged_at = match header {

@@ -10,7 +10,7 @@ use super::{Obstacle, Validated};
 use crate::batch::Assumption;
 use crate::reads::ReadSet;
 use crate::writes::{Pending, WriteSet};
-use crate::{FreshTree, Notes, Patch};
+use crate::{FreshTree, IngestedRun, Notes};
 
 /// Reads and writes that take about a millisecond under latches.
 const LARGE_ENTRIES: usize = 2048;
@@ -27,7 +27,7 @@ pub(crate) struct Proposal {
     pub locks: Notes,
     pub writes: WriteSet,
     /// The runs that its writes list above those of each tree, oldest first.
-    pub patched: Vec<(TreeId, Patch)>,
+    pub ingested: Vec<(TreeId, IngestedRun)>,
     /// What the log says of those, or of a fresh tree's first runs. Each is an encoded [`crate::Attachment`],
     /// or a part of the change log.
     pub attachments: Vec<Vec<u8>>,
@@ -84,7 +84,7 @@ impl Proposal {
             assumptions,
             locks,
             writes,
-            patched,
+            ingested,
             attachments,
             change_log,
             retrieves,
@@ -101,7 +101,7 @@ impl Proposal {
         reads.clear();
         writes.clear();
         locks.clear();
-        (*assumptions, *patched, *attachments, *attached, *located) = Default::default();
+        (*assumptions, *ingested, *attachments, *attached, *located) = Default::default();
         (*retrieves, *change_log, *dropped_a_tree, *when_durable, *request) = Default::default();
         (*goal, *makes_way_until, *supplies, *outcome) = Default::default();
     }

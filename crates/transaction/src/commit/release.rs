@@ -6,7 +6,7 @@ use conclave_tree::TreeId;
 
 use super::{Committer, Proposal};
 use crate::snapshot::Timestamp;
-use crate::{FreshTree, Patch, Result};
+use crate::{FreshTree, IngestedRun, Result};
 
 /// A transaction's place in history, and so what its answer must wait for.
 #[must_use]
@@ -31,7 +31,7 @@ pub struct Commit {
     validated: Validated,
     /// Their handles stay alive until the outcome is known.
     _attached: Vec<FreshTree>,
-    _patched: Vec<(TreeId, Patch)>,
+    _ingested: Vec<(TreeId, IngestedRun)>,
     dropped_a_tree: bool,
     pub(crate) is_of_system: bool,
     when_durable: Option<super::proposal::Action>,
@@ -47,7 +47,7 @@ impl Commit {
         Self {
             validated,
             _attached: std::mem::take(&mut proposal.attached),
-            _patched: std::mem::take(&mut proposal.patched),
+            _ingested: std::mem::take(&mut proposal.ingested),
             dropped_a_tree: proposal.dropped_a_tree,
             is_of_system: false,
             when_durable: proposal.when_durable.take(),

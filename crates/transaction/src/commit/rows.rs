@@ -28,7 +28,7 @@ impl Describe for RowsOf<'_> {
             Some(stored) => Some(unless_tombstone(stored)),
             None if edited.trimmed == Generation::NONE => Some(None),
             // Its own runs come between its reads and its rows.
-            None if self.proposal.patched.iter().any(|it| it.0 == tree) => None,
+            None if self.proposal.ingested.iter().any(|it| it.0 == tree) => None,
             None => self.read.value(tree, key),
         };
         let operation = match (before, edited.new.and_then(unless_tombstone)) {

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rivals::Coverage;
 pub(crate) use self::rows::ManifestRows;
-use crate::{Database, Error, Patch, Result};
+use crate::{Database, Error, IngestedRun, Result};
 
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
@@ -60,7 +60,7 @@ pub struct Manifest {
 struct Header {
     revision: Revision,
     generation: Generation,
-    /// That of the last patch. Earlier generations give other answers.
+    /// That of the last ingested run. Earlier generations give other answers.
     floor: Generation,
 }
 
@@ -249,10 +249,15 @@ impl Database {
     }
 
     /// Lists the first runs of a tree, as generation 1.
-    pub(crate) async fn publish_first(&self, tree: TreeId, patch: &Patch) -> Result<bool> {
-        let edit = Edit { added: patch.listed_at(Rank::BOTTOM).collect(), ..Edit::default() };
+    pub(crate) async fn publish_first(
+        &self,
+        tree: TreeId,
+        ingested_run: &IngestedRun,
+    ) -> Result<bool> {
+        let edit =
+            Edit { added: ingested_run.listed_at(Rank::BOTTOM).collect(), ..Edit::default() };
         let is_first = |manifest: &Manifest| manifest.header == Header::default();
-        let attachment = Some(patch.attachment(tree, Some(Vec::new())));
+        let attachment = Some(ingested_run.attachment(tree, Some(Vec::new())));
         let all = Coverage { after: Generation::NONE, keys: KeyRange::all() };
         let decide = |it: &Manifest| is_first(it).then(|| edit.clone());
         Ok(self.publish((tree, Some(&all)), attachment, decide).await?.is_some())

@@ -2,7 +2,7 @@
 //!
 //! A flush, or a retrieval, may be published if nothing has been published for any of its keys since it began. So
 //! the homes of a tree's ranges flush side by side. A manifest keeps the keys of its last few generations, and
-//! takes any other, such as a patch, for one of all keys.
+//! takes any other, such as an ingested run, for one of all keys.
 
 use conclave_tree::Generation;
 use conclave_types::KeyRange;

@@ -13,7 +13,7 @@ use super::rivals::{Coverage, RecentFlushes};
 use super::{Header, Manifest, News, Notice};
 use crate::memory::Share;
 use crate::rows::end_of_prefix;
-use crate::{Cursor, Direction, Error, Intent, KeyRange, Patch, Result, Transaction};
+use crate::{Cursor, Direction, Error, IngestedRun, Intent, KeyRange, Result, Transaction};
 
 /// Each may have a leaf of pieces, and the smallest cache must hold them all.
 const ROWS_REMOVED_AT_ONCE: usize = 16;
@@ -164,13 +164,21 @@ impl ManifestRows<'_> {
         Ok(Some(notice))
     }
 
-    /// Lists the patches of `tree`, oldest first, above all its runs. A transaction does this once.
-    pub async fn list_patches(&mut self, tree: TreeId, patches: &[&Patch]) -> Result<()> {
+    /// Lists the ingested runs of `tree`, oldest first, above all its runs. A transaction does this once.
+    pub async fn list_ingested_runs(
+        &mut self,
+        tree: TreeId,
+        ingested_runs: &[&IngestedRun],
+    ) -> Result<()> {
         let manifest = self.read(tree).await?;
-        let attachments = patches.iter().map(|patch| patch.attachment(tree, None));
+        let attachments =
+            ingested_runs.iter().map(|ingested_run| ingested_run.attachment(tree, None));
         self.0.attempt.proposal.attachments.extend(attachments);
         let ranks = (manifest.levels.next_rank().0..).map(Rank);
-        let added = patches.iter().zip(ranks).flat_map(|(patch, rank)| patch.listed_at(rank));
+        let added = ingested_runs
+            .iter()
+            .zip(ranks)
+            .flat_map(|(ingested_run, rank)| ingested_run.listed_at(rank));
         let edit = Edit { added: added.collect(), ..Edit::default() };
         let (revision, generation) =
             (manifest.header.revision.next(), manifest.generation().next());

@@ -9,7 +9,7 @@ use conclave_types::Level;
 
 use super::keeping::BeforeImageWriter;
 use super::{Question, Snapshot};
-use crate::patch::Mark;
+use crate::ingested_run::Mark;
 use crate::rows::{KeyRange, key_after};
 use crate::{RESERVED, Result, prefix_end};
 
@@ -74,7 +74,7 @@ impl Snapshot {
         tree: TreeId,
         keys: Vec<Vec<u8>>,
     ) -> Result<Vec<(Vec<u8>, Departure)>> {
-        // This also fails if a patch or a dead member, which leave no notes, may have written any of them.
+        // This also fails if an ingested run or a dead member, which leave no notes, may have written any of them.
         let written = self.written_among(tree, keys).await?;
         if !self.knows_departures() {
             return Ok(written.into_iter().map(|key| (key, Departure::MayHaveMoved)).collect());

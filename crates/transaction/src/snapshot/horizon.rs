@@ -76,7 +76,7 @@ impl Snapshot {
         if is_first || is_lost || 2 * cursor.read_ahead == cursor.max_read_ahead {
             Box::pin(self.scout(database, cursor, &mut horizon)).await?;
         }
-        // A draft must hear whether what it reads has changed, so only such a batch takes in a void.
+        // A bulk transaction must hear whether what it reads has changed, so only such a batch takes in a void.
         if has_changed && let Some(beyond) = horizon.beyond_void(&cursor.rest, direction) {
             self.runtime.probe(match beyond.is_empty() {
                 true => "snapshot: a scan ended at its horizon",

@@ -21,13 +21,13 @@ use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::room::Room;
-pub use self::succession::Bequest;
+use self::room::ImageBudget;
+pub use self::succession::Handover;
 pub(super) use self::succession::{Listing, Will};
 use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
 use super::{Coverage, Cut, Era, Reply, Request, SnapshotId, Timestamp};
 use crate::Settings;
-use crate::patch::Mark;
+use crate::ingested_run::Mark;
 
 const NEVER: Era = Era(u64::MAX >> super::ERA_BITS);
 
@@ -39,7 +39,7 @@ pub(super) struct Keeping {
     runtime: Runtime,
     membership: Membership,
     pages: Pages,
-    room: Room,
+    room: ImageBudget,
     /// Commits from this timestamp on keep before-images. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
     /// Of which trees. Likewise.
@@ -138,7 +138,7 @@ impl Keeping {
             runtime: runtime.clone(),
             membership: membership.clone(),
             pages: pages.clone(),
-            room: Room::new(settings),
+            room: ImageBudget::new(settings),
             keep_from: AtomicU64::new(NEVER.start().0),
             coverage: ArcSwap::from_pointee(Coverage::of(&[])),
             hold_from: AtomicU64::new(NEVER.start().0),
@@ -263,15 +263,15 @@ impl Keeping {
                     let is_too_old = state.too_old.contains(&id);
                     return ready(if is_too_old { Reply::TooOld } else { Reply::GivenUp }).boxed();
                 };
-                let ignores_patches = self.runtime.planted(Bug("SnapshotsIgnorePatches"));
-                let patched = state.before_images.since(cut, tree, Mark::all(), Vec::new());
+                let ignores_ingested_runs = self.runtime.planted(Bug("SnapshotsIgnorePatches"));
+                let ingested = state.before_images.since(cut, tree, Mark::all(), Vec::new());
                 let page = state.before_images.since(cut, tree, range.clone(), keys);
                 return Box::pin(async move {
-                    let is_unpatched = |marks: Page| {
+                    let is_uningested = |marks: Page| {
                         let is_apart = |it: &BeforeImage| !Mark::may_overlap(&it.key, &range);
                         tree == TreeId::ROOT || (!marks.more && marks.rows.iter().all(is_apart))
                     };
-                    if !patched.await.is_ok_and(is_unpatched) && !ignores_patches {
+                    if !ingested.await.is_ok_and(is_uningested) && !ignores_ingested_runs {
                         return Reply::GivenUp;
                     }
                     page.await

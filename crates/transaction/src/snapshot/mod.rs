@@ -57,7 +57,7 @@ pub use self::export::{Cut, ExportedSnapshot, StoredCut, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
 use self::inquest::{Inquests, Verdicts};
-pub use self::keeping::Bequest;
+pub use self::keeping::Handover;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
 use self::quiet::QuietTrees;
 use crate::rows::{Direction, KeyRange, Rows, key_after};

@@ -133,7 +133,9 @@ impl Transaction {
         let anchor = self.snapshot_of_anchor().expect("it has an anchor");
         let outcome = match &self.attempt.snapshot {
             Some(own) if Arc::ptr_eq(own, &anchor) => Ok(()),
-            Some(_) if self.is_draft() => self.compare_draft_with(anchor).await,
+            Some(_) if self.is_bulk_transaction() => {
+                self.compare_bulk_transaction_with(anchor).await
+            }
             Some(_) => Err(Error::Conflict),
             None => self.compare_reads_with(&anchor).await,
         };
@@ -175,7 +177,7 @@ impl Transaction {
         Ok(())
     }
 
-    async fn compare_draft_with(&mut self, anchor: Arc<Snapshot>) -> Result<()> {
+    async fn compare_bulk_transaction_with(&mut self, anchor: Arc<Snapshot>) -> Result<()> {
         let trees = self.trees_read().into_iter().filter(|&it| self.is_anchored(it)).collect();
         self.require_trees_of_anchor(trees).await?;
         self.require_reads_unchanged_since(anchor).await

@@ -177,8 +177,8 @@ impl Transaction {
     /// Keeps nobody off its leaves any longer.
     pub fn let_go(&mut self) {
         self.claim.release();
-        self.turn = None;
-        if let Some(place) = self.lane.take() {
+        self.priority = None;
+        if let Some(place) = self.serial_queue.take() {
             drop(place);
             self.database.0.runtime.add_thread();
         }
@@ -204,15 +204,16 @@ impl Transaction {
         // Whoever gives up must keep no room in the log.
         let mut this = scopeguard::guard(self, |this| this.attempt.proposal.withdraw());
         let this = &mut **this;
-        let (is_large, mut turn) = (this.attempt.proposal.is_large(), None);
+        let (is_large, mut priority) = (this.attempt.proposal.is_large(), None);
         // One that has met a conflict would only meet more.
         if is_large && this.conflicting_since.is_none() && !this.attempt.proposal.is_urgent() {
             this.claim.release();
             let _waiting = this.stopwatch.wait(Wait::HubQueue);
             let (committer, inserts) = (this.database.committer(), is_batch && goal == Goal::Apply);
-            turn = Box::pin(committer.await_large_turn(&mut this.attempt.proposal, inserts)).await;
+            priority =
+                Box::pin(committer.await_large_turn(&mut this.attempt.proposal, inserts)).await;
         }
-        if turn.is_some() {
+        if priority.is_some() {
             // Finding its leaves afresh costs less than latching them all to learn that one has split.
             Box::pin(this.overcome(Obstacle::MissingLeaves)).await?;
         }
@@ -231,7 +232,8 @@ impl Transaction {
                     return Err(Error::Conflict);
                 }
                 Err(obstacle) => {
-                    turn.take_if(|_| matches!(obstacle, Obstacle::Turn(_) | Obstacle::Crowded));
+                    priority
+                        .take_if(|_| matches!(obstacle, Obstacle::Priority(_) | Obstacle::Crowded));
                     patience.check(&this.database.0.runtime)?;
                     Box::pin(this.overcome(obstacle)).await?;
                 }
@@ -283,10 +285,10 @@ impl Transaction {
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);
                 _ = shared.runtime.timeout_at(until, shared.snapshots.await_spill()).await;
             }
-            Obstacle::Turn(blocker) => {
-                self.attempt.waited_for_a_turn = true;
+            Obstacle::Priority(blocker) => {
+                self.attempt.waited_for_a_priority = true;
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
-                shared.turns.wait_for(blocker).await;
+                shared.priorities.wait_for(blocker).await;
             }
             Obstacle::Locked => return Err(Error::Locked),
             Obstacle::Overtaken => return Err(self.note_overtaken()),

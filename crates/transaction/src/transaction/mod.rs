@@ -3,11 +3,11 @@
 
 mod anchor;
 mod commit;
-pub(crate) mod lane;
 mod locking;
 mod prefetch;
 mod premise;
 mod restart;
+pub(crate) mod serial_queue;
 mod snapshot;
 
 use std::sync::Arc;
@@ -24,18 +24,18 @@ use self::locking::Locking;
 pub use self::premise::Premise;
 pub use self::snapshot::{Aside, KeptSnapshot};
 use crate::access_set::Landmarks;
+use crate::bulk_transaction::BulkTransaction;
 use crate::cold::Entry;
 use crate::commit::Proposal;
-use crate::draft::Draft;
 use crate::findings::Findings;
 use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
 use crate::overflow::{self, Header};
+use crate::priorities::Priority;
 use crate::reads::Spot;
 use crate::retention::{Horizons, RowAge, if_kept, with_age};
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
-use crate::turns::Turn;
 use crate::writes::Savepoint;
 use crate::{
     Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED, Result, fresh,
@@ -50,8 +50,8 @@ pub struct Transaction {
     pub(crate) claim: Claim,
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
-    pub(crate) turn: Option<Turn>,
-    lane: Option<lane::InLane>,
+    pub(crate) priority: Option<Priority>,
+    serial_queue: Option<serial_queue::InSerialQueue>,
     pub(crate) locking: Locking,
     /// Whether it is among the [checks](crate::Counts::checks).
     is_counted: bool,
@@ -80,11 +80,11 @@ pub(crate) struct Attempt {
     pub snapshot: Option<Arc<Snapshot>>,
     pub read_ahead: ReadAhead,
     premise: Option<Box<dyn Premise>>,
-    pub draft: Option<Box<Draft>>,
+    pub bulk_transaction: Option<Box<BulkTransaction>>,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
-    pub waited_for_a_turn: bool,
+    pub waited_for_a_priority: bool,
     /// When its commit will have waited long enough for room for its before-images.
     pub awaits_room_until: Option<Instant>,
     /// Where its validation found a read changed.
@@ -117,10 +117,10 @@ impl Attempt {
             snapshot,
             read_ahead,
             premise,
-            draft,
+            bulk_transaction,
             unconfirmed,
             prefetched,
-            waited_for_a_turn,
+            waited_for_a_priority,
             awaits_room_until,
             changed_tree,
             spared,
@@ -133,8 +133,8 @@ impl Attempt {
         } = self;
         proposal.clear();
         landmarks.clear();
-        (*snapshot, *read_ahead, *premise, *draft) = Default::default();
-        (*unconfirmed, *prefetched, *waited_for_a_turn, *is_outgrown) = Default::default();
+        (*snapshot, *read_ahead, *premise, *bulk_transaction) = Default::default();
+        (*unconfirmed, *prefetched, *waited_for_a_priority, *is_outgrown) = Default::default();
         (*awaits_room_until, *changed_tree, *leaves_scanned) = Default::default();
         (*spared, *piece_counts, *value) = Default::default();
     }
@@ -166,8 +166,8 @@ impl Transaction {
             origin: None,
             attempt: Attempt::default(),
             memory: Share::default(),
-            turn: None,
-            lane: None,
+            priority: None,
+            serial_queue: None,
             locking: Locking::default(),
             is_counted: false,
             will_write: false,
@@ -194,8 +194,8 @@ impl Transaction {
             claim,
             attempt,
             memory,
-            turn,
-            lane,
+            priority,
+            serial_queue,
             locking,
             is_counted,
             will_write,
@@ -215,7 +215,7 @@ impl Transaction {
         attempt.clear();
         findings.0.clear();
         (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
-        (*memory, *turn, *lane, *locking, *shortfall, *anchor) = Default::default();
+        (*memory, *priority, *serial_queue, *locking, *shortfall, *anchor) = Default::default();
         (*will_write, *has_assumed_wrongly, *horizons, *stopwatch) = Default::default();
         (*conflicts, *reads_lost, *conflicting_since, *is_counted) = Default::default();
     }
@@ -496,7 +496,8 @@ impl Transaction {
         check_key(key)?;
         let is_aged = self.horizons.of(tree).is_some();
         assert!(age.is_some() == is_aged, "invariant 8: just the rows of aged trees have ages");
-        let is_plain = self.attempt.draft.is_none() && self.attempt.piece_counts.is_empty();
+        let is_plain =
+            self.attempt.bulk_transaction.is_none() && self.attempt.piece_counts.is_empty();
         if is_plain && !Header::is_needed(key, value, age) {
             return with_age(value, age, |stored| self.write(tree, key, Some(stored)));
         }
@@ -532,11 +533,11 @@ impl Transaction {
         self.write(tree, key, None)
     }
 
-    /// A draft's forks see rows that the draft then changes.
+    /// A bulk transaction's forks see rows that the bulk transaction then changes.
     #[inline(always)]
     fn with_piece_counts<R>(&mut self, visit: impl FnOnce(&mut PieceCounts) -> R) -> R {
-        match &self.attempt.draft {
-            Some(draft) => visit(&mut draft.piece_counts.lock()),
+        match &self.attempt.bulk_transaction {
+            Some(bulk_transaction) => visit(&mut bulk_transaction.piece_counts.lock()),
             None => visit(&mut self.attempt.piece_counts),
         }
     }
@@ -565,7 +566,7 @@ impl Transaction {
 
     pub(crate) fn write(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.will_write = true;
-        if self.is_on_snapshot() && !self.is_draft() {
+        if self.is_on_snapshot() && !self.is_bulk_transaction() {
             // A snapshot's reads cannot be checked at commit.
             return Err(Error::Conflict);
         }
@@ -611,7 +612,10 @@ impl Transaction {
 
     pub fn savepoint(&mut self) -> Savepoint {
         let savepoint = self.attempt.proposal.writes.savepoint();
-        self.attempt.draft.iter_mut().for_each(|draft| draft.keep_savepoint(savepoint));
+        self.attempt
+            .bulk_transaction
+            .iter_mut()
+            .for_each(|bulk_transaction| bulk_transaction.keep_savepoint(savepoint));
         savepoint
     }
 
@@ -621,8 +625,8 @@ impl Transaction {
     }
 
     pub fn has_set_savepoints(&self) -> bool {
-        match &self.attempt.draft {
-            Some(draft) => draft.has_savepoints(),
+        match &self.attempt.bulk_transaction {
+            Some(bulk_transaction) => bulk_transaction.has_savepoints(),
             None => self.attempt.proposal.writes.has_savepoints(),
         }
     }
@@ -631,8 +635,8 @@ impl Transaction {
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.attempt.proposal.writes.rollback_to(savepoint);
         self.roll_back_changes(savepoint);
-        if let Some(draft) = &mut self.attempt.draft {
-            draft.rollback_to(savepoint);
+        if let Some(bulk_transaction) = &mut self.attempt.bulk_transaction {
+            bulk_transaction.rollback_to(savepoint);
             self.attempt.read_ahead = ReadAhead::default();
         }
     }

@@ -1,5 +1,5 @@
 //! Starting again. Each conflict brings a stronger measure against the next: a snapshot for a long
-//! reader; for a writer, keeping other instances off its leaves, and at last a turn of its own.
+//! reader; for a writer, keeping other instances off its leaves, and at last a priority of its own.
 
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ const WIDE_READS: usize = 12;
 const CONFLICTS_BEFORE_INSISTING: u32 = 6;
 
 /// A small transaction on a hot row soon gets through by chance, which is far cheaper than making
-/// the others wait for it. So it takes a turn only when it has made this many reads in vain,
-const READS_LOST_BEFORE_TURN: usize = 128;
+/// the others wait for it. So it takes a priority only when it has made this many reads in vain,
+const READS_LOST_BEFORE_PRIORITY: usize = 128;
 /// of which each run counts for at least this many.
 const LEAST_READS_LOST: usize = 8;
 
@@ -41,9 +41,9 @@ impl Attempt {
 }
 
 impl Transaction {
-    /// Whether it has met a conflict before this one or is in the lane, so that [`Self::restart`] will take measures.
+    /// Whether it has met a conflict before this one or is in the serial queue, so that [`Self::restart`] will take measures.
     pub fn keeps_losing(&self) -> bool {
-        (self.conflicts > 0 || self.lane.is_some()) && !self.is_on_snapshot()
+        (self.conflicts > 0 || self.serial_queue.is_some()) && !self.is_on_snapshot()
     }
 
     /// Whether it has kept losing for so long that the layer above must keep its rivals away.
@@ -78,7 +78,10 @@ impl Transaction {
 
     /// The same for one that only reads a snapshot, which it keeps.
     pub fn rewind_on_snapshot(&mut self) {
-        assert!(self.is_on_snapshot() && !self.is_draft(), "only a report may keep its snapshot");
+        assert!(
+            self.is_on_snapshot() && !self.is_bulk_transaction(),
+            "only a report may keep its snapshot"
+        );
         let snapshot = self.attempt.snapshot.take();
         self.rewind();
         (self.attempt.snapshot, self.attempt.unconfirmed) = (snapshot, true);
@@ -91,13 +94,13 @@ impl Transaction {
         shared.memory.give_back(&mut self.memory);
         shared.counters.conflicts.increment();
         self.conflicts += 1;
-        // Whoever waits for a turn is bound to lose. If that counted, each turn would breed more.
-        if !failed.waited_for_a_turn {
+        // Whoever waits for a priority is bound to lose. If that counted, each priority would breed more.
+        if !failed.waited_for_a_priority {
             self.reads_lost += failed.proposal.reads.len().max(LEAST_READS_LOST);
         }
         let long = failed.snapshot.is_some() || self.is_long(failed);
         let wide = failed.proposal.reads.len() > WIDE_READS;
-        if self.conflicts == 1 && !long && self.lane.is_none() {
+        if self.conflicts == 1 && !long && self.serial_queue.is_none() {
             self.attempt.clear();
             return Ok(());
         }
@@ -111,7 +114,7 @@ impl Transaction {
 
     async fn escalate(&mut self, mut failed: Attempt, long: bool, wide: bool) -> Result<()> {
         failed.snapshot = None;
-        self.turn = None;
+        self.priority = None;
         let _waiting = self.stopwatch.wait(Wait::Conflict);
         self.back_off().await?;
         if !self.will_write && (long || wide) {
@@ -120,14 +123,14 @@ impl Transaction {
         if wide || self.conflicts >= CONFLICTS_BEFORE_INSISTING {
             let (limit, left_alone) = match failed.has_lost_on_spared_tree() {
                 true => (SPARED_HOLD_MAX, &[][..]),
-                false => (self.database.0.settings.turn_limit, &failed.spared[..]),
+                false => (self.database.0.settings.priority_limit, &failed.spared[..]),
             };
             let leaves = || failed.proposal.reads.leaves_outside(left_alone);
             let read = leaves().map(|(_, page)| (page, Mode::Shared));
             let written =
                 failed.proposal.writes.iter().filter_map(|write| Some(write.spot?.source.page));
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
-            // The claim keeps other instances' writers off the leaves, and the turn this one's.
+            // The claim keeps other instances' writers off the leaves, and the priority this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
             match self.claim.insist(&wanted, hold.min(limit)).await {
                 // Too many to keep. The next run may well read less, and must get its chance.
@@ -137,8 +140,8 @@ impl Transaction {
                 }
                 outcome => outcome?,
             }
-            if self.reads_lost >= READS_LOST_BEFORE_TURN || self.lane.is_some() {
-                self.turn = Some(self.database.0.turns.take(
+            if self.reads_lost >= READS_LOST_BEFORE_PRIORITY || self.serial_queue.is_some() {
+                self.priority = Some(self.database.0.priorities.take(
                     self.age,
                     leaves().map(|(_, page)| page).collect(),
                     limit,

@@ -7,7 +7,7 @@ use conclave_tree::TreeId;
 use parking_lot::Mutex;
 
 use super::Anchor;
-use crate::draft::Footprint;
+use crate::bulk_transaction::Footprint;
 use crate::snapshot::{Coverage, Departure, Snapshot};
 use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
 
@@ -124,7 +124,7 @@ impl Transaction {
 
     /// Reads this snapshot from now on, or else the latest rows. Returns what it must be given back before it commits.
     pub fn exchange_snapshot(&mut self, other: Option<KeptSnapshot>) -> Option<KeptSnapshot> {
-        assert!(!self.is_draft(), "invariant 3: a draft's reads are of one snapshot");
+        assert!(!self.is_bulk_transaction(), "invariant 3: a draft's reads are of one snapshot");
         self.attempt.read_ahead = Default::default();
         std::mem::replace(&mut self.attempt.snapshot, other.map(|it| it.0)).map(KeptSnapshot)
     }
@@ -144,14 +144,21 @@ impl Transaction {
     pub fn step_aside(&mut self, other: &KeptSnapshot) -> Aside {
         self.attempt.read_ahead = Default::default();
         let unheeded = Arc::new(Mutex::new(Footprint::new(false)));
-        let footprint =
-            self.attempt.draft.as_mut().map(|it| std::mem::replace(&mut it.footprint, unheeded));
+        let footprint = self
+            .attempt
+            .bulk_transaction
+            .as_mut()
+            .map(|it| std::mem::replace(&mut it.footprint, unheeded));
         Aside(self.attempt.snapshot.replace(other.0.clone()), footprint)
     }
 
     pub fn step_back(&mut self, Aside(snapshot, footprint): Aside) {
         (self.attempt.snapshot, self.attempt.read_ahead) = (snapshot, Default::default());
-        self.attempt.draft.iter_mut().zip(footprint).for_each(|(it, own)| it.footprint = own);
+        self.attempt
+            .bulk_transaction
+            .iter_mut()
+            .zip(footprint)
+            .for_each(|(it, own)| it.footprint = own);
     }
 
     /// Whether its snapshot has been given up for lack of room.
@@ -165,10 +172,14 @@ impl Transaction {
 
     /// Whether all that it sees, but for the root tree, is a snapshot, which others can read for it.
     pub fn can_fork(&self) -> bool {
-        let has_patches = self.attempt.draft.as_ref().is_some_and(|draft| draft.has_patches());
+        let has_ingested_runs = self
+            .attempt
+            .bulk_transaction
+            .as_ref()
+            .is_some_and(|bulk_transaction| bulk_transaction.has_ingested_runs());
         self.is_on_snapshot()
             && self.attempt.proposal.writes.touches_only(TreeId::ROOT)
-            && !has_patches
+            && !has_ingested_runs
     }
 
     /// Another reader of the same snapshot. See [`Self::adopt_reads`].
@@ -179,7 +190,11 @@ impl Transaction {
         reader.heed_horizons(&self.horizons);
         reader.shortfall = self.shortfall.clone();
         reader.attempt.proposal.attached.clone_from(&self.attempt.proposal.attached);
-        reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());
+        reader.attempt.bulk_transaction = self
+            .attempt
+            .bulk_transaction
+            .as_ref()
+            .map(|bulk_transaction| bulk_transaction.fork().into());
         reader
     }
 

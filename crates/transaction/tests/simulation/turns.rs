@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use conclave_simulator::simulate;
 use conclave_transaction::{
-    Admission, Claimant, Intent, Lock, LockCheck, LockMode, Note, Notes, SessionId, Tenure,
+    Claimant, Intent, Lock, LockCheck, LockMode, LockVerdict, Note, Notes, SessionId, Tenure,
 };
 use futures::future::join;
 
@@ -16,9 +16,9 @@ use crate::{committed, create_tree, start};
 struct Admissions(Arc<AtomicU32>);
 
 impl LockCheck for Admissions {
-    fn admit(&self, _: Claimant, _: &mut Notes) -> Admission {
+    fn admit(&self, _: Claimant, _: &mut Notes) -> LockVerdict {
         self.0.fetch_add(1, Relaxed);
-        Admission::Admitted
+        LockVerdict::Admitted
     }
 }
 

@@ -22,8 +22,8 @@ type Runs = Vec<(u16, Range<u32>)>;
 type Absence = (u16, u64);
 type Chunks = BTreeMap<u32, u64>;
 type Changes = (Chunks, Option<Chunks>, [bool; 3], Option<u64>);
-type Bequest = (u64, Changes, Stamp, Option<u64>);
-type Estate = (BTreeMap<u16, u64>, BTreeMap<u16, (u64, Bequest)>);
+type Handover = (u64, Changes, Stamp, Option<u64>);
+type Estate = (BTreeMap<u16, u64>, BTreeMap<u16, (u64, Handover)>);
 
 /// The end of a rebalancing.
 type Goal = (BTreeSet<u16>, BTreeSet<u16>, Vec<[u16; 2]>, [u64; 3]);

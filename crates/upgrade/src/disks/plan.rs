@@ -31,7 +31,8 @@ impl<'a> Plan<'a> {
         config: &Config,
     ) -> Result<Self> {
         let capacities = view.disks.iter().map(|(&id, disk)| (id, disk.capacity)).collect();
-        let voters: Vec<DiskId> = view.seats().iter().map(|seat| seat.disk).collect();
+        let voters: Vec<DiskId> =
+            view.vote_slots().iter().map(|vote_slot| vote_slot.disk).collect();
         let mut import = Import::new(old.extent_size, old.salt, capacities, voters, view.epoch);
         let dropped = old.catalog.files().filter(|file| options_to_keep(file).is_none());
         for extents in dropped.map(|file| &file.extents).chain([&old.metadata]) {

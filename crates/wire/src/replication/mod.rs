@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use bytes::BufMut;
 use conclave_session::replication::{NewSlot, PLUGIN, in_doubt};
 use conclave_session::{
-    Admission, Client, CopyInput, Disconnected, Engine, Field, Request, Response, TransactionStatus,
+    Client, CopyInput, Disconnected, Engine, Field, LoginDefaults, Request, Response,
+    TransactionStatus,
 };
 use conclave_value::{Result, SqlError, SqlState, Type, parse_bool};
 use futures::future::BoxFuture;
@@ -31,7 +32,7 @@ impl Replication {
     pub async fn admit(
         asked: Option<String>,
         engine: Engine,
-        admission: &Admission,
+        admission: &LoginDefaults,
     ) -> Result<Option<Box<Self>>> {
         match asked.as_deref().map(|it| (it, parse_bool(it))) {
             None | Some((_, Some(false))) => return Ok(None),

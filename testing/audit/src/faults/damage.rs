@@ -20,7 +20,7 @@ use crate::stage::{Stage, any, list_files};
 const BLOCKS_TO_CORRUPT: usize = 500;
 
 /// Damages pages and redo on one disk just after every instance has died, so that recovery and
-/// every later read must meet the damage. What is left is then for `check --repair` to mend.
+/// every later read must meet the damage. What is left is then for `check --repair` to repair.
 pub fn corrupt(stage: &mut Stage, disk: u16) {
     let (cluster, extents) = (stage.cluster, database_extents(stage, disk));
     stage.strike(&Vec::from_iter(stage.instances()), None);
@@ -32,14 +32,14 @@ pub fn corrupt(stage: &mut Stage, disk: u16) {
     cluster.succeed(["check", "--repair"]);
 }
 
-/// Here it is the scrub that must mend it all, although the node that began it dies.
+/// Here it is the scrub that must repair it all, although the node that began it dies.
 pub fn scrub(stage: &mut Stage, disk: u16) {
     rot(stage, disk);
     stage.cluster.succeed(["scrub", "--rate", "16MiB", "--detach"]);
     sleep_up_to(2000);
     instances::kill(stage, &[stage.control()]);
     stage.await_whole();
-    mend(stage, true);
+    repair(stage, true);
 }
 
 /// The move must neither spread the damage, nor give up the only sound copy.
@@ -49,7 +49,7 @@ pub fn replace_beside_rot(stage: &mut Stage, disk: u16) {
     rot(stage, if rot_stays { mirror_of(stage, disk) } else { disk });
     reshaping::replace(stage, disk, Mishap::None);
     stage.repeat();
-    mend(stage, rot_stays);
+    repair(stage, rot_stays);
     stage.repair();
 }
 
@@ -81,7 +81,7 @@ pub fn rot_before_resync(stage: &mut Stage, disk: u16) {
     stage.await_whole();
     let check = cluster.run(["check", "--repair"], &[]);
     if !check.status.success() {
-        stage.crowd.object(Claim::Mended, String::from_utf8_lossy(&check.stdout));
+        stage.crowd.object(Claim::Repaired, String::from_utf8_lossy(&check.stdout));
     }
 }
 
@@ -105,7 +105,7 @@ pub fn rot(stage: &Stage, disk: u16) {
     stage.await_whole();
 }
 
-pub fn mend(stage: &Stage, has_rot: bool) {
+pub fn repair(stage: &Stage, has_rot: bool) {
     let cluster = stage.cluster;
     cluster.succeed(["scrub", "--rate", "512MiB"]);
     if has_rot && cluster.status().scrub.is_none_or(|scrub| scrub.repaired_total == 0) {
@@ -113,7 +113,7 @@ pub fn mend(stage: &Stage, has_rot: bool) {
     }
     let check = cluster.run(["check"], &[]);
     if !check.status.success() {
-        stage.crowd.object(Claim::Mended, String::from_utf8_lossy(&check.stdout));
+        stage.crowd.object(Claim::Repaired, String::from_utf8_lossy(&check.stdout));
     }
 }
 

@@ -261,7 +261,7 @@ pub fn swap_under_server(stage: &mut Stage, disk: u16) {
         copy(&image_path(stage, disk), &cluster.disk_path(disk));
     }
     if cluster.await_exit(server).success() {
-        stage.crowd.object(Claim::Mended, format!("{server} ended as if nothing were wrong"));
+        stage.crowd.object(Claim::Repaired, format!("{server} ended as if nothing were wrong"));
     }
     outlast(stage, disk);
     cluster.launch(server);

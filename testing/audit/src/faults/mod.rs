@@ -8,7 +8,6 @@ mod damage;
 mod disks;
 mod drains;
 mod instances;
-mod lanes;
 mod limits;
 mod logs;
 mod lone_copy;
@@ -16,6 +15,7 @@ mod machines;
 mod migrations;
 mod minorities;
 mod office;
+mod paths;
 mod reshaping;
 mod runs;
 mod sites;
@@ -28,14 +28,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use conclave_testbed::Lane;
+use conclave_testbed::NetworkPath;
 
 pub use self::backups::Taken;
 use self::disks::Return;
-pub use self::lanes::with_late_heartbeats;
 pub use self::lone_copy::CHECKPOINT_SECONDS;
 use self::lone_copy::Damage;
 pub use self::migrations::MIGRATING;
+pub use self::paths::with_late_heartbeats;
 use self::reshaping::Mishap;
 pub use self::sites::VOTE_PATIENCE_SECONDS;
 use crate::draws::random_range;
@@ -254,7 +254,7 @@ pub enum Fault {
     RemoveVoteDisk,
     ReplaceVoteDisk,
     ReplaceDeadVoteDisk,
-    /// A vote disk dies, and once the cluster has mended itself, its mirror. Both return blank
+    /// A vote disk dies, and once the cluster has repaired itself, its mirror. Both return blank
     LoseDisksInTurn,
     /// A disk is being added, and the control node dies
     AddDiskKillingControl,
@@ -497,15 +497,15 @@ impl Fault {
             Self::Deafen => instances::cut_one_direction(stage, hub, false),
             Self::Mute => instances::cut_one_direction(stage, hub, true),
             Self::CutFromVoteDisks => instances::cut_from_vote_disks(stage, one),
-            Self::LateHeartbeats => lanes::late_heartbeats(stage),
-            Self::UnevenHeartbeats => lanes::uneven_heartbeats(stage, one),
-            Self::KillBehindLateHeartbeats => lanes::kill_behind_late_heartbeats(stage, hub),
-            Self::CutBlocksOfHub => lanes::cut_lane(stage, hub, Lane::DiskData),
-            Self::CutBlocksOfOne => lanes::cut_lane(stage, one, Lane::DiskData),
-            Self::CutMeshOfOne => lanes::cut_lane(stage, one, Lane::Mesh),
-            Self::CutHeartbeatsOfOne => lanes::cut_lane(stage, one, Lane::Heartbeat),
-            Self::SlowDisksOfHub => lanes::slow_links_to_disks(stage, hub),
-            Self::SlowLinkBetweenTwo => lanes::slow_one_link(stage, hub, one),
+            Self::LateHeartbeats => paths::late_heartbeats(stage),
+            Self::UnevenHeartbeats => paths::uneven_heartbeats(stage, one),
+            Self::KillBehindLateHeartbeats => paths::kill_behind_late_heartbeats(stage, hub),
+            Self::CutBlocksOfHub => paths::cut_path(stage, hub, NetworkPath::DiskData),
+            Self::CutBlocksOfOne => paths::cut_path(stage, one, NetworkPath::DiskData),
+            Self::CutMeshOfOne => paths::cut_path(stage, one, NetworkPath::Mesh),
+            Self::CutHeartbeatsOfOne => paths::cut_path(stage, one, NetworkPath::Heartbeat),
+            Self::SlowDisksOfHub => paths::slow_links_to_disks(stage, hub),
+            Self::SlowLinkBetweenTwo => paths::slow_one_link(stage, hub, one),
             Self::KillDisk => disks::kill(stage, plain_disk, Return::Intact),
             Self::KillVoteDisk => disks::kill(stage, vote_disk, Return::Intact),
             Self::PauseDisk => disks::pause(stage, plain_disk),

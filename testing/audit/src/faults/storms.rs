@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use conclave_instance::status::DiskState;
-use conclave_testbed::{Drain, Lane, Process, Reshaping};
+use conclave_testbed::{Drain, NetworkPath, Process, Reshaping};
 
 use super::backups::{Choice, Taken};
 use super::disks::{Return, swap, take_image};
@@ -27,7 +27,8 @@ const GAPS_MILLISECONDS: &[u64] = &[30, 300, 300, 1200, 3000];
 /// With the repairs, a storm must end before a paused instance's clients give up.
 const LENGTH_MAX: Duration = Duration::from_secs(12);
 
-const LANES: &[Lane] = &[Lane::DiskControl, Lane::DiskData, Lane::Mesh, Lane::Heartbeat];
+const PATHS: &[NetworkPath] =
+    &[NetworkPath::DiskControl, NetworkPath::DiskData, NetworkPath::Mesh, NetworkPath::Heartbeat];
 
 #[derive(Clone, Copy, Debug)]
 enum Blow {
@@ -38,7 +39,7 @@ enum Blow {
     Isolate,
     Split,
     CutOneWay,
-    DelayLane,
+    DelayPath,
     KillDisk,
     KillAllDisks,
     PauseDisk,
@@ -57,7 +58,7 @@ const RARE: &[Blow] = &[
     Blow::KillEverything,
     Blow::Split,
     Blow::CutOneWay,
-    Blow::DelayLane,
+    Blow::DelayPath,
 ];
 const REPAIRS: &[Blow] = &[Blow::Repair, Blow::Repair, Blow::Repair, Blow::Heal];
 
@@ -169,7 +170,7 @@ pub fn in_scrub(stage: &mut Stage, disk: u16) {
     storm.begin();
     storm.rage(random_range(2..8));
     stage.await_whole();
-    damage::mend(stage, false);
+    damage::repair(stage, false);
 }
 
 /// One disk, or its whole failure group unless that has most of the votes.
@@ -274,10 +275,10 @@ impl<'a, 's> Storm<'a, 's> {
                 self.note(format_args!("nothing gets from {from} to {to}"));
                 cluster.cut_one_way(from, to);
             }
-            Blow::DelayLane => {
-                let (lane, delay) = (any(LANES), Duration::from_millis(any(&[50, 500, 5000])));
-                self.note(format_args!("{lane:?} of {one} is {delay:?} late"));
-                cluster.delay_lane(&[one], &[disks, instances].concat(), lane, delay);
+            Blow::DelayPath => {
+                let (path, delay) = (any(PATHS), Duration::from_millis(any(&[50, 500, 5000])));
+                self.note(format_args!("{path:?} of {one} is {delay:?} late"));
+                cluster.delay_path(&[one], &[disks, instances].concat(), path, delay);
             }
         }
     }

@@ -61,7 +61,7 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
     });
 }
 
-/// Heartbeats have a lane of their own, so no load makes them as late as the customer's were.
+/// Heartbeats have a path of their own, so no load makes them as late as the customer's were.
 fn behind_late_heartbeats(stage: &mut Stage, duration: Duration) {
     stage.episode(&Fault::LateHeartbeats.name(), |stage| {
         with_late_heartbeats(stage, |stage| watch(stage, duration));

@@ -1,4 +1,4 @@
-//! Large work comes at its place in the serial order, which is before the writers of what it has read.
+//! A bulk transaction comes at its place in the serial order, which is before the writers of what it has read.
 //!
 //! Each piece stores how many entries it has seen. Just so many must precede it in the feed.
 
@@ -80,7 +80,7 @@ fn watched(follower: &Follower) -> &[Row] {
     &follower.replica.as_ref().unwrap().watched.as_ref().unwrap().1
 }
 
-/// Returns how many rows of large work there were.
+/// Returns how many rows of a bulk transaction there were.
 fn assert_serial(follower: &Follower) -> usize {
     let (mut entries, mut totals) = (OLD_ENTRIES, 0);
     for row in watched(follower) {
@@ -348,7 +348,7 @@ fn an_idle_transaction_loses_its_place() {
         let expires = world.seed().is_multiple_of(2);
         let limit = if expires { 5 * SECOND } else { 100 * SECOND };
         let (cluster, mut follower) =
-            start(&world, |it| it.sql.holds.feed_hold_limit = limit).await;
+            start(&world, |it| it.sql.table_locks.feed_hold_limit = limit).await;
         let (mut open, began) = (open_a_gap(&cluster).await, world.elapsed());
         if !expires {
             run(&cluster, 2, "SELECT 1 FROM pg_create_logical_replication_slot('g', 'pgoutput')")
@@ -370,7 +370,7 @@ fn work_that_outlasts_its_hold_gets_a_longer_one_but_no_endless_one() {
     simulate(0..2, async |world: World| {
         let limit = SECOND / 10;
         let (cluster, mut follower) =
-            start(&world, |it| it.sql.holds.feed_hold_limit = limit).await;
+            start(&world, |it| it.sql.table_locks.feed_hold_limit = limit).await;
         let mut connection = connect(&cluster, 1).await.unwrap();
         // A run that has read the clock sleeps again.
         let slow =

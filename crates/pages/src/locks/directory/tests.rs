@@ -32,7 +32,10 @@ impl Scene {
 
     fn request(&mut self, from: u16, mode: Mode, age: u64) -> Vec<(u16, ToHolder)> {
         let holds = self.directory.holders_of(PAGE).all.contains(NodeId(from));
-        self.hear(from, ToDirectory::Request { mode, age: Age::of(age), holds, standby_copy: None })
+        self.hear(
+            from,
+            ToDirectory::Request { mode, age: Age::of(age), holds, warm_spare_copy: None },
+        )
     }
 
     fn adopt(&mut self, generation: u64, nodes: &[u16]) -> Vec<(u16, Message)> {

@@ -25,7 +25,7 @@ use crate::page::{Mode, PageId};
 use crate::peers::message::{ToDirectory, ToHolder};
 use crate::peers::roster::Roster;
 use crate::replay::LostRedo;
-use crate::replay::StandbyCopy;
+use crate::replay::WarmSpareCopy;
 
 /// A page that is held here, or wanted.
 #[derive(Default)]
@@ -73,7 +73,7 @@ struct Request {
     _pins: Option<Pins>,
     _turn: OwnedSemaphorePermit,
     /// As it was when the request named its version.
-    standby_copy: Option<Arc<StandbyCopy>>,
+    warm_spare_copy: Option<Arc<WarmSpareCopy>>,
 }
 
 pub(crate) struct Holder {

@@ -136,12 +136,17 @@ impl<'a> Visit<'a> {
             && self.find_frame(activity)
         {
             let _pins = activity.interests.pins();
-            let standby_copy = self.locks.unlocked.copy_of(self.page);
-            let version = standby_copy.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
-            activity.request = Some(Request { generation, age, _pins, _turn, standby_copy });
+            let warm_spare_copy = self.locks.unlocked.copy_of(self.page);
+            let version = warm_spare_copy.as_ref().and_then(|it| Some(it.copy.as_ref()?.version));
+            activity.request = Some(Request { generation, age, _pins, _turn, warm_spare_copy });
             self.locks.context.counters.lock_requests.add(1);
             let holds = self.held.lock.is_some();
-            self.tell_directory(ToDirectory::Request { mode, age, holds, standby_copy: version });
+            self.tell_directory(ToDirectory::Request {
+                mode,
+                age,
+                holds,
+                warm_spare_copy: version,
+            });
         }
     }
 
@@ -207,11 +212,11 @@ impl<'a> Visit<'a> {
                     self.page
                 );
                 self.held.lock = Some(mode);
-                let standby_copy = request
-                    .standby_copy
+                let warm_spare_copy = request
+                    .warm_spare_copy
                     .as_ref()
-                    .and_then(|standby_copy| standby_copy.copy.as_ref());
-                self.install(version, dirty_since, |body| match standby_copy {
+                    .and_then(|warm_spare_copy| warm_spare_copy.copy.as_ref());
+                self.install(version, dirty_since, |body| match warm_spare_copy {
                     Some(copy) if copy.version == version => *body = *copy.body,
                     _ => image::unpack(image, body),
                 });

@@ -54,17 +54,23 @@ pub(in crate::control) async fn read(
     view: &View,
     unwritten_since: Option<Epoch>,
 ) -> Result<Found, Error> {
-    let seats = view.seats();
-    let copies = seats.iter().filter_map(|seat| {
-        let disk = &view.disks[&seat.disk];
+    let vote_slots = view.vote_slots();
+    let copies = vote_slots.iter().filter_map(|vote_slot| {
+        let disk = &view.disks[&vote_slot.disk];
         let has_missed_nothing = (disk.behind.zip(unwritten_since))
             .is_some_and(|(behind, since)| behind.since >= since && !behind.rolled_back);
-        let may_deny =
-            seat.online || has_missed_nothing || node.runtime.planted(Bug("StaleMetadataDenies"));
-        let is_read = seat.online || disk.in_group() && unwritten_since.is_some();
-        is_read.then(|| Copy { disk: seat.disk, group: seat.group, may_deny, bytes: Vec::new() })
+        let may_deny = vote_slot.online
+            || has_missed_nothing
+            || node.runtime.planted(Bug("StaleMetadataDenies"));
+        let is_read = vote_slot.online || disk.in_group() && unwritten_since.is_some();
+        is_read.then(|| Copy {
+            disk: vote_slot.disk,
+            group: vote_slot.group,
+            may_deny,
+            bytes: Vec::new(),
+        })
     });
-    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed(&seats));
+    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed(&vote_slots));
     let half = |number| Half { node, halves, number, copies: copies.clone(), groups_needed };
     let mut both = [0, 1].map(half);
     try_join_all(both.iter_mut().map(|half| half.read_up_to(BLOCK_SIZE))).await?;
@@ -113,7 +119,8 @@ impl Half<'_> {
         let end = (end.next_multiple_of(READ_STEP) as u64).min(self.halves.size());
         let start = self.copies.first().map_or(end, |copy| copy.bytes.len() as u64);
         for span in self.halves.spans(self.number, start..end) {
-            let read = |copy: &Copy| self.node.disks.read_seat(copy.disk, &span, Priority::Redo);
+            let read =
+                |copy: &Copy| self.node.disks.read_vote_slot(copy.disk, &span, Priority::Redo);
             let mut answers = try_join_all(self.copies.iter().map(read)).await?.into_iter();
             self.copies.retain_mut(|copy| {
                 answers.next().flatten().map(|more| copy.bytes.extend_from_slice(&more)).is_some()

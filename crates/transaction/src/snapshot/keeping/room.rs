@@ -17,7 +17,7 @@ use crate::{Database, Settings};
 
 const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub(super) struct Room {
+pub(super) struct ImageBudget {
     pub memory_bytes: usize,
     spill_bytes: u64,
     spill_is_due: Notify,
@@ -31,7 +31,7 @@ pub(super) struct Room {
     reliefs: Watched<u64>,
 }
 
-impl Room {
+impl ImageBudget {
     pub fn new(settings: &Settings) -> Self {
         Self {
             memory_bytes: settings.snapshot_memory_bytes,

@@ -41,7 +41,7 @@ pub(in crate::snapshot) type Will = Vec<(SnapshotId, Vec<Member>)>;
 
 /// Before-images that an heir has, and may use once they are known to be the last.
 #[must_use]
-pub struct Bequest {
+pub struct Handover {
     keeping: Arc<Keeping>,
     heir: Member,
     /// [`State::filed`] when they were collected.
@@ -173,32 +173,32 @@ const MESSAGE_BYTES: usize = 4 << 20;
 impl Database {
     /// For a member that has drained, and expects to commit nothing more: sends the before-images of
     /// open snapshots to one that stays.
-    pub async fn bequeath_before_images(&self) -> Option<Bequest> {
+    pub async fn hand_over_before_images(&self) -> Option<Handover> {
         let keeping = self.0.snapshots.keeping.clone();
-        let (bequest, all) = {
+        let (handover, all) = {
             let state = &mut *keeping.state.lock();
             keeping.file_arrivals(state);
             // Only one that is released here is sure to be prepared at the heir, which then keeps what
             // it needs. The others are opened again.
             state.open.retain(|_, open| open.released);
             keeping.publish(state);
-            let bequest = Bequest {
+            let handover = Handover {
                 keeping: keeping.clone(),
                 heir: keeping.choose_heir(state)?,
                 filed: state.filed,
             };
-            (bequest, state.before_images.copy_all())
+            (handover, state.before_images.copy_all())
         };
         let send = async |arrivals| {
-            matches!(keeping.ask(bequest.heir, Request::Inherit(arrivals)).await, Reply::Done)
+            matches!(keeping.ask(handover.heir, Request::Inherit(arrivals)).await, Reply::Done)
         };
         all.export((keeping.room.memory_bytes / 16).min(MESSAGE_BYTES), send)
             .await
-            .then_some(bequest)
+            .then_some(handover)
     }
 }
 
-impl Bequest {
+impl Handover {
     /// Has the heir speak for this member, which must be unable to make another commit durable.
     pub async fn seal(self) {
         let Self { keeping, heir, filed } = self;

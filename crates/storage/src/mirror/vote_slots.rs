@@ -1,0 +1,182 @@
+//! I/O to the copies on the vote disks: one vote slot at a time, or a quorum of them (invariants 9 and 10).
+
+use bytes::Bytes;
+use conclave_cluster::{Change, Need, View, VoteSlot};
+use conclave_disk::{Error as DiskError, Priority};
+use conclave_runtime::{Bug, Durability};
+use conclave_types::DiskId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::io::OVERLOAD_PAUSE;
+use super::routes::Routes;
+use super::{Disks, Put, Span};
+use crate::Error;
+use crate::register::{Answers, span_of};
+
+/// In how many failure groups something must be found, so that one that lies cannot hide a write.
+const GROUPS_MIN: usize = 2;
+
+/// Whether the vote slots that are `present` are a majority, and lie in enough failure groups to be read.
+fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
+    let vote_slots = view.vote_slots();
+    let present = || vote_slots.iter().filter(|vote_slot| is_present(vote_slot.disk));
+    present().count() > vote_slots.len() / 2
+        && span_of(present().map(|vote_slot| vote_slot.group)) >= GROUPS_MIN.min(vote_slots.len())
+}
+
+impl Disks {
+    /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4).
+    pub fn groups_needed(&self, vote_slots: &[VoteSlot]) -> usize {
+        let online = span_of(
+            vote_slots.iter().filter(|vote_slot| vote_slot.online).map(|vote_slot| vote_slot.group),
+        );
+        if online == 1 || self.runtime.planted(Bug("OneVoteDiskIsBelieved")) {
+            1
+        } else {
+            GROUPS_MIN
+        }
+    }
+
+    /// Repeats `write`, which skips the disks that are offline, until a quorum has been there throughout.
+    ///
+    /// A disk that is catching up counts. It keeps what it takes, and it cannot come online without such writes.
+    pub async fn on_a_quorum<F>(&self, write: impl Fn() -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        let is_writable = |view: &View| is_quorum(view, |disk| view.disks[&disk].in_group());
+        loop {
+            let before = self.view()?;
+            if !is_writable(&before) {
+                self.runtime.probe("storage: a write waited for a quorum of the vote disks");
+                let away = before.disks_away().filter(|disk| before.disks[disk].vote);
+                let _waiting = self.membership.note_wait(Need::SoundData, away);
+                self.view_when(|view| view.epoch > before.epoch).await?;
+                continue;
+            }
+            write().await?;
+            let after = self.view()?;
+            let has_stayed = |disk| {
+                let (then, now) = (&before.disks[&disk], after.disks.get(&disk));
+                then.in_group() && now.is_some_and(|now| now.since == then.since)
+            };
+            if is_quorum(&before, has_stayed) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Reads `span` from the vote slots that are online. It does not wait for the last failure group if the
+    /// others' answers `suffice`.
+    pub async fn read_vote_slots(
+        &self,
+        span: &Span,
+        suffice: impl Fn(&Answers) -> bool,
+        priority: Priority,
+    ) -> Result<Answers, Error> {
+        // A caller who has seen a disk come online expects its copy too.
+        self.catch_up().await?;
+        loop {
+            let routes = &self.routes()?;
+            let mut awaited = routes.view.vote_slots();
+            let mut answers = Answers {
+                copies: Default::default(),
+                groups_needed: self.groups_needed(&awaited),
+                has_failed_vote_slot: false,
+                has_copy_away: awaited.iter().any(|vote_slot| !vote_slot.online),
+            };
+            awaited.retain(|vote_slot| vote_slot.online);
+            let read = |vote_slot: VoteSlot| async move {
+                (vote_slot, self.read_from(routes, vote_slot.disk, span, priority).await)
+            };
+            let mut reads = FuturesUnordered::from_iter(awaited.iter().copied().map(read));
+            let mut failure = None;
+            while let Some((vote_slot, outcome)) = reads.next().await {
+                match outcome {
+                    Ok(Some(copy)) => answers.copies.push((vote_slot.group, copy)),
+                    Ok(None) => answers.has_failed_vote_slot = true,
+                    Err(error) => {
+                        failure = Some(error);
+                        continue;
+                    }
+                }
+                awaited.retain(|other| other.disk != vote_slot.disk);
+                if span_of(awaited.iter().map(|vote_slot| vote_slot.group)) == 1
+                    && suffice(&answers)
+                {
+                    return Ok(answers);
+                }
+            }
+            match failure {
+                None => return Ok(answers),
+                error => self.before_retry(routes, error).await?,
+            }
+        }
+    }
+
+    /// What `disk` holds of `span`, online or not. `None` if it cannot tell.
+    pub async fn read_vote_slot(
+        &self,
+        disk: DiskId,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, Error> {
+        loop {
+            match self.read_from(&*self.routes()?, disk, span, priority).await {
+                Ok(copy) => return Ok(copy),
+                Err(DiskError::Overloaded) => self.runtime.sleep(OVERLOAD_PAUSE).await,
+                Err(_) => return self.routes().map(|_| None),
+            }
+        }
+    }
+
+    /// `None` if the disk is offline, has no copy, or can read nothing at all.
+    async fn read_from(
+        &self,
+        routes: &Routes,
+        disk: DiskId,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, DiskError> {
+        let copy = span.mirrors.iter().find(|copy| copy.disk == disk);
+        let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
+        let offset = self.offset(*copy, span.bytes.start);
+        self.count_ios(1);
+        let read = client.read(offset, span.len(), priority);
+        match self.finish_read(client, (offset, span.len()), read, priority).await {
+            Err(DiskError::Device(_)) => {
+                self.distrust(routes, client);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Makes one attempt at `put`, and returns whether it is durable. No resync will hear of it.
+    pub async fn write_vote_slot(&self, put: Put, priority: Priority) -> Result<bool, Error> {
+        loop {
+            let routes = self.routes()?;
+            let Some(client) = routes.client(put.disk) else { return Ok(false) };
+            self.count_ios(1);
+            match put.send(client, Durability::Durable, priority).await {
+                Ok(()) => return Ok(true),
+                Err(DiskError::Overloaded) => self.runtime.sleep(OVERLOAD_PAUSE).await,
+                Err(error) => {
+                    self.report_failed_write(&routes, client, &error);
+                    return self.routes().map(|_| false);
+                }
+            }
+        }
+    }
+
+    /// If the way to the disk is at fault, all members together find out whether it goes, or this member.
+    pub fn report_lagging(&self, disk: DiskId) {
+        let Ok(routes) = self.routes() else { return };
+        self.membership.doubt_data_paths();
+        if let Some(client) = routes.client(disk).filter(|_| self.membership.data_path_works(disk))
+        {
+            self.complain(&routes, disk, Change::DiskFailed { disk, boot: client.boot() });
+        }
+    }
+}
