@@ -993,3 +993,67 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The renewal of old sums ended at a restart](bugs/the-renewal-of-sums-ended-at-a-restart.md)
 - [Attempts on the limits of disks and sites, which failed](decisions/attempts-on-the-limits-of-disks-and-sites.md)
 - [Two leads on hubs](checks/two-leads-on-hubs.md)
+
+## Decisions, checks and bugs of 0.6.0
+
+- [800. Votes in three failure groups](decisions/800-votes-in-three-failure-groups.md)
+- [801. Naming an old database](decisions/801-naming-an-old-database.md)
+- [Where an upgrade with a stop ends](decisions/810-where-an-upgrade-with-a-stop-ends.md)
+- [The level of a restore](decisions/811-the-level-of-a-restore.md)
+- [The steady time runs on the raw clock](decisions/820-the-raw-clock.md)
+- [The vote disks tell the time](decisions/821-the-vote-disks-tell-the-time.md)
+- [Identifiers rise within one history](decisions/822-identifiers-of-one-history.md)
+- [No behaviour by a client's name](decisions/830-no-behaviour-by-a-clients-name.md)
+- [A slot knows what it has sent](decisions/831-a-slot-knows-what-it-has-sent.md)
+- [840. Large work in the feed's order](decisions/840-large-work-in-the-feeds-order.md)
+- [841. PostgreSQL judges serializability](decisions/841-postgresql-judges-serializability.md)
+- [Stored definitions keep their meaning, and new ones may not have a second](decisions/850-stored-definitions-keep-their-meaning.md)
+- [`xid8` is a type of its own](decisions/851-xid8-is-a-type.md)
+- [860. A session logs its own statements, by the batch](decisions/860-logging-statements.md)
+- [861. A database has an extension if it has created it, or calls it](decisions/861-extensions-in-a-dump.md)
+- [862. What may be accepted without an effect](decisions/862-what-may-have-no-effect.md)
+- [One state machine for running a transaction again](decisions/870-one-state-machine-for-retries.md)
+- [Commits tell snapshots of deleted rows](decisions/880-commits-tell-snapshots-of-deleted-rows.md)
+- [A query that may pause reads frugally](decisions/881-a-query-that-may-pause-reads-frugally.md)
+- [One policy for flushes, merges and the throttle](decisions/885-one-policy-for-flushes-merges-and-the-throttle.md)
+- [A failover as one timed sequence](decisions/890-a-failover-as-timed-stages.md)
+- [Links of limited speed, and a budget for each stage](decisions/891-narrow-links-and-budgets.md)
+- [Twenty ledgers, half of them held back](decisions/895-twenty-ledgers.md)
+- [Rising keys in the bench](decisions/896-rising-keys-in-the-bench.md)
+- [898. A statement is counted at its origin, in a table of its thread](decisions/898-statements-are-counted-at-their-origin.md)
+- [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
+- [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
+- [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)
+- [Tests of the feed that changed for 0.6.0](checks/changed-tests-0.6.0-feed.md)
+- [Tests that changed with what was accepted and ignored](checks/changed-tests-0.6.0-ignored.md)
+- [Tests that changed when levels 3 and 4 were no longer served](checks/changed-tests-0.6.0-levels.md)
+- [Changed tests of the feed's order](checks/changed-tests-0.6.0-order.md)
+- [Tests of SQL that changed in 0.6.0](checks/changed-tests-0.6.0-sql.md)
+- [An independent test of 0.6.0: the operator's tools and the disks](checks/independent-test-0.6.0-disks.md)
+- [An independent test of the feed, slots and time for 0.6.0](checks/independent-test-0.6.0-feed.md)
+- [An independent test of SQL for 0.6.0](checks/independent-test-0.6.0-sql.md)
+- [The roll from 0.5.0, on real processes](checks/roll-from-0.5.0.md)
+- [What the first fixes of 0.6.0 cost](checks/what-the-fixes-of-0.6.0-cost.md)
+- [A client's name could overdraw an account](bugs/a-clients-name-could-overdraw-an-account.md)
+- [A domain was lost through records, subscripts and `lag`](bugs/a-domain-was-lost-through-records-and-subscripts.md)
+- [A first query got 42P01 for a table that exists](bugs/a-first-query-missed-a-new-table.md)
+- [A handler caught overflows that PostgreSQL does not have](bugs/a-handler-caught-an-overflow-of-our-own.md)
+- [A cursor that locks took a key for a row](bugs/a-locking-cursor-took-a-key-for-a-row.md)
+- [A plain restore left out the archive](bugs/a-plain-restore-left-out-the-archive.md)
+- [A column's new type changed a view or a default that used the table's row type](bugs/a-retyped-column-changed-a-stored-text.md)
+- [PL/pgSQL rounded the rows that it returned](bugs/a-routines-result-was-rounded.md)
+- [A slewed clock swaps commits](bugs/a-slewed-clock-swaps-commits.md)
+- [A restore to a time was wrong or refused while NTP slewed a whole cluster](bugs/a-slewed-machine-misdates-a-restore.md)
+- [A vote without room held up all mending](bugs/a-vote-without-room-held-up-all-mending.md)
+- [Settings, grants and options were accepted, and did nothing](bugs/accepted-and-ignored.md)
+- [An array beside an array of a domain was neither rounded nor checked](bugs/an-array-beside-an-array-of-a-domain.md)
+- [An effect outside the transaction was denied](bugs/an-effect-outside-the-transaction-was-denied.md)
+- [An untouched seat kept a log from being sealed](bugs/an-untouched-seat-kept-a-log-from-being-sealed.md)
+- [Crowds of unlocks and of surveys](bugs/crowds-of-unlocks-and-of-surveys.md)
+- [Direct I/O that went through the cache](bugs/direct-io-that-went-through-the-cache.md)
+- [The feed sent a total after rows that it had not counted](bugs/feed-swaps-a-total-and-its-rows.md)
+- [The faults of 0.4.1 remained until an upgrade was final](bugs/old-faults-until-an-upgrade-was-final.md)
+- [One wrong clock of two](bugs/one-wrong-clock-of-two.md)
+- [Open cursors outgrew a role's memory](bugs/open-cursors-outgrew-a-roles-memory.md)
+- [The stricter rules for results and for `xid8` rejected valid programs](bugs/stricter-results-rejected-valid-routines.md)
+- [What S3 and systemd do not promise](bugs/what-s3-and-systemd-do-not-promise.md)
