@@ -1,0 +1,11 @@
+# Changed tests of 0.6.0: reports beside unposted splits
+
+Both were changed after they had failed, when new schedules gave their seeds other histories. The bug behind them is open, and was not touched.
+
+**`a_check_catches_up_with_a_table_that_outgrows_the_caches`** gave two seeds 5 s each, and seed 1 now takes longer. Of seeds 0 to 15, three miss that limit on 0.5.0's code, two on e53dcac4 and four now,
+so the test demanded of two seeds what a known issue denies of one in five. The four late checks end in 5.5, 5.7, 5.7 and 12.8 s.
+It now runs all 16 with the same load. Each must be sound and end within 20 s, and nine must keep the 5 s. **That is looser for any one seed,** and covers eight times as many.
+`known_issue_a_check_keeps_its_pace…` demands the 5 s of all 16, and is expected to fail.
+
+**`known_issue_a_slow_report_ends_before_last_leaves…`** no longer failed. On 0.5.0's code one of 16 seeds does. It is an ordinary test now, with the same seeds and limit.
+`known_issue_a_slow_report_keeps_its_pace…` still shows that bug.
