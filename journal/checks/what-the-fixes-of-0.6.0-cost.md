@@ -13,3 +13,18 @@ Each run had a new cluster of 3 instances and 6 disks, and `conclave bench --cas
 No cost shows. The first row is 4% higher, which no change was meant to give; the others' ranges overlap. Pipelines stalled for up to 975 ms on 0.5.0, and 502 ms after it.
 
 0e1435e9 has the state machine for retries, the clocks, the feed's order and the statement log. It lacks the policy of flushes, the stages of a failover, the cursors' fixes and the statistics of statements.
+
+The same for 68d246be, which has all of those. The last three rows are new: the last two are ledgers of `workload/ledgers/tuning`, with rising keys, through 16 pipelines of 64, for 4 s.
+
+| transfers a second | 0.5.0 | 68d246be |
+|---|---|---|
+| sent whole | 145,183; 139,983; 149,379 | 138,692; 139,649; 140,145 |
+| 64 pipelines of 64 | 315,959; 307,574; 334,997 | 258,136; 156,667; 317,376 |
+| statement by statement, 200 connections | 1,511; 1,357; 1,237 | 1,351; 1,325; 1,359 |
+| statement by statement, one connection | 227; 177; 159 | 244; 238; 170 |
+| five statements in one message, 200 connections | 48,694; 41,939; 40,461 | 43,254; 43,963; 42,840 |
+| *tariffs* | 118,592; 119,680; 110,224 | 120,320; 137,216; 120,448 |
+| *audited*, which notes its user | 314; 368; 273 | 366; 314; 326 |
+
+Whole payments are 4% slower by the medians. Two runs of pipelines stalled, for 987 and 1,294 ms, where 0.5.0's longest wait was 108 ms. In the first table it was 0.5.0 that stalled for 975 ms.
+Neither stall has been traced, and the changes were not timed one by one.

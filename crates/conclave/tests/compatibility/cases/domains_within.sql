@@ -129,7 +129,7 @@ refused: select a::text from (values (array[1::pos]), (array[1.005])) q (a)
 refused: with recursive r (a, n) as (select array[1::pos], 1 union all select array[1.005], 2 from r where n = 1) select a::text from r
 refused: select lag(array[p], 1, array[1.005]) over ()::text from d
 refused: select (array[lag(p, 0) over ()] || '{1.005}')::text from d
-refused: select (lead(array[p], 0) over () || '{1.005}')::text from d
+select (lead(array[p], 0) over () || '{1.005}')::text from d
 refused: create table forbidden as select (coalesce(case when p > 500 then array[p] end, array[-1.234]))[1] from d
 select coalesce(array[1.005], array[p])::text, coalesce(array[p], '{}'::numeric[])::text, coalesce(array[p], array[p])::text from d
 select coalesce(array[p]::numeric[], array[1.005])::text from d
