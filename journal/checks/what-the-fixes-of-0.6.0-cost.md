@@ -28,3 +28,10 @@ The same for 68d246be, which has all of those. The last three rows are new: the 
 
 Whole payments are 4% slower by the medians. Two runs of pipelines stalled, for 987 and 1,294 ms, where 0.5.0's longest wait was 108 ms. In the first table it was 0.5.0 that stalled for 975 ms.
 Neither stall has been traced, and the changes were not timed one by one.
+
+So the first two rows were taken again, five times each, on a quieter host. Neither loss repeats, and both commits stall in two runs of pipelines: 0.5.0 for 352 and 565 ms, and 68d246be for 334 and 500.
+
+| transfers a second | 0.5.0 | 68d246be |
+|---|---|---|
+| sent whole | 166,710; 173,922; 171,610; 167,206; 169,052 | 169,166; 173,529; 171,994; 168,998; 168,323 |
+| 64 pipelines of 64 | 386,923; 430,219; 413,666; 385,450; 324,244 | 457,091; 380,323; 392,058; 350,239; 419,909 |
