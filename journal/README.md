@@ -300,6 +300,7 @@ Entries stay as they were written, and many use words that the code has since gi
 
 ## Checks of 0.2.0
 
+- [Where the time goes](checks/where-the-time-goes.md)
 - [Exceptions in the documents that contradict the customer](checks/exceptions-to-the-promises.md)
 - [An independent review of the SQL layer](checks/review-of-sql.md)
 - [A review of the quorum of vote disks](checks/review-of-the-vote-disks.md)

@@ -37,14 +37,14 @@ COLUMNS = [
 
 
 def counters() -> dict[str, float]:
-    """What this machine has done since it started. Of its interfaces and devices only the busiest counts."""
+    """What this machine has done since it started. Only its busiest device counts, and its busiest link to others."""
     stat = Path("/proc/stat").read_text().splitlines()
     user, nice, system, idle, iowait, irq, softirq, steal = map(
         int, stat[0].split()[1:9]
     )
     lines = Path("/proc/net/dev").read_text().splitlines()[2:]
     links = [line.replace(":", " ").split() for line in lines]
-    link = max(links, key=lambda it: int(it[1]) + int(it[9]))
+    link = max(links, key=lambda it: (it[0] != "lo", int(it[1]) + int(it[9])))
     devices = [
         line.split() for line in Path("/proc/diskstats").read_text().splitlines()
     ]
