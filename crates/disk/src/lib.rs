@@ -50,7 +50,7 @@ pub use error::{Error, StartError};
 pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
-    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Priority,
+    Ballot, BootId, Confirmation, Counters, FenceRecord, HEAD_BYTES, Header, NODES_MAX, Priority,
     RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, VolumeId,
-    Vote, WHOLE_BATCH_BLOCKS,
+    Vote, WHOLE_BATCH_BLOCKS, heads_of,
 };

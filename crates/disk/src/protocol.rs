@@ -73,6 +73,11 @@ pub(crate) enum DataRequest {
         length: u64,
         epoch: Epoch,
     },
+    /// Only from level 6 on.
+    ReadHeads {
+        offset: u64,
+        length: u64,
+    },
 }
 
 /// Each is described at its method of [`crate::ControlClient`].
@@ -142,6 +147,11 @@ mod tests {
     #[test]
     fn golden_bytes_of_the_request_for_the_time() {
         assert_eq!(codec::encode(&ControlRequest::Memory(MemoryRequest::TimeOfDay)), [0, 4]);
+    }
+
+    #[test]
+    fn golden_bytes_of_a_read_of_heads() {
+        assert_eq!(codec::encode(&DataRequest::ReadHeads { offset: 1, length: 2 }), [7, 1, 2]);
     }
 
     #[test]

@@ -12,6 +12,14 @@ pub const TRANSFER_MAX: usize = 1 << 20;
 /// Up to this many blocks that are written whole share their flushes.
 pub const WHOLE_BATCH_BLOCKS: usize = 41;
 
+/// The length of a sector's head.
+pub const HEAD_BYTES: usize = 24;
+
+/// The first [`HEAD_BYTES`] of each 512 bytes of `data`. That is where a log's sectors have their labels.
+pub fn heads_of(data: &[u8]) -> bytes::Bytes {
+    data.chunks(512).flat_map(|sector| &sector[..HEAD_BYTES]).copied().collect()
+}
+
 /// The most bytes in a fence record's payload, or in a ballot's base or value.
 pub const RECORD_BYTES_MAX: usize = 64 << 10;
 

@@ -117,6 +117,16 @@ impl DataFile {
         self.file.read_copies(offset_of(first), count as usize * BLOCK_SIZE, priority).await
     }
 
+    /// The same from whichever mirror answers first.
+    pub async fn read_one_copy(
+        &self,
+        first: PageId,
+        count: u64,
+    ) -> Result<Copies, conclave_storage::Error> {
+        let (offset, length) = (offset_of(first), count as usize * BLOCK_SIZE);
+        self.file.read_soonest(offset, length, Priority::Read).await.map(Copies::one)
+    }
+
     /// Reads pages together with their marks.
     pub async fn read(
         &self,

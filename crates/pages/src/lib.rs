@@ -48,8 +48,8 @@
 //!    checkpoints run, and when a blocked request gives up.
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
-//! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one
-//!    wins. None is reported lost, and none is overwritten as blank, while a copy of it is away.
+//! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one wins. A lost page
+//!    is rebuilt from one copy, if that is the write which its mark names. None is reported lost, and none is overwritten as blank, while a copy of it is away.
 //! 9. **No page is served, exported or rebuilt at a version below its mark, or read from a copy beyond it.** A mark precedes its write, and
 //!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
 //!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.

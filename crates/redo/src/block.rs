@@ -9,6 +9,8 @@
 //! The checksum is CRC-32C of the rest of the sector, begun with the identity of the ring's file. So nothing
 //! that an earlier file left on a disk passes.
 
+use std::cmp::Ordering;
+
 use bytes::{Buf, BufMut};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 
@@ -17,7 +19,9 @@ pub(crate) const VERSION: u8 = 6;
 
 const SECTOR_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
-const LABEL_END: usize = 24;
+const LABEL_END: usize = conclave_storage::HEAD_BYTES;
+/// The heads of one block's sectors.
+pub(crate) const HEADS_BYTES: usize = BLOCK_SIZE / SECTOR_BYTES * LABEL_END;
 const PART_BYTES: usize = SECTOR_BYTES - LABEL_END;
 pub(crate) const BODY_BYTES: usize = BLOCK_SIZE / SECTOR_BYTES * PART_BYTES;
 
@@ -131,6 +135,14 @@ impl Format {
             }
         }
         testimony
+    }
+
+    /// How the latest log block that any of one block's `heads` claims compares with the `wanted` one. Nothing is verified.
+    /// If it is less, the block's [testimony](Self::testimony) is neither `Has` nor `Overwritten`.
+    pub(crate) fn compare_claims(self, heads: &[u8], wanted: Label) -> Ordering {
+        let claims = heads.chunks(LABEL_END).filter_map(claim_of);
+        let own = claims.filter(|(node, label)| *node == self.node && label.kind == Kind::Log);
+        own.map(|(_, label)| label.order).max().cmp(&Some(wanted.order))
     }
 
     /// The version of a block that begins with a sound sector, but not in this program's format.

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use conclave_mesh::Channel;
 use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
@@ -110,7 +111,11 @@ impl Redo {
             let (epoch, request): (Epoch, _) =
                 codec::decode(&request).expect("members speak one protocol");
             async move {
+                // The scrub has time.
+                let haste = usize::from(!matches!(request, Request::Check { repair: true, .. }));
+                log.refill_waiters.fetch_add(haste, Ordering::Relaxed);
                 log.refilled.wait_until(|vote_layout| vote_layout.epoch >= epoch).await;
+                log.refill_waiters.fetch_sub(haste, Ordering::Relaxed);
                 codec::encode(&match request {
                     Request::Check { bytes, repair } => log.check(bytes, repair).await,
                     Request::MakeWhole => log.make_whole().await,

@@ -63,6 +63,8 @@ pub(crate) struct Log {
     pub(crate) progress: Watched<Progress>,
     /// Every vote slot that was online in this vote layout has been given all that is needed.
     pub(crate) refilled: Watched<VoteLayout>,
+    /// How many wait for that, and so hurry it.
+    pub(crate) refill_waiters: AtomicUsize,
     /// The online vote slots of this vote layout were seen to have all that is needed before this block.
     pub(crate) whole: tokio::sync::Mutex<(VoteLayout, u64)>,
     /// Held while a piece of the ring is repaired.
@@ -135,6 +137,7 @@ impl Log {
             pressure: Notify::new(),
             progress: Watched::new(Progress { settled: first, ..Progress::default() }),
             refilled: Watched::default(),
+            refill_waiters: AtomicUsize::new(0),
             whole: tokio::sync::Mutex::default(),
             repairing: tokio::sync::Mutex::default(),
             cut_mark: Arc::new(mark.into()),

@@ -14,7 +14,7 @@ pub(crate) type VoteSlotSet = u8;
 pub(crate) const VOTE_SLOTS_MAX: u8 = 5;
 
 /// So many copies outlast one group that lies and another that cannot tell.
-const COPIES: u32 = 3;
+pub(crate) const COPIES: u32 = 3;
 
 const SHORTCUTS: [Bug; 4] = [
     Bug("AnyThreeMakeAQuorum"),

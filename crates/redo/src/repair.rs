@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use conclave_cluster::VoteSlot;
@@ -17,11 +18,17 @@ use crate::Error;
 use crate::block::{Label, Testimony};
 use crate::check::Flaws;
 use crate::log::{Log, Progress};
-use crate::quorum::Quorum;
+use crate::quorum::{COPIES, Quorum};
 use crate::ring::{Places, block_at};
 
 /// The most places that are read at once. Each piece costs a round trip to the farthest vote slot.
 pub(crate) const PIECE_BLOCKS: u64 = 512;
+
+/// A refill that is in no hurry reads so many, and then rests for so many times as long as that took. It follows a restart
+/// or a disk's return, when the backlog of work needs the link.
+const PACED_PIECE_BLOCKS: u64 = 64;
+const RESTS_AFTER_REPAIR: u32 = 3;
+const RESTS_AFTER_NONE: u32 = 7;
 
 /// One place in the ring, as the log stood at some moment.
 #[derive(Clone, Copy)]
@@ -75,11 +82,25 @@ impl Log {
         let adopted = self.progress.wait_until(|it| it.epoch >= quorum.epoch);
         let Progress { queued_from, .. } = adopted.await;
         self.progress.wait_until(|it| it.settled >= queued_from).await;
-        for (_, numbers) in self.needed().0 {
-            let end = numbers.end.min(queued_from);
-            for first in (numbers.start..end).step_by(PIECE_BLOCKS as usize) {
-                let piece = first..end.min(first + PIECE_BLOCKS);
-                self.repair(piece, &vote_slots, Errand::Refill, &mut Flaws::default()).await?;
+        let others = quorum.online_vote_slots().count() - vote_slots.len();
+        let mut lacks_copies = false;
+        for (_, Range { mut start, end }) in self.needed().0 {
+            while start < end.min(queued_from) {
+                let is_hurried = lacks_copies
+                    || self.refill_waiters.load(Ordering::Relaxed) > 0
+                    || self.ring.quorum()?.has_changed_since(quorum.vote_layout())
+                    || self.runtime.planted(Bug("RefillFillsTheLink"));
+                let size = if is_hurried { PIECE_BLOCKS } else { PACED_PIECE_BLOCKS };
+                let piece = start..end.min(queued_from).min(start + size);
+                let (began, mut flaws) = (self.runtime.now(), Flaws::default());
+                start = piece.end;
+                self.repair(piece, &vote_slots, Errand::Refill, &mut flaws).await?;
+                lacks_copies = flaws.damaged > 0 && others < COPIES as usize;
+                if !is_hurried && !lacks_copies && flaws.checked > 0 {
+                    let rests =
+                        if flaws.damaged > 0 { RESTS_AFTER_REPAIR } else { RESTS_AFTER_NONE };
+                    self.runtime.sleep(rests * (self.runtime.now() - began)).await;
+                }
             }
         }
         Ok(())
@@ -140,8 +161,17 @@ impl Log {
         if places.is_empty() {
             return Ok(());
         }
-        let (_, mut sources) = ring.read_all(piece.clone(), Priority::Background).await?;
-        if places.iter().any(|place| self.remedy(place, &sources).is_none()) {
+        // Any sound copy of a block is right, so no more are read than it takes.
+        let lacks_one = |sources: &[_]| places.iter().any(|it| self.remedy(it, sources).is_none());
+        let (mut sources, quorum) = (copies.clone(), ring.quorum()?);
+        let other = quorum.online_vote_slots().find(|it| !vote_slots.contains(it));
+        if let Some(other) = other.filter(|_| lacks_one(&sources)) {
+            sources.push(read(&other).await?);
+        }
+        if lacks_one(&sources) {
+            sources.extend(ring.read_all(piece.clone(), Priority::Background).await?.1);
+        }
+        if lacks_one(&sources) {
             let vacated = ring.read_vacated(piece, Priority::Background).await?;
             flaws.missed_copies |= vacated.contains(&None);
             sources.extend(vacated);

@@ -14,6 +14,7 @@ use conclave_cluster::VoteSlot;
 use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, File, Options, Priority, is_untouched};
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 
 use crate::Error;
@@ -166,10 +167,7 @@ impl Ring {
         priority: Priority,
     ) -> Result<Option<Bytes>, Error> {
         let read = |(offset, length)| self.file.read_vote_slot(disk, offset, length, priority);
-        let pieces = try_join_all(self.pieces(places).map(read)).await?;
-        let join =
-            |mut all: Vec<Bytes>| if all.len() == 1 { all.remove(0) } else { all.concat().into() };
-        Ok(pieces.into_iter().collect::<Option<_>>().map(join))
+        Ok(joined(try_join_all(self.pieces(places).map(read)).await?))
     }
 
     /// The copy of each vote slot of a quorum that did not change meanwhile.
@@ -178,14 +176,38 @@ impl Ring {
         places: Places,
         priority: Priority,
     ) -> Result<(Quorum, Vec<Option<Bytes>>), Error> {
+        self.ask_all(|disk| self.read(disk, places.clone(), priority)).await
+    }
+
+    /// The same, but only the heads of the sectors, which are a twentieth.
+    pub(crate) async fn read_all_heads(
+        &self,
+        numbers: Range<u64>,
+    ) -> Result<(Quorum, Vec<Option<Bytes>>), Error> {
+        let read_heads = |disk| {
+            let read = move |(offset, length)| {
+                self.file.read_vote_slot_heads(disk, offset, length, Priority::Redo)
+            };
+            try_join_all(self.pieces(Places::Log(numbers.clone())).map(read)).map_ok(joined)
+        };
+        self.ask_all(|disk| read_heads(disk).err_into()).await
+    }
+
+    async fn ask_all<F: Future<Output = Result<Option<Bytes>, Error>>>(
+        &self,
+        read: impl Fn(DiskId) -> F,
+    ) -> Result<(Quorum, Vec<Option<Bytes>>), Error> {
         loop {
             let quorum = self.quorum()?;
-            let read = |vote_slot: &VoteSlot| self.read(vote_slot.disk, places.clone(), priority);
-            let copies = try_join_all(quorum.vote_slots.iter().map(read)).await?;
+            let copies = try_join_all(quorum.vote_slots.iter().map(|it| read(it.disk))).await?;
             if !self.quorum()?.has_changed_since(quorum.vote_layout()) {
                 return Ok((quorum, copies));
             }
         }
+    }
+
+    pub(crate) fn has_vacated_disks(&self) -> Result<bool, Error> {
+        Ok(!self.file.vacated_disks()?.is_empty())
     }
 
     /// The copies on the disks that have no vote slot, which are kept until the log is whole without them. They can have a
@@ -325,6 +347,11 @@ impl Ring {
         pieces
             .map(move |(start, count)| ((base + start) * BLOCK_BYTES, count as usize * BLOCK_SIZE))
     }
+}
+
+fn joined(pieces: Vec<Option<Bytes>>) -> Option<Bytes> {
+    let mut pieces: Vec<Bytes> = pieces.into_iter().collect::<Option<_>>()?;
+    Some(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
 }
 
 /// The block at `index` among `blocks`.

@@ -2,7 +2,11 @@
 //!
 //! Every block says how far the log was durable when it was written. Any sound block is therefore a
 //! safe place to start from, and a search that need not be exact finds one near the end.
+//!
+//! The search reads only the heads of the sectors. Nothing can verify those, so they merely say which blocks are worth
+//! reading. One whose heads claim neither it nor a later one can say nothing for the log, and nothing against its end.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +17,7 @@ use conclave_types::Member;
 use futures::future::try_join_all;
 
 use crate::Error;
-use crate::block::{Label, Testimony};
+use crate::block::{HEADS_BYTES, Label, Testimony};
 use crate::directory::Sealed;
 use crate::frame::{Boundary, Frame};
 use crate::quorum::{Quorum, VoteLayout, VoteSlotSet, vote_slot_set};
@@ -25,6 +29,9 @@ const PROBES: u64 = 32;
 
 /// The search ends within so many blocks of the end, and twice as many are then read at a time.
 const SCAN_BLOCKS: u64 = 128;
+
+/// So many blocks before the end are read whole. As a rule the first of them was durable when the last was written.
+const TAIL_BLOCKS: u64 = 16;
 
 /// Something that too few of the vote disks can vouch for.
 pub(crate) struct Doubt {
@@ -71,9 +78,9 @@ pub(crate) async fn seal(
     let first_block = cut.boundary.block;
     let search =
         Search { ring, member, cut, given_up, lap: first_block..first_block + ring.blocks };
-    // The last block that was durable tells by which vote slots the next may have been.
-    let from = search.find_late_frame().await?.map_or(0, |it| it.durable.saturating_sub(1));
-    let (end, kept) = search.scan(from.max(first_block)).await?;
+    let (start, reaches) =
+        tokio::try_join!(biased; search.find_start(), ring.read_all(REACH, Priority::Redo))?;
+    let (end, kept) = search.scan(start, reaches).await?;
     search.spread(&kept).await?;
     Ok(Sealed { member, start: cut.position.min(end.lsn), first_block, end })
 }
@@ -108,29 +115,93 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    async fn find_late_frame(&self) -> Result<Option<Frame>, Error> {
-        let (mut range, mut latest) = (self.lap.clone(), None);
+    /// The polls from a block that was durable, or from the log's first. That tells by which vote slots the next may have been.
+    async fn find_start(&self) -> Result<Polls, Error> {
+        let mut end = self.lap.end;
+        let from = loop {
+            let near = self.find_late_claim(self.lap.start..end).await?;
+            let numbers = self.stretch_from(near.saturating_sub(TAIL_BLOCKS).max(self.lap.start));
+            let polls = self.poll_claimed(numbers, TAIL_BLOCKS).await?;
+            let (first, latest) = (polls.blocks[0].number, polls.frames().next_back());
+            match latest.map(|(_, frame)| frame.durable.saturating_sub(1)) {
+                _ if first == self.lap.start => return Ok(polls),
+                Some(from) if from >= first => return Ok(polls),
+                Some(from) => break from.max(self.lap.start),
+                // All that claimed to be there is torn or damaged.
+                None => end = first,
+            }
+        };
+        self.poll_claimed(self.stretch_from(from), u64::MAX).await
+    }
+
+    fn stretch_from(&self, first: u64) -> Range<u64> {
+        first..self.lap.end.min(first + 2 * SCAN_BLOCKS + TAIL_BLOCKS)
+    }
+
+    /// A block near the last in `range` that some vote slot claims to have, or else the first.
+    async fn find_late_claim(&self, mut range: Range<u64>) -> Result<u64, Error> {
+        let is_claimed = |number| async move {
+            let (_, claims) = self.claims(number..number + 1).await?;
+            Ok::<_, Error>(match claims.map(|it| it[0]) {
+                Some(Ordering::Less) => false,
+                Some(Ordering::Equal) => true,
+                _ => self.poll(number..number + 1).await?.frames().next().is_some(),
+            })
+        };
         while range.end - range.start > SCAN_BLOCKS {
             let stride = (range.end - range.start).div_ceil(PROBES);
-            let probes =
-                range.clone().step_by(stride as usize).map(|number| self.poll(number..number + 1));
-            let polls = try_join_all(probes).await?;
-            let Some((number, frame)) = polls.iter().flat_map(Polls::frames).next_back() else {
-                break;
-            };
+            let probes = try_join_all(range.clone().step_by(stride as usize).map(is_claimed));
+            let Some(last) = probes.await?.iter().rposition(|it| *it) else { break };
+            let number = range.start + last as u64 * stride;
             range = number..range.end.min(number + stride);
-            latest = Some(frame);
         }
-        Ok(latest)
+        Ok(range.start)
+    }
+
+    /// For each of `numbers`, how the latest claim of any vote slot compares. `None` if a poll might hear other disks.
+    async fn claims(&self, numbers: Range<u64>) -> Result<(Quorum, Option<Vec<Ordering>>), Error> {
+        let (quorum, copies) = self.ring.read_all_heads(numbers.clone()).await?;
+        let claim = |(index, number): (usize, u64)| {
+            let heads = copies.iter().flatten().map(|it| &it[index * HEADS_BYTES..][..HEADS_BYTES]);
+            let wanted = Label::of_log(self.member, number);
+            heads.map(|it| self.ring.format.compare_claims(it, wanted)).max()
+        };
+        let are_all = !quorum.has_failed_vote_slot(&copies) && !self.ring.has_vacated_disks()?;
+        let claims = numbers.enumerate().map(claim).collect::<Option<_>>().filter(|_| are_all);
+        Ok((quorum, claims))
+    }
+
+    /// Like [`Self::poll`], but it reads no further than the block after the last that is claimed. It leaves out those that
+    /// come more than `tail` blocks before the first that is not.
+    async fn poll_claimed(&self, numbers: Range<u64>, tail: u64) -> Result<Polls, Error> {
+        let (quorum, claims) = self.claims(numbers.clone()).await?;
+        let Some(claims) = claims else { return self.poll(numbers).await };
+        let unbroken = claims.iter().take_while(|it| it.is_eq()).count() as u64;
+        let mut claimed = claims.iter().rposition(|it| it.is_ge()).map_or(0, |it| it as u64 + 1);
+        if self.ring.runtime.planted(Bug("SealerStopsAtAHole")) {
+            claimed = unbroken;
+        }
+        let (start, end) = (numbers.start + unbroken.saturating_sub(tail), numbers.start + claimed);
+        let mut polls = self.poll(start..numbers.end.min(end + 1)).await?;
+        if polls.quorum.vote_slots != quorum.vote_slots {
+            return self.poll(numbers).await;
+        }
+        let unread = |number| Poll { number, found: None, holders: Vec::new(), deny: 0 };
+        polls.blocks.extend((end + 1..numbers.end).map(unread));
+        Ok(polls)
     }
 
     /// Returns the end of the last whole frame before the first block that no vote slot has, and the blocks from
-    /// `next` up to there.
-    async fn scan(&self, mut next: u64) -> Result<(Boundary, Vec<Poll>), Error> {
+    /// the first of `polls` up to there.
+    async fn scan(
+        &self,
+        mut polls: Polls,
+        reaches: (Quorum, Vec<Option<Bytes>>),
+    ) -> Result<(Boundary, Vec<Poll>), Error> {
         let (mut end, mut vote_layout) = (self.cut.boundary, self.cut.vote_layout);
-        let (first, mut kept) = (next, Vec::new());
+        let first = polls.blocks[0].number;
+        let (mut next, mut kept) = (first, Vec::new());
         let beyond = loop {
-            let mut polls = self.poll(next..self.lap.end.min(next + 2 * SCAN_BLOCKS)).await?;
             let unbroken = polls.blocks.iter().take_while(|poll| poll.found.is_some()).count();
             if let Some((number, frame)) = polls.frames().take(unbroken).last() {
                 (next, vote_layout) = (number + 1, frame.vote_layout);
@@ -141,6 +212,7 @@ impl Search<'_> {
             if polls.blocks.len() as u64 >= SCAN_BLOCKS.min(self.lap.end - next) {
                 break polls;
             }
+            polls = self.poll_claimed(self.stretch_from(next), u64::MAX).await?;
         };
         let is_first_lost = next == first && first > self.lap.start;
         if is_first_lost || beyond.frames().any(|(_, frame)| frame.durable > next) {
@@ -149,7 +221,7 @@ impl Search<'_> {
                 .damage(format!("block {next} was durable, and is now on no copy")));
         }
         let deny = beyond.blocks.first().map_or(0, |hole| hole.deny)
-            | self.short_of(next, (&beyond.quorum, vote_layout)).await?
+            | self.short_of(next, (&beyond.quorum, vote_layout), reaches).await?
             | self.denials_of_new_vote_slots(next, (&beyond.quorum, vote_layout)).await?;
         if beyond.quorum.may_have_been_durable(deny, vote_layout) || end.lsn < self.cut.position {
             self.ring.runtime.probe("redo: too few deny the block after a log's end");
@@ -174,8 +246,12 @@ impl Search<'_> {
         &self,
         number: u64,
         (quorum, since): (&Quorum, VoteLayout),
+        reaches: (Quorum, Vec<Option<Bytes>>),
     ) -> Result<VoteSlotSet, Error> {
-        let (now, copies) = self.ring.read_all(REACH, Priority::Redo).await?;
+        let (now, copies) = match reaches.0.vote_slots == quorum.vote_slots {
+            true => reaches,
+            false => self.ring.read_all(REACH, Priority::Redo).await?,
+        };
         if now.vote_slots != quorum.vote_slots {
             return Ok(0);
         }

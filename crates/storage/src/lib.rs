@@ -102,7 +102,7 @@ pub use blocks::{
     write_once_checksum,
 };
 pub use check::{CheckReport, Extent, Problem};
-pub use conclave_disk::{Priority, WHOLE_BATCH_BLOCKS};
+pub use conclave_disk::{HEAD_BYTES, Priority, WHOLE_BATCH_BLOCKS};
 pub use error::{Error, SearchedSpace};
 pub use file::{Copies, File, Flaws, Records, Verdict, room_for_record};
 pub use group::{DiskGroup, format};

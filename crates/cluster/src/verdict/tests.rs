@@ -92,7 +92,7 @@ fn vote_slots_after_cold_start(
 }
 
 #[test]
-fn a_cold_start_goes_on_only_with_three_member_infos_or_with_two_if_the_operator_says_so() {
+fn a_cold_start_goes_on_only_with_three_vote_slots_or_with_two_if_the_operator_says_so() {
     assert_eq!(vote_slots_after_cold_start(&[], &[], false), [1, 2, 3, 4, 5]);
     assert_eq!(vote_slots_after_cold_start(&[], &[4, 5], false), [1, 2, 3]);
     assert_eq!(vote_slots_after_cold_start(&[1, 2], &[3], false), [3, 4, 5]);

@@ -80,6 +80,12 @@ impl DataClient {
         self.path(priority).submit(request, Bytes::new(), Ok)
     }
 
+    /// Likewise, but only the [heads](crate::heads_of) cross the network. It needs level 6.
+    pub fn read_heads(&self, offset: u64, length: usize, priority: Priority) -> Pending<Bytes> {
+        let request = DataRequest::ReadHeads { offset, length: length as u64 };
+        self.path(priority).submit(request, Bytes::new(), Ok)
+    }
+
     /// Writes at most [`TRANSFER_MAX`] bytes. Each sector of 512 bytes lands whole or not at all.
     pub fn write(
         &self,
@@ -233,7 +239,9 @@ async fn serve(
 fn divert_reads(runtime: &Runtime, path: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
     if let Some(other) = others.iter().find(|other| other.is_connected()) {
         runtime.probe("disk: reads were diverted to another connection");
-        path.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
+        path.pass_on(other, |request| {
+            matches!(request, DataRequest::Read { .. } | DataRequest::ReadHeads { .. })
+        });
     }
 }
 

@@ -134,7 +134,9 @@ impl DataPath {
             DataRequest::WriteWhole => {
                 return self.check_batch(payload).map(|batch| self.width(&batch, priority) as u64);
             }
-            DataRequest::Read { offset, length } => (offset, length),
+            DataRequest::Read { offset, length } | DataRequest::ReadHeads { offset, length } => {
+                (offset, length)
+            }
             DataRequest::Write { offset, times, .. } => {
                 (offset, payload.len() as u64 * u64::from(times))
             }
@@ -199,6 +201,9 @@ impl Session {
         let done = |()| Bytes::new();
         let outcome = match request {
             DataRequest::Read { offset, length } => self.read(offset, length).await,
+            DataRequest::ReadHeads { offset, length } => {
+                self.read(offset, length).await.map(|data| crate::heads_of(&data))
+            }
             DataRequest::Write { offset, durable, times } => {
                 let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };

@@ -122,16 +122,22 @@ impl Loader {
         Ok(())
     }
 
+    /// A rebuilt page is written again anyway, so only a copy that could overrule the first is worth its bytes. None can, if
+    /// the first is the very write that its mark names. The marks are as a rule at hand.
     async fn rebuild_run(self: Arc<Self>, run: Lost) -> Result<(), Error> {
-        let (first, count) = extent_of(&run);
-        let read = self.file.read_copies(first, count, Priority::Read);
-        let (copies, marks) = tokio::join!(biased; read, self.marks_of(&run));
+        let ((first, count), marks) = (extent_of(&run), self.marks_of(&run).await);
+        let takes_one = marks.iter().all(|mark| mark.is_some_and(Mark::names_a_write));
+        let copies = match takes_one {
+            true => self.file.read_one_copy(first, count).await,
+            false => self.file.read_copies(first, count, Priority::Read).await,
+        };
         self.context.counters.pages_read.add(run.len());
         for ((page, redo), mark) in run.into_iter().zip(marks) {
             let stored = copies.as_ref().ok().zip(mark);
             let stored = stored.map(|(copies, mark)| {
                 StoredPage::among((self.file.tags(), first, copies), page, mark)
             });
+            let stored = stored.filter(|it| !takes_one || Mark::of(it.copies[0]) == it.mark);
             self.take_in(page, Job::Rebuild(redo), stored);
         }
         Ok(())
@@ -297,16 +303,21 @@ impl Loader {
             Job::Load => None,
             Job::Rebuild(redo) => Some(redo),
         };
+        let away = || Vec::from_iter(self.context.membership.view().disks_away());
+        let away_before = away();
         match self.rebuild_or_strand(page, logged).await {
             Ok(Ok(copy)) => self.finish_rebuild(&copy),
             Ok(Err(Error::Unavailable)) => {
                 tracing::error!(%page, "a page is sound on no disk that is online");
                 // Its client will ask again, whereas a recovery has other pages to see to.
                 if logged.is_none() {
-                    let membership = &self.context.membership;
-                    let _waiting =
-                        membership.note_wait(Need::SoundData, membership.view().disks_away());
+                    let _waiting = self.context.membership.note_wait(Need::SoundData, away());
                     self.context.runtime.sleep(RETRY_PAUSE).await;
+                    // Some may have asked since a disk came back.
+                    if away_before.iter().any(|disk| !away().contains(disk)) {
+                        self.locks.disk_work().load(page, job);
+                        return Ok(());
+                    }
                 }
                 self.locks.finish_load(page, Err(Error::Unavailable));
             }

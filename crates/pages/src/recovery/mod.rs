@@ -19,6 +19,7 @@ mod share;
 mod window;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_cluster::{Awaited, Stage};
 use conclave_redo::{LogSpan, Redo};
@@ -46,8 +47,12 @@ use crate::witness::MarkMemo;
 /// for that, and the backlog of transactions needs them more.
 const GENTLE_SWEEP_PAGES: usize = 32;
 
-/// So many may be on their way over any link.
-const SWEEP_PAGES_MIN: usize = 128;
+/// So many may be on their way over any link, and so many at the start.
+const SWEEP_PAGES_MIN: usize = 16;
+const SWEEP_PAGES_FIRST: usize = 256;
+
+/// What the sweep may add to the wait of a miss.
+const SWEEP_QUEUE_MAX: Duration = Duration::from_millis(4);
 
 /// One pass over the logs, as the members have agreed on it.
 struct Plan<'a> {
@@ -314,7 +319,9 @@ impl Recovery {
         let settings = &self.context.settings;
         let limit = settings.sweep_pages.min(most_at_once).min(settings.frame_count() as usize / 8);
         let limit = if self.context.runtime.planted(Bug("RebuildPagesInTurn")) { 1 } else { limit };
-        let mut window = Window::new(&self.context.runtime, SWEEP_PAGES_MIN.min(limit)..=limit);
+        let sizes = SWEEP_PAGES_MIN.min(limit)..=limit;
+        let mut window = Window::new(&self.context.runtime, sizes, SWEEP_QUEUE_MAX)
+            .beginning_with(SWEEP_PAGES_FIRST);
         let mut pages = self.locks.backlog();
         pages.sort_unstable();
         let _waiting = self.context.recovery.wait(Awaited::Disks);

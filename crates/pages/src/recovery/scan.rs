@@ -25,6 +25,9 @@ const WORKERS_MAX: usize = 16;
 /// So much may be on its way over any link.
 const WINDOW_BYTES_MIN: usize = 1 << 20;
 
+/// Nothing that matters more is waiting for the link, but behind seconds of queue a member looks cut off.
+const QUEUE_MAX: std::time::Duration = std::time::Duration::from_millis(300);
+
 /// The pages whose changes are wanted, and perhaps a few more.
 struct Filter {
     partitions: Vec<Wish>,
@@ -237,7 +240,9 @@ impl Recovery {
         let (recovery, sources) = (self.clone(), Mutex::new(sources));
         let least =
             self.context.settings.scan_chunk_bytes.max(WINDOW_BYTES_MIN).div_ceil(BLOCK_SIZE);
-        let window = Window::new(&self.context.runtime, least..=least * self.scan_workers()).into();
+        let window =
+            Window::new(&self.context.runtime, least..=least * self.scan_workers(), QUEUE_MAX)
+                .into();
         let scan = Arc::new(Scan {
             recovery,
             roster: roster.clone(),

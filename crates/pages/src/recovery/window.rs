@@ -1,8 +1,8 @@
 //! Keeping a recovery from putting more on its way than the member's link can carry.
 //!
-//! Its reads and messages share their lanes with the probes that show whether those work. Behind seconds of
-//! queue a member looks cut off, and its eviction would begin the recovery again. So no more is in flight than
-//! has lately been finished within a [`QUEUE_MAX`].
+//! Whatever else uses the link waits behind that queue: misses, and the probes that show whether the member is cut off.
+//! So no more is in flight than has lately been finished within one round trip and the queue that is allowed. That keeps
+//! an idle link full, and leaves a busy one to the others.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -12,31 +12,46 @@ use std::time::Duration;
 use conclave_runtime::{Instant, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const QUEUE_MAX: Duration = Duration::from_millis(300);
-
 pub(super) struct Window {
     runtime: Runtime,
     sizes: RangeInclusive<usize>,
+    /// The size until something has been finished.
+    first_size: usize,
+    queue_max: Duration,
     permits: Arc<Semaphore>,
     begun: usize,
-    opened_at: Instant,
-    /// What the first unit took, with little ahead of it. A distant disk is no reason to hold back.
-    latency: Option<Duration>,
+    /// How many had been begun before each admission that has yet to be timed.
+    admitted: VecDeque<(Instant, usize)>,
+    /// The least that a unit has taken. A distant disk is no reason to hold back.
+    latency: Duration,
     /// How many had been finished at each of the recent admissions, and at the one before those.
     finished: VecDeque<(Instant, usize)>,
 }
 
 impl Window {
-    pub fn new(runtime: &Runtime, sizes: RangeInclusive<usize>) -> Self {
-        let (permits, opened_at) = (Arc::new(Semaphore::new(*sizes.end())), runtime.now());
-        let (runtime, finished) = (runtime.clone(), VecDeque::from([(opened_at, 0)]));
-        Self { runtime, sizes, permits, begun: 0, opened_at, latency: None, finished }
+    pub fn new(runtime: &Runtime, sizes: RangeInclusive<usize>, queue_max: Duration) -> Self {
+        Self {
+            runtime: runtime.clone(),
+            first_size: *sizes.start(),
+            queue_max,
+            permits: Arc::new(Semaphore::new(*sizes.end())),
+            sizes,
+            begun: 0,
+            admitted: VecDeque::new(),
+            latency: Duration::from_secs(60),
+            finished: VecDeque::from([(runtime.now(), 0)]),
+        }
+    }
+
+    pub fn beginning_with(self, size: usize) -> Self {
+        Self { first_size: size.clamp(*self.sizes.start(), *self.sizes.end()), ..self }
     }
 
     /// Waits until `count` more units may be in flight. Each is finished when its permit is dropped.
     pub async fn admit(&mut self, count: usize) -> OwnedSemaphorePermit {
         let withheld = *self.sizes.end() - self.size().max(count);
         let permits = self.permits.clone().acquire_many_owned((count + withheld) as u32).await;
+        self.admitted.push_back((self.runtime.now(), self.begun));
         self.begun += count;
         permits.ok().and_then(|mut it| it.split(count)).expect("it is never closed")
     }
@@ -49,13 +64,17 @@ impl Window {
         let (now, (least, most)) = (self.runtime.now(), self.sizes.clone().into_inner());
         let finished = self.begun + self.permits.available_permits() - most;
         if finished == 0 {
-            return least;
+            return self.first_size;
         }
-        let span = QUEUE_MAX + *self.latency.get_or_insert(now - self.opened_at);
+        while let Some((at, _)) = self.admitted.pop_front_if(|(_, before)| *before < finished) {
+            self.latency = self.latency.min(now - at);
+        }
+        let span = self.queue_max + self.latency;
         self.finished.push_back((now, finished));
         while now - self.finished[1].0 > span {
             self.finished.pop_front();
         }
+        let least = if self.finished[0].1 == 0 { self.first_size } else { least };
         (finished - self.finished[0].1).clamp(least, most)
     }
 }
@@ -69,9 +88,14 @@ mod tests {
     const MILLISECOND: Duration = Duration::from_millis(1);
 
     /// Sends a thousand units through a link. Returns the longest that one has queued, and the time for all.
-    async fn send(world: &World, service: Duration, delay: Duration) -> (Duration, Duration) {
+    async fn send(
+        world: &World,
+        queue: Duration,
+        service: Duration,
+        delay: Duration,
+    ) -> (Duration, Duration) {
         let (runtime, mut longest) = (world.runtime(), Duration::ZERO);
-        let (mut window, began) = (Window::new(&runtime, 2..=256), runtime.now());
+        let (mut window, began) = (Window::new(&runtime, 2..=256, queue), runtime.now());
         let mut free_at = began;
         for _ in 0..1000 {
             let permit = window.admit(1).await;
@@ -87,13 +111,18 @@ mod tests {
     #[test]
     fn a_narrow_link_is_kept_busy_with_a_short_queue_and_a_long_one_is_filled() {
         simulate(0..1, |world| async move {
-            let (queue, total) = send(&world, 20 * MILLISECOND, MILLISECOND).await;
+            let (queue, total) =
+                send(&world, 300 * MILLISECOND, 20 * MILLISECOND, MILLISECOND).await;
             assert!(
                 queue < 400 * MILLISECOND && total < 20_100 * MILLISECOND,
                 "{queue:?} {total:?}"
             );
-            let (_, total) = send(&world, MILLISECOND / 100, 100 * MILLISECOND).await;
+            let (_, total) =
+                send(&world, 300 * MILLISECOND, MILLISECOND / 100, 100 * MILLISECOND).await;
             assert!(total < 1500 * MILLISECOND, "{total:?}");
+            let (queue, total) =
+                send(&world, 4 * MILLISECOND, MILLISECOND / 4, 2 * MILLISECOND).await;
+            assert!(queue < 8 * MILLISECOND && total < 265 * MILLISECOND, "{queue:?} {total:?}");
         });
     }
 }

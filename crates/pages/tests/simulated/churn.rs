@@ -211,7 +211,7 @@ fn a_member_is_evicted_whatever_its_tasks_wait_for() {
 }
 
 #[test]
-fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_a_vote_slot() {
+fn a_checkpoint_that_stands_still_names_its_wait_and_costs_nobody_its_membership() {
     simulate(0..2, |world| async move {
         let rig = quiet(&world, Setup::small(1000)).await;
         let lives = [1, 2, 3].map(|node| rig.life(node).membership);

@@ -1,8 +1,10 @@
 //! Blocks that rot or tear.
 
 use conclave_redo::Error;
-use conclave_runtime::Watched;
-use conclave_simulator::{DeviceFailure, DeviceSpeed, Outcome, Probe, World, simulate};
+use conclave_runtime::{Bug, Watched};
+use conclave_simulator::{
+    DeviceFailure, DeviceSpeed, Outcome, Probe, World, catch_bug_by, simulate,
+};
 use conclave_types::{BLOCK_SIZE, NodeId};
 
 use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, REACH, Scene, ZEROS};
@@ -76,6 +78,29 @@ fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
         scene.kill_writer().await;
         assert!(matches!(scene.recover().await, Some(Err(Error::Corrupt { .. }))));
     });
+}
+
+/// Every disk denies a stretch of blocks that were durable. Only one block, up to 120 further on, shows that.
+async fn a_far_block_speaks_against_a_hole(world: World) {
+    let mut scene = Scene::set(&world, 3).await;
+    let (hole, redo) = (scene.commit(b"the last before the hole").await + 1, scene.writer().await);
+    for _ in 0..[2, 17, 65, 120][world.seed() as usize % 4] {
+        commit(&redo, b"a payment").await.unwrap();
+    }
+    let last = scene.commit(b"the witness").await;
+    for disk in scene.disks() {
+        let filler = scene.peek(disk, last + 1);
+        (hole..last).for_each(|block| scene.poke(disk, block, &filler));
+    }
+    scene.kill_writer().await;
+    scene.expect(Outcome::Stops).await;
+}
+
+#[test]
+fn the_search_beyond_a_hole_is_wide_although_it_reads_only_heads() {
+    simulate(0..4, a_far_block_speaks_against_a_hole);
+    let bug = Bug("SealerStopsAtAHole");
+    catch_bug_by(bug, &["the outcome is Silent"], 0..4, a_far_block_speaks_against_a_hole);
 }
 
 /// Recovery takes a dead log that has been cut for one that has been retired, and reads on.

@@ -1,6 +1,6 @@
 //! A failure group that lags.
 
-use conclave_simulator::{DeviceSpeed, simulate};
+use conclave_simulator::{DeviceSpeed, World, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::scene::{REACH, Scene};
@@ -107,4 +107,29 @@ fn a_reader_that_finds_every_vote_slot_busy_does_not_ask_them_all() {
         let reads = count_reads().await;
         assert!(usual > 0 && reads <= usual * 5 / 4, "{reads} reads, where {usual} will do");
     });
+}
+
+/// A life begins by comparing all copies of its node's earlier logs, here 40 MB of them on a link of 40 MB a second.
+async fn a_life_begins_on_a_narrow_link(world: World) {
+    world.heal();
+    let scene = Scene::with(&world, 5, u16::MAX, 32 << 20).await;
+    let record = Vec::from_iter((0..1 << 18).map(|_| world.random_in(0..256) as u8));
+    for _ in 0..32 {
+        commit(&scene.writer().await, &record).await.unwrap();
+    }
+    let millisecond = std::time::Duration::from_millis(1);
+    world.configure(|settings| settings.link.delay = millisecond..millisecond);
+    world.limit_link_speed(&scene.cluster.node(2), 40_000_000);
+    let redo = crate::restart(&scene.cluster, 2).await.layers.redo;
+    let began = world.elapsed();
+    read_all(&redo, redo.sealed_logs().await.unwrap()[0], 1 << 20).await.unwrap();
+    let took = world.elapsed() - began;
+    assert!(took < 450 * millisecond, "reading the dead log took {took:?}");
+}
+
+#[test]
+fn the_refill_leaves_the_link_to_a_recovery() {
+    simulate(0..1, a_life_begins_on_a_narrow_link);
+    let bug = conclave_runtime::Bug("RefillFillsTheLink");
+    conclave_simulator::catch_bug_by(bug, &["log took"], 0..1, a_life_begins_on_a_narrow_link);
 }

@@ -53,6 +53,11 @@ pub struct Copies {
 }
 
 impl Copies {
+    /// Where the others have not been read.
+    pub fn one(copy: Bytes) -> Self {
+        Self { current: vec![copy], complete: false, is_shadowed: false }
+    }
+
     /// Of consecutive pieces of a file.
     fn join(mut pieces: Vec<Self>) -> Self {
         if pieces.len() == 1 {

@@ -14,6 +14,11 @@ use crate::mirror::Payload;
 use crate::register::{Answers, Register};
 use crate::{Edition, Error, Heard};
 
+fn joined(pieces: Vec<Option<Bytes>>) -> Option<Bytes> {
+    let mut pieces: Vec<Bytes> = pieces.into_iter().collect::<Option<_>>()?;
+    Some(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+}
+
 impl File {
     /// Writes whole blocks of a ring to one vote disk, and returns whether they are durable there. It ends
     /// when the disk answers or leaves the group. Once polled, it runs to its end even if this future is dropped.
@@ -52,8 +57,21 @@ impl File {
         let access = self.access_to(offset, length).await?;
         let spans = access.spans(offset..offset + length as u64);
         let reads = spans.iter().map(|span| self.node.disks.read_vote_slot(disk, span, priority));
-        let pieces: Option<Vec<Bytes>> = try_join_all(reads).await?.into_iter().collect();
-        Ok(pieces.map(|mut it| if it.len() == 1 { it.remove(0) } else { it.concat().into() }))
+        Ok(joined(try_join_all(reads).await?))
+    }
+
+    /// The same, but only the first [`HEAD_BYTES`](crate::HEAD_BYTES) of each sector.
+    pub async fn read_vote_slot_heads(
+        &self,
+        disk: DiskId,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, Error> {
+        let access = self.access_to(offset, length).await?;
+        let spans = access.spans(offset..offset + length as u64);
+        let reads = spans.iter().map(|it| self.node.disks.read_vote_slot_heads(disk, it, priority));
+        Ok(joined(try_join_all(reads).await?))
     }
 
     /// The disks that have a copy and no vote. One that has just lost its vote may have a block that no vote slot has.

@@ -66,12 +66,15 @@ impl Disks {
     pub async fn read_soonest(&self, mut span: Span, priority: Priority) -> Result<Bytes, Error> {
         self.put_quickest_first(&mut span, priority)?;
         let started = self.runtime.now();
-        let patience = self
-            .settings
-            .least_read_patience
-            .max(LATE_AFTER_USUAL_TIMES * self.read_times.all.get());
+        let patience = || {
+            let usual = self.read_times.all.get();
+            self.settings.least_read_patience.max(LATE_AFTER_USUAL_TIMES * usual)
+        };
         let second = async {
-            self.runtime.sleep_until(started + patience).await;
+            // In a burst, those ahead of this one show that all are late.
+            while self.runtime.now() < started + patience() {
+                self.runtime.sleep_until(started + patience()).await;
+            }
             self.runtime.probe("storage: a late read was sent to another copy");
             let mut span = span.clone();
             span.mirrors.rotate_left(1);
@@ -83,7 +86,7 @@ impl Disks {
             outcome = second => outcome,
         };
         // One long stall says nothing of what is usual.
-        let time = (self.runtime.now() - started).min(2 * patience);
+        let time = (self.runtime.now() - started).min(2 * patience());
         self.read_times.all.note(time);
         self.read_times.of(span.mirrors[0].disk).note(time);
         outcome

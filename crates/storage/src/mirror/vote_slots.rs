@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use conclave_cluster::{Change, Need, View, VoteSlot};
-use conclave_disk::{Error as DiskError, Priority};
+use conclave_disk::{Error as DiskError, Priority, heads_of};
 use conclave_runtime::{Bug, Durability};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, Level};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -129,6 +129,26 @@ impl Disks {
                 Err(_) => return self.routes().map(|_| None),
             }
         }
+    }
+
+    /// The [heads](heads_of) of that. An older disk sends all of it, and so does one with a bad sector.
+    pub async fn read_vote_slot_heads(
+        &self,
+        disk: DiskId,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, Error> {
+        let (routes, copy) = (self.routes()?, span.mirrors.iter().find(|copy| copy.disk == disk));
+        if let Some((client, copy)) = routes.client(disk).zip(copy)
+            && routes.view.level >= Level::V0_6
+        {
+            self.count_ios(1);
+            let offset = self.offset(*copy, span.bytes.start);
+            if let Ok(heads) = client.read_heads(offset, span.len(), priority).await {
+                return Ok(Some(heads));
+            }
+        }
+        Ok(self.read_vote_slot(disk, span, priority).await?.map(|it| heads_of(&it)))
     }
 
     /// `None` if the disk is offline, has no copy, or can read nothing at all.
