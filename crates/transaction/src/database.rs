@@ -139,6 +139,8 @@ impl Database {
         runtime.spawn(database.clone().announce_drops());
         let (spiller, Self(shared)) = (database.clone(), database.clone());
         runtime.spawn(async move { spiller.0.snapshots.keep_spilling(&spiller).await });
+        let merger = database.clone();
+        runtime.spawn(async move { merger.0.snapshots.keep_merging(&merger).await });
         runtime.spawn(async move {
             shared.committing.last_writes.stop_whenever_unwanted(&shared.runtime).await;
         });

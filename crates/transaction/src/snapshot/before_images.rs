@@ -7,38 +7,27 @@ use std::sync::Arc;
 
 use conclave_tree::TreeId;
 use conclave_types::codec;
-use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::spill::Spill;
+use super::images::{BeforeImage, Images, Page};
+use super::spill::{BlockCache, Reader, Spill};
 use super::{Era, Timestamp};
 use crate::rows::{KeyRange, key_after};
 use crate::{KeyBuffer, Result};
 
 /// The most recent rows in one reply. Commits wait while they are collected.
 const PAGE_ROWS: usize = 2048;
-/// The most rows in any reply, so that it fits a message.
-const MERGED_PAGE_ROWS: usize = 8192;
-const SPILLS_AT_ONCE: usize = 8;
+/// So many spills of one tier are merged into one of the next.
+const SPILLS_PER_TIER: usize = 4;
+const MERGED_AT_ONCE_MAX: usize = 32;
 
 /// Old values lie in chunks, as growing one buffer would keep commits waiting while it is copied.
 const CHUNK_BYTES: usize = 64 << 10;
 const ENCODED_BYTES_MAX: usize = 2048;
 const _: () = assert!(conclave_tree::ENTRY_SIZE_MAX + 16 <= ENCODED_BYTES_MAX);
 
-type Value = SmallVec<[u8; 48]>;
-
 /// A before-image on its way to being kept: its timestamp, tree, key and value.
 pub(super) type Arrival<'a> = (Timestamp, TreeId, &'a [u8], Option<&'a [u8]>);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct BeforeImage {
-    pub key: KeyBuffer,
-    pub replaced_at: Timestamp,
-    /// `None` if there was no such row.
-    pub value: Option<Value>,
-}
 
 /// Half the size of a `KeyBuffer`, and there may be millions.
 pub(super) type Key = SmallVec<[u8; 16]>;
@@ -110,33 +99,9 @@ impl<'a> Change<'a> {
         &self.0[..self.0.len() - self.decode().1.len()]
     }
 
-    fn row(self, key: &[u8]) -> BeforeImage {
+    pub fn image(self, key: &'a [u8]) -> BeforeImage<'a> {
         let ((replaced_at, value), _) = self.decode();
-        BeforeImage { key: key.into(), replaced_at, value: value.map(Value::from_slice) }
-    }
-}
-
-/// The earliest old value of each of the first keys of a range, in ascending order.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Page {
-    pub rows: Vec<BeforeImage>,
-    /// Whether the range may have others after the last of them.
-    pub more: bool,
-}
-
-impl Page {
-    /// What both say of the same range, as far as both go.
-    fn merge(self, other: Self) -> Self {
-        let ends = [&self, &other].map(|page| page.rows.last().filter(|_| page.more));
-        let end = ends.into_iter().flatten().map(|row| row.key.clone()).min();
-        let mut rows = self.rows;
-        rows.extend(other.rows);
-        rows.retain(|row| end.as_ref().is_none_or(|end| row.key <= *end));
-        rows.sort_by(|a, b| (&a.key, a.replaced_at).cmp(&(&b.key, b.replaced_at)));
-        rows.dedup_by(|later, earlier| later.key == earlier.key);
-        let more = end.is_some() || rows.len() > MERGED_PAGE_ROWS;
-        rows.truncate(MERGED_PAGE_ROWS);
-        Self { rows, more }
+        BeforeImage { key, replaced_at, value }
     }
 }
 
@@ -166,28 +131,31 @@ impl Eras {
 
     /// The first rows of `range` that were replaced from `cut` on.
     fn since(&self, cut: Era, tree: TreeId, range: &KeyRange, keys: &[KeyBuffer]) -> Page {
-        let mut earliest = BTreeMap::new();
+        let mut pages = Vec::new();
+        let mut high = range.high.clone();
         for (_, era) in self.eras.range(cut..) {
             let Some(rows) = era.trees.get(&tree).filter(|_| !range.is_empty()) else { continue };
-            let within = rows.range::<[u8], _>(range.bounds());
-            let within = within.take(if keys.is_empty() { PAGE_ROWS } else { 0 });
+            let range = KeyRange { low: range.low.clone(), high };
+            let mut within = rows.range::<[u8], _>(range.bounds());
+            let first = within.by_ref().take(if keys.is_empty() { PAGE_ROWS } else { 0 });
             let among = keys.iter().filter_map(|key| rows.get_key_value(&key[..]));
-            for (key, &place) in within.chain(among) {
-                earliest.entry(key).or_insert(era.change(place));
-            }
+            let images = first.chain(among).map(|(key, &place)| era.change(place).image(key));
+            let rows = Images::from_iter(images);
+            let page = Page { rows, more: keys.is_empty() && within.next().is_some() };
+            high = page.end().map_or(range.high, key_after);
+            pages.push(page);
         }
-        let more = earliest.len() >= PAGE_ROWS;
-        let rows = earliest.into_iter().take(PAGE_ROWS).map(|(key, change)| change.row(key));
-        Page { rows: rows.collect(), more }
+        Page::merge(pages)
     }
 }
 
 /// Before-images that no longer change, and so can be read without a lock. Cheap to clone.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Settled {
     /// On their way into a spill.
     frozen: Option<Arc<Eras>>,
     spills: Vec<Arc<Spill>>,
+    cache: Arc<BlockCache>,
 }
 
 impl Settled {
@@ -199,21 +167,17 @@ impl Settled {
         keys: &[KeyBuffer],
     ) -> Result<Page> {
         let frozen = self.frozen.iter().map(|eras| eras.since(cut, tree, range, keys));
-        let mut page = frozen.fold(recent, Page::merge);
-        let spills = Vec::from_iter(self.spills.iter().filter(|spill| spill.last_era >= cut));
-        for spills in spills.chunks(SPILLS_AT_ONCE) {
-            // Nothing beyond the end of the page so far can be added to it.
-            let last = page.rows.last().filter(|_| page.more);
-            let high = last.map_or_else(|| range.high.clone(), |row| key_after(&row.key));
-            let range = KeyRange { low: range.low.clone(), high };
-            let ask = async |spill: &Spill| match keys {
-                [] => spill.since(cut, tree, &range).await,
-                keys => spill.among(cut, tree, keys).await,
-            };
-            let pages = try_join_all(Vec::from_iter(spills.iter().map(|it| ask(it)))).await?;
-            page = pages.into_iter().fold(page, Page::merge);
-        }
-        Ok(page)
+        let mut pages = Vec::from_iter(frozen.chain([recent]));
+        // Nothing beyond the end of a page can be added to it.
+        let end = pages.iter().filter_map(Page::end).min();
+        let range = KeyRange { high: end.map_or(range.high.clone(), key_after), ..range.clone() };
+        let spills = self.spills.iter().map(|it| &**it).filter(|spill| spill.last_era >= cut);
+        let reader = Reader { spills: spills.collect(), cache: &self.cache };
+        pages.push(match keys {
+            [] => reader.since(cut, tree, &range).await?,
+            keys => reader.among(cut, tree, keys).await?,
+        });
+        Ok(Page::merge(pages))
     }
 }
 
@@ -252,13 +216,18 @@ impl Collection {
     }
 }
 
-#[derive(Default)]
 pub(super) struct BeforeImages {
     recent: Eras,
     settled: Settled,
 }
 
 impl BeforeImages {
+    pub fn new(cache_bytes: usize) -> Self {
+        let cache = Arc::new(BlockCache::new(cache_bytes));
+        let settled = Settled { frozen: None, spills: Vec::new(), cache };
+        Self { recent: Eras::default(), settled }
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.recent.bytes + self.settled.frozen.as_ref().map_or(0, |eras| eras.bytes)
     }
@@ -314,6 +283,27 @@ impl BeforeImages {
         }
     }
 
+    /// The spills of a tier that has enough to be merged, and is not `busy`, if they have at most `room` bytes.
+    pub fn due_for_merge(&self, busy: &[usize], room: u64) -> Option<Vec<Arc<Spill>>> {
+        let spills = &self.settled.spills;
+        let top = spills.iter().map(|spill| spill.tier).max()?;
+        (0..=top).filter(|tier| !busy.contains(tier)).find_map(|tier| {
+            let peers = spills.iter().filter(|spill| spill.tier == tier).take(MERGED_AT_ONCE_MAX);
+            let peers = Vec::from_iter(peers.cloned());
+            let bytes: u64 = peers.iter().map(|spill| spill.charged_bytes()).sum();
+            (peers.len() >= SPILLS_PER_TIER && bytes <= room).then_some(peers)
+        })
+    }
+
+    /// Puts `merged` in the place of `inputs`, if any is still needed. Readers keep those until they end.
+    pub fn replace_spills(&mut self, inputs: &[Arc<Spill>], merged: Spill) {
+        let (count, spills) = (self.settled.spills.len(), &mut self.settled.spills);
+        spills.retain(|spill| inputs.iter().all(|input| input.number != spill.number));
+        if spills.len() < count {
+            spills.push(Arc::new(merged));
+        }
+    }
+
     /// Takes out what only eras before `first_needed` have, to be freed where nobody waits for it.
     pub fn take_before(&mut self, first_needed: Era) -> Option<impl Send + use<>> {
         let needed = self.recent.eras.split_off(&first_needed);
@@ -322,6 +312,9 @@ impl BeforeImages {
         let frozen = self.settled.frozen.take_if(|eras| eras.last() < first_needed);
         let spills = self.settled.spills.extract_if(.., |spill| spill.last_era < first_needed);
         let spills = Vec::from_iter(spills);
+        if !spills.is_empty() && self.settled.spills.is_empty() {
+            self.settled.cache.clear();
+        }
         (!eras.is_empty() || frozen.is_some() || !spills.is_empty())
             .then_some((eras, frozen, spills))
     }

@@ -112,7 +112,7 @@ impl Snapshot {
         let asked = Vec::from_iter(keys.iter().map(Vec::as_slice));
         let question = Question { tree, range, keys: &asked, is_paged: false };
         let (written, _) = self.earliest_before_images(question).await?;
-        keys.retain(|key| written.contains_key(&key[..]));
+        keys.retain(|key| written.has(key));
         Ok(keys)
     }
 }

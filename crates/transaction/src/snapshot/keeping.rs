@@ -1,5 +1,6 @@
 //! What a member does for the snapshots of all members: it keeps before-images and holds back answers.
 
+mod merging;
 mod room;
 mod succession;
 
@@ -24,7 +25,8 @@ use tokio::sync::Notify;
 use self::room::ImageBudget;
 pub use self::succession::Handover;
 pub(super) use self::succession::{Listing, Will};
-use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
+use super::before_images::{Arrival, BeforeImages};
+use super::images::{BeforeImage, Page};
 use super::{Coverage, Cut, Era, Reply, Request, SnapshotId, Timestamp};
 use crate::Settings;
 use crate::ingested_run::Mark;
@@ -55,7 +57,6 @@ pub(super) struct Keeping {
     pub exports: Mutex<super::export::Exports>,
 }
 
-#[derive(Default)]
 struct State {
     open: BTreeMap<SnapshotId, Open>,
     /// Those that were given up for lack of room, until they are closed.
@@ -145,7 +146,13 @@ impl Keeping {
             releases: Watched::new(()),
             inbox: CachePadded::default(),
             inbox_is_full: Notify::new(),
-            state: CachePadded::default(),
+            state: CachePadded::new(Mutex::new(State {
+                open: BTreeMap::new(),
+                too_old: BTreeSet::new(),
+                before_images: BeforeImages::new(settings.snapshot_memory_bytes / 8),
+                filed: 0,
+                is_leaving: false,
+            })),
             exports: Mutex::default(),
         });
         let weak = Arc::downgrade(&keeping);
@@ -268,7 +275,7 @@ impl Keeping {
                 let page = state.before_images.since(cut, tree, range.clone(), keys);
                 return Box::pin(async move {
                     let is_uningested = |marks: Page| {
-                        let is_apart = |it: &BeforeImage| !Mark::may_overlap(&it.key, &range);
+                        let is_apart = |it: BeforeImage| !Mark::may_overlap(it.key, &range);
                         tree == TreeId::ROOT || (!marks.more && marks.rows.iter().all(is_apart))
                     };
                     if !ingested.await.is_ok_and(is_uningested) && !ignores_ingested_runs {

@@ -17,7 +17,7 @@
 //! above every reported era. And no answer from beyond the cut leaves until every member is beyond
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
-//! Before-images live in memory, and when there are many, on the disks (`spill`). A member that
+//! Before-images live in memory, and when there are many, on the disks (`spill`, `keeping::merging`). A member that
 //! can spill no more of them, or loses patience with the held answers, or sees the membership change
 //! during the three rounds, gives the snapshot up, and says so when next asked. Commits that outrun the
 //! spills wait for them (`keeping::room`). Once open, it outlives
@@ -29,6 +29,7 @@ mod departures;
 mod export;
 mod gather;
 mod horizon;
+mod images;
 mod inquest;
 mod keeping;
 mod quiet;
@@ -49,13 +50,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use self::before_images::{BeforeImage, Page};
 pub use self::departures::Departure;
 pub(crate) use self::departures::Departures;
 use self::export::Loan;
 pub use self::export::{Cut, ExportedSnapshot, StoredCut, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
+use self::images::{BeforeImage, Images, Page};
 use self::inquest::{Inquests, Verdicts};
 pub use self::keeping::Handover;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
@@ -265,6 +266,10 @@ impl Snapshots {
     pub async fn keep_spilling(&self, database: &Database) {
         self.keeping.keep_spilling(database).await;
     }
+
+    pub async fn keep_merging(&self, database: &Database) {
+        self.keeping.keep_merging(database).await;
+    }
 }
 
 /// Opens one snapshot at a time, which all readers that were waiting for one then share.
@@ -419,7 +424,8 @@ impl Snapshot {
         }
         // The first round finds every row that was changed before it was copied. But members answer
         // at different times, so it may show a later change to a row and miss the one before. The
-        // second shows all that came before whatever the first did.
+        // second shows all that came before whatever the first did. A member that was alone in
+        // showing any has shown its own first changes, and is not asked again.
         let question = Question { tree, range, keys, is_paged: false };
         if keys.len() > KEYS_PER_REQUEST {
             // Naming so many takes several requests, and often nothing among them has changed.
@@ -428,19 +434,17 @@ impl Snapshot {
                 return Ok((rows, false));
             }
         }
-        let (changed, _) = self.earliest_before_images(question).await?;
-        if changed.is_empty() {
+        let Round { images: mut earliest, sole_source, .. } = self.round(question, None).await?;
+        if earliest.is_empty() {
             return Ok((rows, false));
         }
         self.note_change(tree);
-        let earliest = if self.runtime.planted(Bug("BeforeImagesAskedOnce")) {
-            changed
-        } else {
-            let (mut earliest, _) = self.earliest_before_images(question).await?;
-            earliest.retain(|key, _| changed.contains_key(key));
-            earliest
-        };
-        let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));
+        if !self.runtime.planted(Bug("BeforeImagesAskedOnce")) {
+            let again = self.round(question, sole_source).await?.images;
+            let again = Images::from_iter(again.iter().filter(|image| earliest.has(image.key)));
+            earliest = Images::earliest_of(vec![earliest, again]);
+        }
+        let changes = earliest.iter().map(|image| (image.key, image.value));
         let rows = match direction {
             Direction::Forward => rows.overlaid(Direction::Forward, changes),
             Direction::Backward => rows.overlaid(Direction::Backward, changes.rev()),
@@ -459,42 +463,45 @@ impl Snapshot {
         let question = Question { tree, range: rest, keys: &[], is_paged: true };
         // A commit rests on this.
         let strict = self.original.as_deref().unwrap_or(self);
-        let (mut earliest, end) = strict.earliest_before_images(question).await?;
-        earliest.retain(|key, row| *key < end && row.replaced_at.era() < later.cut);
+        let (earliest, end) = strict.earliest_before_images(question).await?;
+        let is_between = |image: &BeforeImage| image.replaced_at.era() < later.cut;
+        let changed = || earliest.between(&[], Some(&end)).filter(is_between);
+        let before = changed().filter_map(|image| Some((image.key, image.value?))).collect();
+        let keys = changed().map(|image| image.key.into()).collect();
         rest.low = end;
-        let existed =
-            earliest.iter().filter_map(|(key, row)| Some((&key[..], row.value.as_deref()?)));
-        let before = existed.collect();
-        Ok((earliest.into_keys().collect(), before))
+        Ok((keys, before))
     }
 
-    /// Of all who have been members since the cut, with the key up to which they are complete. Nobody whom
-    /// this instance has yet to hear of can have changed a page.
-    async fn earliest_before_images(
+    /// Of all who have been members since the cut, with the key up to which they are complete.
+    async fn earliest_before_images(&self, question: Question<'_>) -> Result<(Images, KeyBuffer)> {
+        self.round(question, None).await.map(|round| (round.images, round.end))
+    }
+
+    /// Asks all members but the last of `excused`, which has already spoken for those. Nobody whom this instance has
+    /// yet to hear of can have changed a page.
+    async fn round(
         &self,
         question: Question<'_>,
-    ) -> Result<(BTreeMap<KeyBuffer, BeforeImage>, KeyBuffer)> {
+        mut excused: Option<Vec<Member>>,
+    ) -> Result<Round> {
         assert!(self.covers(question.tree), "invariant 3: the tree's before-images are being kept");
-        for _ in 0..ROUNDS_MAX {
-            let view = self.membership.view();
-            let ask = |&member| self.before_images_of(member, question);
-            let (mut earliest, mut spoken_for) = (BTreeMap::<_, BeforeImage>::new(), Vec::new());
-            let mut end = question.range.high.clone();
-            for answer in join_all(view.members.iter().map(ask)).await {
+        for _ in 0..ROUNDS_MAX + usize::from(excused.is_some()) {
+            let (view, mut spoken_for) =
+                (self.membership.view(), excused.take().unwrap_or_default());
+            let asked = view.members.iter().filter(|&member| Some(member) != spoken_for.last());
+            let asking = Vec::from_iter(asked.map(|&it| self.before_images_of(it, question)));
+            let (mut end, mut parts, mut sources) = (question.range.high.clone(), vec![], vec![]);
+            for answer in join_all(asking).await {
                 let answer = match answer {
                     Err(Error::Conflict) => continue,
                     answer => answer?,
                 };
-                for row in answer.rows {
-                    if earliest
-                        .get(&row.key)
-                        .is_none_or(|known| row.replaced_at < known.replaced_at)
-                    {
-                        earliest.insert(row.key.clone(), row);
-                    }
-                }
-                spoken_for.extend(answer.members);
+                spoken_for.extend(&answer.members);
                 end = end.min(answer.end);
+                if !answer.rows.is_empty() {
+                    parts.push(answer.rows);
+                    sources.push(answer.members);
+                }
             }
             let silent =
                 Vec::from_iter(self.members_until(&view).filter(|it| !spoken_for.contains(it)));
@@ -502,7 +509,8 @@ impl Snapshot {
             if silent.is_empty()
                 || (are_dead && Box::pin(self.can_do_without(&silent, question)).await)
             {
-                return Ok((earliest, end));
+                let sole_source = sources.pop().filter(|_| sources.is_empty());
+                return Ok(Round { images: Images::earliest_of(parts), end, sole_source });
             }
         }
         Err(Error::Conflict)
@@ -518,7 +526,7 @@ impl Snapshot {
     }
 
     async fn before_images_of(&self, member: Member, question: Question<'_>) -> Result<Answer> {
-        let (mut all, mut members, mut range) = (Vec::new(), None, question.range.clone());
+        let (mut all, mut members, mut range) = (Images::default(), None, question.range.clone());
         loop {
             let keys =
                 question.keys.iter().filter(|key| range.contains(key)).take(KEYS_PER_REQUEST);
@@ -532,11 +540,14 @@ impl Snapshot {
             let (end, tree) = (asked.high.clone(), question.tree);
             let request = Request::BeforeImages { cut: self.cut, tree, range: asked, keys };
             let reply = self.ask(member, &request).await?;
-            let Reply::BeforeImages { page: Page { rows, more }, predecessors } = reply else {
+            let Reply::BeforeImages { page, predecessors } = reply else {
                 panic!("BeforeImages got another's reply")
             };
-            range.low = rows.last().filter(|_| more).map_or(end, |last| key_after(&last.key));
-            all.extend(rows);
+            range.low = page.end().map_or(end, key_after);
+            match all.is_empty() {
+                true => all = page.rows,
+                false => all.extend(page.rows.iter()),
+            }
             // What it inherits between two pages is missing from the first.
             let members = members.get_or_insert_with(|| [predecessors, vec![member]].concat());
             if range.is_empty() || question.is_paged {
@@ -556,9 +567,18 @@ struct Question<'a> {
     is_paged: bool,
 }
 
-/// The before-images below `end` that these members have made.
+/// What all members have said.
+struct Round {
+    images: Images,
+    /// They are complete below it.
+    end: KeyBuffer,
+    /// If one answer had them all, its [`Answer::members`].
+    sole_source: Option<Vec<Member>>,
+}
+
+/// The before-images below `end` that these members have made. The last has answered.
 struct Answer {
-    rows: Vec<BeforeImage>,
+    rows: Images,
     end: KeyBuffer,
     members: Vec<Member>,
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use conclave_simulator::{World, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug_by, simulate};
 use conclave_transaction::{
     Cursor, Database, Direction, Error, Intent, Settings, Transaction, TreeId, testing,
 };
@@ -89,7 +90,7 @@ impl Rig {
             assert!(drain(transaction, cursor, 100).await? == expected, "a snapshot has changed");
             for key in (0..600_u16).step_by(37).map(|key| key.to_be_bytes().to_vec()) {
                 let value = transaction.get(tree, &key, Intent::Read).await?.map(|it| it.to_vec());
-                assert_eq!(value.as_ref(), model.get(&(tree, key)));
+                assert_eq!(value.as_ref(), model.get(&(tree, key)), "a snapshot has changed");
             }
         }
         Ok(())
@@ -117,6 +118,36 @@ fn before_images_are_spilled_read_back_and_reclaimed() {
         let are_reclaimed = || world.probe_count("transaction: a tree was reclaimed") >= spills;
         world.until(Duration::from_secs(60), are_reclaimed).await;
     });
+}
+
+/// Short snapshots begin many eras, of which only those of the long ones are still cut when the spills are merged.
+async fn read_across_merges(world: World) {
+    let (mut rig, _cluster) = Rig::start_with(&world, 16 << 10, u64::MAX).await;
+    let mut snapshots = Vec::new();
+    for round in 0..8 {
+        snapshots.extend(Some(rig.snapshot().await).filter(|_| round % 3 == 0));
+        rig.churn().await;
+    }
+    world.sleep(Duration::from_secs(5)).await;
+    for snapshot in &mut snapshots {
+        rig.read(snapshot).await.unwrap();
+    }
+    // Each member has at most three of each of four tiers, and each merge has left nothing of its inputs.
+    let [spills, merges, reclaimed] = [
+        "snapshot: before-images were spilled",
+        "snapshot: spills were merged",
+        "transaction: a tree was reclaimed",
+    ]
+    .map(|probe| world.probe_count(probe));
+    let left = spills + merges - reclaimed;
+    assert!(spills > 100 && left <= 24, "{left} are left of {spills} spills");
+}
+
+#[test]
+fn spills_are_merged_and_still_serve_every_open_snapshot() {
+    simulate(0..4, read_across_merges);
+    let (bug, symptoms) = (Bug("SpillMergeServesOnlyOldestCut"), ["a snapshot has changed"]);
+    catch_bug_by(bug, &symptoms, 0..4, read_across_merges);
 }
 
 #[test]

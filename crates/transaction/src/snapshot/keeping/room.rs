@@ -4,7 +4,7 @@
 //! all commits that a snapshot covers wait. Snapshots are given up, the oldest first, only if spilling has
 //! failed, has used up its space, or keeps one commit waiting for too long.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Watched};
@@ -15,12 +15,14 @@ use crate::snapshot::before_images::BeforeImages;
 use crate::snapshot::spill::{self, Spill};
 use crate::{Database, Settings};
 
-const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct ImageBudget {
     pub memory_bytes: usize,
-    spill_bytes: u64,
+    pub spill_bytes: u64,
     spill_is_due: Notify,
+    pub merge_may_be_due: Notify,
+    spills_begun: AtomicU64,
     /// Whether the last spill has failed, so that nobody should wait for the next.
     has_failed: AtomicBool,
     /// Whether the memory is overdrawn. Written under the lock of the state.
@@ -37,11 +39,21 @@ impl ImageBudget {
             memory_bytes: settings.snapshot_memory_bytes,
             spill_bytes: settings.snapshot_spill_bytes,
             spill_is_due: Notify::new(),
+            merge_may_be_due: Notify::new(),
+            spills_begun: AtomicU64::new(0),
             has_failed: AtomicBool::new(false),
             is_lacking: AtomicBool::new(false),
             is_crowded: AtomicBool::new(false),
             reliefs: Watched::new(0),
         }
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        spill::BLOCK_BYTES.min(self.memory_bytes / 16)
+    }
+
+    pub fn next_spill_number(&self) -> u64 {
+        self.spills_begun.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn is_lacking(&self) -> bool {
@@ -116,7 +128,6 @@ impl Keeping {
 
     pub async fn keep_spilling(&self, database: &Database) {
         let room = &self.room;
-        let block_bytes = spill::BLOCK_BYTES.min(room.memory_bytes / 16);
         while !self.membership.is_evicted() {
             let frozen = {
                 let before_images = &mut self.state.lock().before_images;
@@ -128,11 +139,14 @@ impl Keeping {
                 room.spill_is_due.notified().await;
                 continue;
             };
-            match Spill::write(database, &frozen, block_bytes).await {
+            match Spill::write(database, room.next_spill_number(), &frozen, room.block_bytes())
+                .await
+            {
                 Ok(spill) => {
                     self.runtime.probe("snapshot: before-images were spilled");
                     let state = &mut *self.state.lock();
                     state.before_images.replace_frozen(spill);
+                    room.merge_may_be_due.notify_one();
                     room.has_failed.store(false, Ordering::SeqCst);
                     self.make_room(state);
                 }
