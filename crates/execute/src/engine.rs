@@ -371,7 +371,7 @@ impl Engine {
         &self.0.raised_quotas
     }
 
-    pub(crate) fn sequences(&self) -> &Sequences {
+    pub fn sequences(&self) -> &Sequences {
         &self.0.sequences
     }
 

@@ -24,7 +24,6 @@ pub(crate) struct Feed {
 /// What a transaction's calls have done outside it. No later run does that again.
 #[derive(Default)]
 pub(crate) struct Calls {
-    transaction_id: Option<i64>,
     /// The first statements that have asked for the feed's position, and for the identifier.
     position_asked_in: Option<u32>,
     identifier_asked_in: Option<u32>,
@@ -39,11 +38,7 @@ impl Calls {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.transaction_id.is_none() && self.made.is_empty()
-    }
-
-    pub fn have_changed_slots(&self) -> bool {
-        !self.made.is_empty()
+        self.made.is_empty()
     }
 }
 
@@ -73,24 +68,46 @@ fn may_read_feed(catalog: &Catalog, role: Option<u32>) -> bool {
     role.is_none_or(|oid| matches!(catalog.owner_of(oid), Some(Object::Role(it)) if it.is_superuser || it.can_replicate))
 }
 
+/// The transaction's identifier, unless that takes a wait. All its attempts have the same, wherever they run.
+pub(crate) fn try_transaction_id(executor: &mut Executor<'_>) -> Flow<Option<Value>> {
+    executor.session()?;
+    let work = &mut *executor.work;
+    work.tape.feed_calls.identifier_asked_in.get_or_insert(work.attempt.statement);
+    let id = match work.tape.draws.identifier() {
+        None => executor.engine.slots()?.try_new_transaction_id(),
+        known => known,
+    };
+    Ok(id.map(|id| keep_transaction_id(work, id)))
+}
+
+fn keep_transaction_id(work: &mut Work, id: i64) -> Value {
+    // This instance must not have been evicted by the time of the draw.
+    work.transaction.rely_on_reads();
+    work.tape.draws.keep_identifier(id);
+    Value::Int(id)
+}
+
 pub(crate) async fn call(
     executor: &mut Executor<'_>,
     function: FeedFunction,
     arguments: &[Value],
 ) -> Flow<Value> {
-    executor.identity()?;
     let (engine, statement) = (executor.engine, executor.work.attempt.statement);
     match function {
         FeedFunction::TransactionId => {
-            executor.work.tape.feed_calls.identifier_asked_in.get_or_insert(statement);
-            if let Some(id) = executor.work.tape.feed_calls.transaction_id {
-                return Ok(Value::Int(id));
+            if let Some(id) = try_transaction_id(executor)? {
+                return Ok(id);
             }
             executor.work.transaction.confirm_midway().await?;
-            let id = executor.await_workers(engine.slots()?.new_transaction_id()).await??;
-            Ok(Value::Int(*executor.work.tape.feed_calls.transaction_id.insert(id)))
+            let id = engine.slots()?.new_transaction_id();
+            let id = match executor.is_forwarded() {
+                true => id.await?,
+                false => executor.await_workers(id).await??,
+            };
+            Ok(keep_transaction_id(executor.work, id))
         }
         FeedFunction::CurrentLsn => {
+            executor.identity()?;
             executor.work.transaction.confirm_midway().await?;
             executor.work.tape.feed_calls.position_asked_in.get_or_insert(statement);
             let position = match is_beginning_a_copy(executor) {
@@ -140,6 +157,7 @@ async fn change_slot_once(
     function: FeedFunction,
     arguments: &[Value],
 ) -> Flow<Value> {
+    executor.identity()?;
     let key =
         conclave_types::codec::encode(&(executor.work.attempt.statement, function, arguments));
     if let Some((results, given)) = executor.work.tape.feed_calls.made.get_mut(&key)
@@ -214,7 +232,7 @@ impl Work {
             !uses.tables.is_empty() && !std::mem::replace(&mut calls.has_used_a_table, true);
         let is_copy = is_first
             && calls.position_asked_in.is_some()
-            && calls.transaction_id.is_some()
+            && self.tape.draws.identifier().is_some()
             && matches!(&uses.tables[..], [table] if table.is_published())
             && uses.scans
             && plan.is_plain_query()

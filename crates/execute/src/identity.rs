@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::Catalog;
-use conclave_plan::configuration::Configuration;
+use conclave_plan::configuration::{Configuration, SessionFacts};
 use conclave_plan::protocol::{ChangeStage, Client, User};
+use conclave_plan::stop::Flow;
 
 use crate::Canceller;
 use crate::activity::{Activity, Listing, Pid};
@@ -18,7 +19,7 @@ use crate::work::Work;
 /// What a running statement may want to know of its session.
 pub struct Identity {
     pub user: User,
-    pub database: String,
+    pub facts: Arc<SessionFacts>,
     /// Whether it is of the maintenance database, whose channels and advisory locks are not the ledger's.
     pub is_apart: bool,
     pub canceller: Canceller,
@@ -70,6 +71,19 @@ impl Identity {
 }
 
 impl crate::executor::Executor<'_> {
+    /// Must precede a look at the session's parameters. Unlike [`Self::identity`], it keeps no work from a hub,
+    /// provided that the session can be lent.
+    #[inline]
+    pub fn session(&self) -> Flow<&Arc<SessionFacts>> {
+        if let Some(facts) = self.work.attempt.configuration.lender() {
+            return Ok(facts);
+        }
+        match self.origin.as_ref().filter(|_| self.work.can_lend_session()) {
+            Some(origin) => Ok(&origin.identity.facts),
+            None => Ok(&self.identity()?.facts),
+        }
+    }
+
     /// The work of such a session is never forwarded.
     pub(crate) fn is_apart(&self) -> bool {
         self.origin.as_ref().is_some_and(|origin| origin.identity.is_apart)

@@ -134,6 +134,12 @@ impl Statement {
         })
     }
 
+    /// Whether it is a `SET` that a hub can carry out.
+    pub fn sets_label(&self) -> bool {
+        matches!(&self.tree, Some(ast::Statement::Set { name, value: Some(_), local })
+            if conclave_plan::configuration::is_label(name) && (*local || name != "application_name"))
+    }
+
     /// Whether it is a query without changes in `WITH`.
     pub fn is_unchanging_query(&self) -> bool {
         let Some(ast::Statement::Query(query)) = &self.tree else { return false };

@@ -54,20 +54,23 @@ impl SessionView for Executor<'_> {
     }
 
     fn user_name(&self) -> Flow<&str> {
-        Ok(&self.identity()?.user.name)
+        Ok(&self.session()?.user.name)
     }
 
     fn database_name(&self) -> Flow<&str> {
-        let (asked_for, catalog) = (&self.identity()?.database, self.catalog());
+        let (asked_for, catalog) = (&self.session()?.database, self.catalog());
         Ok(catalog.database_name().filter(|_| !catalog.is_for_maintenance()).unwrap_or(asked_for))
     }
 
     fn pid(&self) -> Flow<i32> {
-        Ok(self.identity()?.pid().0)
+        match &self.origin {
+            Some(origin) => self.session().map(|_| origin.identity.pid().0),
+            None => self.session().map(|_| Pid::of(self.work.locks.session().pid).0),
+        }
     }
 
     fn client_host(&self) -> Flow<Option<String>> {
-        Ok(self.identity()?.activity.client_host())
+        Ok(self.session()?.client_host.clone())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, Edit, Object, read_version, write_change};
-use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_plan::configuration::{Configuration, Isolation, Labels};
 use conclave_plan::memory::{Charge, GRAIN};
 use conclave_plan::stop::{Abort, Flow, Stop, fail};
 use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
@@ -224,6 +224,45 @@ impl Work {
 
     pub fn initial_configuration(&self) -> &Arc<Configuration> {
         &self.initial
+    }
+
+    pub fn can_lend_session(&self) -> bool {
+        self.initial.can_be_lent(self.transaction.level())
+    }
+
+    /// Whether a hub could do again what it has done here. One of an earlier release knows no identifiers.
+    pub fn is_portable(&self) -> bool {
+        self.tape.is_portable()
+            && (self.tape.draws.identifier().is_none() || self.can_lend_session())
+    }
+
+    /// What a session that had `before` is left with, once the transaction has ended.
+    pub fn configuration_after(
+        &self,
+        before: &Arc<Configuration>,
+        has_committed: bool,
+    ) -> Arc<Configuration> {
+        let lasting = self.attempt.lasting.as_ref().filter(|_| has_committed);
+        lasting.unwrap_or(before).knowing_names_of(&self.attempt.configuration)
+    }
+
+    /// The same on a hub, unless that is what it began with.
+    #[inline]
+    pub fn changed_configuration(&self, has_committed: bool) -> Option<Arc<Configuration>> {
+        if self.attempt.lasting.is_none() && Arc::ptr_eq(&self.attempt.configuration, &self.initial)
+        {
+            return None;
+        }
+        Some(self.configuration_after(&self.initial, has_committed))
+            .filter(|it| !Arc::ptr_eq(it, &self.initial))
+    }
+
+    /// For a transaction that has ended on a hub, which has left its session with these labels.
+    pub fn take_labels(&mut self, labels: Labels) {
+        if !labels.is_empty() || self.attempt.lasting.is_some() {
+            self.attempt.configuration = self.initial.with_labels(labels);
+            self.attempt.lasting = Some(self.attempt.configuration.clone());
+        }
     }
 
     pub fn configure(&mut self, current: Arc<Configuration>, lasting: Option<Arc<Configuration>>) {

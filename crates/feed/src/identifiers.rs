@@ -1,17 +1,23 @@
-//! Transactions' identifiers, which the control node counts out below a stored limit (invariant 8).
+//! Transactions' identifiers, which are counted out below a stored limit (invariant 8).
 //!
-//! That limit makes them rise within one history. A restore or a promotion may leave out later limits, and then only the
-//! clock is left. So each reserve also begins no lower than a number that rises with the time, faster than any cluster counts.
+//! They are a sequence, and so are counted where most are needed. Below level 6 the control node counts them, and the sequence
+//! begins above its limit once it has stopped.
+//!
+//! The limits make them rise within one history. A restore or a promotion may leave out later limits, and then only the
+//! clock is left. So each history also begins no lower than a number that rises with the time, faster than any cluster counts.
 
 use std::ops::Range;
 
+use arc_swap::ArcSwapOption;
 use conclave_mesh::Channel;
-use conclave_plan::stop::{Flow, fail, not_serving};
+use conclave_plan::stop::{Flow, Stop, fail, not_serving};
 use conclave_runtime::Bug;
+use conclave_sequences::{Definition, Error, Sequences};
 use conclave_stream::{Time, position_at};
 use conclave_transaction::Transaction;
-use conclave_types::{Epoch, codec};
-use conclave_value::Result;
+use conclave_types::{Epoch, Level, codec};
+use conclave_value::{Result, SqlError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Feed;
@@ -38,8 +44,23 @@ struct Ceiling {
     epoch: Epoch,
 }
 
+pub(crate) struct Identifiers {
+    sequences: Sequences,
+    /// A timeline, and the sequence as this member draws from it there.
+    sequence: ArcSwapOption<(u64, Definition)>,
+    /// Only the control node has one, and only below level 6.
+    reserve: tokio::sync::Mutex<Option<Reserve>>,
+}
+
+impl Identifiers {
+    pub fn new(sequences: &Sequences) -> Self {
+        let (sequence, reserve) = Default::default();
+        Self { sequences: sequences.clone(), sequence, reserve }
+    }
+}
+
 /// The identifiers that are below the stored limit, and have yet to be given out.
-pub(crate) struct Reserve {
+struct Reserve {
     timeline: u64,
     identifiers: Range<u64>,
 }
@@ -48,7 +69,7 @@ pub(crate) struct Reserve {
 enum Call {
     /// To the control node. Answered with a `Result<u64>`.
     Count,
-    /// Release 0.5 asks this of members that may still be below level 5, which none of this release is.
+    /// To the control node, with an epoch of level 6. Answered once it counts no more by itself.
     See(Epoch),
 }
 
@@ -57,16 +78,29 @@ fn least_at(time: Time) -> u64 {
     LEAST_IN_2020 + position_at(time) / 4
 }
 
-async fn reserve(transaction: &mut Transaction, timeline: u64, now: Time) -> Flow<Reserve> {
-    transaction.expect_writes();
+/// The least that the control node's next reserve, or the sequence, may begin with.
+async fn least(transaction: &mut Transaction, now: Time) -> Flow<u64> {
     let limit = match read::<Counter>(transaction, COUNTER_KEY).await? {
         Some(counter) => counter.limit,
         None => read(transaction, CEILING_KEY).await?.map_or(0, |it: Ceiling| (it.time.0 + 1) << 8),
     };
-    let first = limit.max(least_at(now));
+    Ok(limit.max(least_at(now)))
+}
+
+async fn reserve(transaction: &mut Transaction, timeline: u64, now: Time) -> Flow<Reserve> {
+    transaction.expect_writes();
+    let first = least(transaction, now).await?;
     let counter = Counter { timeline, band: 0, limit: first + RESERVED_AT_ONCE };
     write(transaction, COUNTER_KEY, Some(encode(&counter))).await?;
     Ok(Reserve { timeline, identifiers: first..counter.limit })
+}
+
+fn error_of(error: Error) -> SqlError {
+    match error {
+        Error::NoSpace => Stop::from(conclave_transaction::Error::NoSpace).into_error(),
+        Error::Corrupt(why) => Stop::from(conclave_transaction::Error::Corrupt(why)).into_error(),
+        _ => not_serving(),
+    }
 }
 
 impl Feed {
@@ -77,30 +111,85 @@ impl Feed {
             async move {
                 match call.expect("members speak one protocol") {
                     Call::Count => codec::encode(&Box::pin(feed.count()).await),
-                    Call::See(_) => Vec::new(),
+                    Call::See(epoch) => codec::encode(&feed.stop_counting(epoch).await),
                 }
             }
         });
+    }
+
+    fn has_sequence(&self) -> bool {
+        self.database.membership().look_at_view(|view| view.level) >= Level::V0_6
+    }
+
+    fn known_sequence(&self) -> Option<Definition> {
+        let known = self.identifiers.sequence.load();
+        known.as_deref().filter(|it| it.0 == self.timeline()).map(|it| it.1)
+    }
+
+    pub(crate) fn try_new_identifier(&self) -> Option<i64> {
+        let sequence = self.known_sequence().filter(|_| self.database.is_primary())?;
+        self.identifiers.sequences.try_draw(&sequence)?.take_one()
     }
 
     pub(crate) async fn new_identifier(&self) -> Result<i64> {
         if !self.database.is_primary() {
             fail!(READ_ONLY_SQL_TRANSACTION, "only the primary cluster assigns transaction IDs");
         }
-        let (membership, call) = (self.database.membership(), codec::encode(&Call::Count));
+        match self.has_sequence() {
+            true => self.draw_identifier().await,
+            false => self.ask_control(Call::Count).await.map(u64::cast_signed),
+        }
+    }
+
+    async fn ask_control<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
+        let (membership, call) = (self.database.membership(), codec::encode(&call));
         let mut view = membership.view();
         loop {
             if let Ok(reply) = membership.mesh().call(view.control, Channel::Feed, &call).await {
-                let count: Result<u64> = codec::decode(&reply).expect("members speak one protocol");
-                return count.map(u64::cast_signed);
+                return codec::decode(&reply).expect("members speak one protocol");
             }
             view = membership.view_after(view.epoch).await.map_err(|_| not_serving())?;
         }
     }
 
+    async fn draw_identifier(&self) -> Result<i64> {
+        let sequence = match self.known_sequence() {
+            Some(sequence) => sequence,
+            None => Box::pin(self.find_sequence()).await?,
+        };
+        let block = self.identifiers.sequences.draw(&sequence, 1, None).await;
+        Ok(block.map_err(error_of)?.take_one().expect("no new block is empty"))
+    }
+
+    async fn find_sequence(&self) -> Result<Definition> {
+        let (day, timeline) = (self.database.clock().day(), self.timeline());
+        self.ask_control::<()>(Call::See(self.database.membership().view().epoch)).await?;
+        day.compare().await;
+        let now = day.now().into();
+        let first = self.transact(|it| Box::pin(least(it, now))).await?;
+        let sequence = Definition::of_identifiers(first.cast_signed());
+        self.identifiers.sequence.store(Some((timeline, sequence).into()));
+        Ok(sequence)
+    }
+
+    async fn stop_counting(&self, epoch: Epoch) -> Result<()> {
+        let membership = self.database.membership();
+        let mut view = membership.view();
+        while view.epoch < epoch {
+            view = membership.view_after(view.epoch).await.map_err(|_| not_serving())?;
+        }
+        // A new limit may be on its way.
+        *self.identifiers.reserve.lock().await = None;
+        Ok(())
+    }
+
     async fn count(&self) -> Result<u64> {
         let identifier = loop {
-            let mut reserve = self.reserve.lock().await;
+            let mut reserve = self.identifiers.reserve.lock().await;
+            if self.has_sequence() {
+                drop(reserve);
+                break self.draw_identifier().await?.cast_unsigned();
+            }
             let current = reserve.as_mut().filter(|it| it.timeline == self.timeline());
             if let Some(identifier) = current.and_then(|it| it.identifiers.next()) {
                 break identifier;

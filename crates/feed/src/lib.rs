@@ -60,6 +60,7 @@ use conclave_plan::replication::{
 };
 use conclave_plan::stop::{error, not_serving};
 use conclave_runtime::Runtime;
+use conclave_sequences::Sequences;
 use conclave_stream::{Error, Kind, Order, Reach, Request, Stream, Survey};
 use conclave_transaction::Database;
 use conclave_types::codec;
@@ -69,7 +70,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::identifiers::Reserve;
+use crate::identifiers::Identifiers;
 use crate::tenure::Tenure;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -83,17 +84,16 @@ pub struct Feed {
     stream: Stream,
     /// Those of this member's sessions, by name.
     temporary_slots: Arc<Mutex<BTreeMap<String, Weak<Tenure>>>>,
-    /// Only the control node has one.
-    reserve: Arc<tokio::sync::Mutex<Option<Reserve>>>,
+    identifiers: Arc<Identifiers>,
 }
 
 impl Feed {
-    pub fn start(database: &Database, stream: &Stream) -> Self {
+    pub fn start(database: &Database, stream: &Stream, sequences: &Sequences) -> Self {
         let feed = Self {
             database: database.clone(),
             stream: stream.clone(),
             temporary_slots: Arc::default(),
-            reserve: Arc::default(),
+            identifiers: Arc::new(Identifiers::new(sequences)),
         };
         feed.serve_identifiers();
         database.runtime().spawn(feed.clone().keep_sweeping());
@@ -179,6 +179,10 @@ impl Slots for Feed {
 
     fn begin_copy(&self) -> BoxFuture<'_, Result<Lsn>> {
         Box::pin(self.place_copy())
+    }
+
+    fn try_new_transaction_id(&self) -> Option<i64> {
+        self.try_new_identifier()
     }
 
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>> {

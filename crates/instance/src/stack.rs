@@ -73,7 +73,11 @@ impl Stack {
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = conclave_session::start(runtime.clone(), router.clone(), settings.sql);
-        engine.set_slots(Box::new(conclave_feed::Feed::start(&database, &stream)));
+        engine.set_slots(Box::new(conclave_feed::Feed::start(
+            &database,
+            &stream,
+            engine.sequences(),
+        )));
         let backups = conclave_backup::Service::start(
             &database,
             &stream,

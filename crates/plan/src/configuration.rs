@@ -1,5 +1,7 @@
 //! A session's run-time parameters: what `SET` and `SHOW` speak of.
 
+mod lent;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use conclave_syntax::ast::Privilege;
 use conclave_value::{Context, DateOrder, Encoding, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
+pub use self::lent::{Labels, LentSession, SessionFacts, is_label, is_shown_by_hubs};
 use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
 use crate::log::{Logging, StatementClass};
 use crate::protocol::{Severity, User};
@@ -225,6 +228,8 @@ pub struct Configuration {
     pub logging: Logging,
     /// The least of `RAISE DEBUG` and `RAISE LOG` that its client is sent, if any. A hub does not know it.
     verbosity: Option<Severity>,
+    /// On a hub, the session whose parameters it has been given.
+    lender: Option<Arc<SessionFacts>>,
 }
 
 /// When a session is ended because others wait for its rows.
@@ -244,13 +249,15 @@ impl Default for BlockingLimits {
 
 /// A parameter's name as `SHOW` spells it, its default and its kind.
 fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
+    if name.contains('.') {
+        return Some((name, "", Kind::Label));
+    }
     match PARAMETERS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name)) {
         Some(&(own, default, kind, _)) => Some((own, default, kind)),
         None if PLANNER_METHODS.split(' ').any(|it| Some(it) == name.strip_prefix("enable_")) => {
             Some((name, "on", Kind::HintFlag))
         }
         None if TUNING.split(' ').any(|it| it == name) => Some((name, "", Kind::Hint)),
-        None if name.contains('.') => Some((name, "", Kind::Label)),
         None => None,
     }
 }
@@ -354,7 +361,7 @@ impl Configuration {
         Ok(())
     }
 
-    /// For forwarded work, which looks at nothing else.
+    /// For forwarded work, which looks at nothing else unless it is [given its session](Self::with_session).
     pub fn borrowed(
         (zone, interval_style): (TimeZone, IntervalStyle),
         role: Option<RoleId>,
@@ -432,8 +439,9 @@ impl Configuration {
     }
 
     /// The same with what `$user` means in this catalog, if that is something else. Forwarded work
-    /// knows no user, and keeps the path that its origin found.
+    /// keeps the path that its origin found.
     pub fn following(&self, catalog: &Catalog) -> Option<Self> {
+        self.lender.is_none().then_some(())?;
         let login = self.shown.get("session_authorization")?;
         let name = self.role.as_ref().map_or(&**login, |role| &role.name);
         let is_usable = catalog.schema_of_user(name).is_some_and(|schema| {
@@ -575,6 +583,7 @@ impl Configuration {
             blocking_limits: _,
             logging: _,
             verbosity: _,
+            lender: _,
             channels,
         } = self;
         (

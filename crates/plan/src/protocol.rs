@@ -271,7 +271,7 @@ pub trait Client: Send {
 }
 
 /// Who a client has proved to be.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
     pub name: Arc<str>,
     /// The user named in the cluster's secrets, who may do anything. Any other is a role.

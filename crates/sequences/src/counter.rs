@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use conclave_runtime::Instant;
+use conclave_transaction::TreeId;
 
 use crate::protocol::{Action, Answer, Request, Setting};
 use crate::{Block, Definition, Error, Place, Result, Version};
 
 /// So many values at most are skipped when a master dies.
 const HEADROOM_MAX: u64 = 1 << 15;
+/// That of [`Definition::of_identifiers`].
+const HEADROOM_OF_IDENTIFIERS: u64 = 1 << 22;
 /// With this much headroom, the ceiling is raised before it is reached.
 const HEADROOM_TO_RAISE_AHEAD: u64 = 32;
 /// The headroom doubles if the ceiling is raised again within this time, and shrinks otherwise.
@@ -106,7 +109,10 @@ impl Counter {
         let is_busy = self.raised_at.replace(now).is_some_and(|at| now - at < BUSY_INTERVAL);
         let wanted = if is_busy { 2 * self.headroom + 1 } else { self.headroom / 2 };
         let most = HEADROOM_MAX.min(definition.count_after(needed) / SHARE_OF_REMAINDER);
-        self.headroom = wanted.max(others).min(most);
+        self.headroom = match definition.tree {
+            TreeId::ROOT => HEADROOM_OF_IDENTIFIERS,
+            _ => wanted.max(others).min(most),
+        };
         let last = definition.advance(needed, self.headroom);
         // Draws go on below the old one meanwhile.
         if self.ceiling.has_given(definition, last.into()) {

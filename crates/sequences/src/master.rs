@@ -345,7 +345,8 @@ impl Master {
         if total == 0 {
             let exact = {
                 let state = &mut *self.state.lock();
-                state.counter.as_mut().filter(|_| state.queue.is_empty()).and_then(Counter::trim)
+                let may_trim = state.queue.is_empty() && self.tree != TreeId::ROOT;
+                state.counter.as_mut().filter(|_| may_trim).and_then(Counter::trim)
             };
             if let Some(place) = exact {
                 drop(self.commit(Change::Ceiling(place)).await);
@@ -382,7 +383,7 @@ impl Master {
         let is_current = self.masters.is_current(transaction, self.tree, self.term).await?;
         let outcome = if !is_current {
             Err(Error::Unavailable)
-        } else if transaction.keeps_tree(self.tree).await? {
+        } else if self.tree == TreeId::ROOT || transaction.keeps_tree(self.tree).await? {
             Ok(self.apply(transaction, change).await?)
         } else {
             Err(Error::Dropped)
@@ -401,6 +402,15 @@ impl Master {
     ) -> Result<Outcome, TransactionError> {
         let tree = self.tree;
         match change {
+            Change::Load(definition) if tree == TreeId::ROOT => {
+                let (stored, least) =
+                    (Place::read(transaction, &definition).await?, definition.first as i64);
+                let is_behind =
+                    stored.last < least || self.runtime().planted(Bug("IdentifiersIgnoreCeiling"));
+                let place = if is_behind { Place::after(least - 1) } else { stored };
+                return Ok(Outcome::Loaded(place, None));
+            }
+            Change::Resign(..) if tree == TreeId::ROOT => {}
             Change::Load(definition) => {
                 let ceiling = Place::read(transaction, &definition).await?;
                 return Ok(Outcome::Loaded(ceiling, Version::take(transaction, tree).await?));

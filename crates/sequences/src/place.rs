@@ -43,6 +43,13 @@ pub struct Block {
 }
 
 impl Definition {
+    /// The one sequence that has no tree of its own, from level 6 on. Its ceiling is a row of the root tree, which every
+    /// transaction reads. So that is raised seldom and far, and the values leap. None is below the `least` of a new master's first asker.
+    pub const fn of_identifiers(least: i64) -> Self {
+        let (tree, first) = (TreeId::ROOT, least as i128);
+        Self { tree, first, increment: 1, minimum: 1, maximum: i64::MAX, cycle: false, cache: 1 }
+    }
+
     /// How many values follow `value` within the limits.
     pub(crate) fn count_after(&self, value: i64) -> u64 {
         let end = if self.increment > 0 { self.maximum } else { self.minimum };

@@ -6,6 +6,8 @@
 //! | `1` | is ignored |
 //! | `2`, a node | the number of that node's last setting |
 //! | `3` | the [`Version`], from a master that has stopped exactly at the ceiling. The next one deletes it |
+//!
+//! The [identifiers](Definition::of_identifiers) have only a ceiling, under the root tree's key `13`, `0`, `i`.
 
 use conclave_transaction::{Database, Error, Intent, Result, Transaction, TreeId};
 use conclave_types::NodeId;
@@ -13,6 +15,7 @@ use conclave_types::NodeId;
 use crate::{Definition, Place, Version};
 
 const CEILING_KEY: &[u8] = &[0];
+const IDENTIFIERS_KEY: &[u8] = &[13, 0, b'i'];
 const SETTING_PREFIX: u8 = 2;
 const VERSION_KEY: &[u8] = &[3];
 const NOT_CALLED: u8 = 0;
@@ -21,20 +24,22 @@ fn damaged() -> Error {
     Error::Corrupt("the place of a sequence is damaged".into())
 }
 
+fn ceiling_key(tree: TreeId) -> &'static [u8] {
+    if tree == TreeId::ROOT { IDENTIFIERS_KEY } else { CEILING_KEY }
+}
+
 impl Place {
     /// Makes this the ceiling in `tree`. Only the master may, unless the transaction has made the tree.
     pub fn write(self, transaction: &mut Transaction, tree: TreeId) -> Result<()> {
-        transaction.put(tree, CEILING_KEY, &self.encode())
+        transaction.put(tree, ceiling_key(tree), &self.encode())
     }
 
     pub(crate) async fn read(
         transaction: &mut Transaction,
         definition: &Definition,
     ) -> Result<Self> {
-        Self::decode(
-            definition,
-            transaction.get(definition.tree, CEILING_KEY, Intent::Write).await?,
-        )
+        let tree = definition.tree;
+        Self::decode(definition, transaction.get(tree, ceiling_key(tree), Intent::Write).await?)
     }
 
     /// A cluster that is not the primary has no masters of sequences, and knows only their ceilings.

@@ -62,7 +62,7 @@ pub use conclave_execute::{
 };
 use conclave_locks::Release;
 use conclave_plan::catalog::RoleId;
-use conclave_plan::configuration::Configuration;
+use conclave_plan::configuration::{Configuration, SessionFacts};
 pub use conclave_plan::log::{LOG_BACKLOG, Quota};
 pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 use conclave_plan::plan::effort::PREDICTING_FUEL;
@@ -162,8 +162,12 @@ impl Session {
             deadline: activity.deadline.clone(),
             activity,
             listing: None,
+            facts: Arc::new(SessionFacts {
+                user: user.clone(),
+                database: database.to_owned(),
+                client_host: None,
+            }),
             user,
-            database: database.to_owned(),
             is_apart: *is_for_maintenance,
             canceller,
             startup: configuration.clone(),
@@ -257,8 +261,10 @@ impl Session {
     }
 
     /// For `pg_stat_activity`: `host:port`.
-    pub fn set_client_address(&self, address: &str) {
-        self.identity.activity.describe_client(self.configuration.application(), Some(address));
+    pub fn set_client_address(&mut self, address: &str) {
+        let Identity { activity, facts, .. } = &mut self.identity;
+        activity.describe_client(self.configuration.application(), Some(address));
+        Arc::make_mut(facts).client_host = activity.client_host();
     }
 
     /// Answers `requests`, and empties it. A batch ends with its only `Query` or `Sync`; or with
@@ -644,12 +650,7 @@ impl Session {
         work.locks.release_all();
         let released = self.identity.locks.end_transaction().and(work.locks.take_releases());
         let is_released = self.await_release(engine, released).await;
-        if let Some(lasting) = work.attempt.lasting.take().filter(|_| has_committed) {
-            self.configuration = lasting;
-        }
-        if !Arc::ptr_eq(&self.configuration, &work.attempt.configuration) {
-            self.configuration = self.configuration.knowing_names_of(&work.attempt.configuration);
-        }
+        self.configuration = work.configuration_after(&self.configuration, has_committed);
         is_released
     }
 

@@ -200,6 +200,11 @@ impl Step {
         Some((name, value.as_deref()?))
     }
 
+    /// Whether it is a `SET` that a hub can carry out.
+    pub fn sets_label(&self) -> bool {
+        matches!(self, Self::Execute(run) if run.prepared.statement.sets_label())
+    }
+
     pub fn runs(&self, is_meant: impl Fn(&TransactionControl) -> bool) -> bool {
         matches!(self, Self::Execute(_)) && self.control().is_some_and(is_meant)
     }

@@ -36,7 +36,7 @@ pub(crate) async fn serve(
     }));
     let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));
     let end = match outcome {
-        Ok((mut socket, session)) => {
+        Ok((mut socket, mut session)) => {
             socket.canceller = session.canceller().clone();
             socket.take_turns();
             session.set_client_address(&peer);

@@ -172,7 +172,7 @@ impl Activity {
         address.inspect(|address| (*address).clone_into(&mut state.client));
     }
 
-    pub(crate) fn client_host(&self) -> Option<String> {
+    pub fn client_host(&self) -> Option<String> {
         Some(self.state.lock().client.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned())
     }
 

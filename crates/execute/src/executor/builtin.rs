@@ -1,19 +1,16 @@
 //! The parts of expressions that may wait, and the volatile functions among them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::parse_name;
-use conclave_plan::configuration::{
-    Configuration, Isolation, is_for_superusers, permission_denied_to_set,
-};
 use conclave_plan::plan::{Builtin, Expression, Operation, Task};
+use conclave_plan::replication::FeedFunction;
 use conclave_plan::stop::{Flow, fail};
 use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
-use conclave_value::{Result, Value, fuel};
+use conclave_value::Value;
 
-use super::{Executor, Frame, Principal, RowStore};
+use super::{Executor, Frame, RowStore};
 use crate::activity::{Pid, Signal};
 use crate::replay::signal::signal;
 use crate::sequence::{Name, Naming};
@@ -41,6 +38,32 @@ pub(crate) fn stored_draw<'e>(
 }
 
 impl Executor<'_> {
+    /// [`Self::perform`] for the tasks that rows are commonly stamped with, if that takes no wait.
+    pub(super) fn perform_at_once(
+        &mut self,
+        task: &Task,
+        operands: &[Expression],
+        frame: &Frame,
+    ) -> Flow<Option<Value>> {
+        let operand = |position: usize| operands.get(position).map(|it| it.at_hand(&frame.slots));
+        Ok(Some(match task {
+            Task::System(function) if function.is_of_session() => function.call(self, &[])?,
+            Task::Builtin(Builtin::CurrentUser) => self.current_user()?,
+            Task::Builtin(Builtin::RandomUuid) => self.random_uuid(),
+            Task::Builtin(Builtin::Feed(FeedFunction::TransactionId)) => {
+                return crate::feed::try_transaction_id(self);
+            }
+            Task::Builtin(Builtin::CurrentSetting) => match (operand(0).flatten(), operand(1)) {
+                (Some(Value::Text(name)), None) => self.current_setting(name, false)?,
+                (Some(Value::Text(name)), Some(Some(&Value::Bool(may_be_missing)))) => {
+                    self.current_setting(name, may_be_missing)?
+                }
+                _ => return Ok(None),
+            },
+            _ => return Ok(None),
+        }))
+    }
+
     pub(crate) async fn perform(
         &mut self,
         task: &Task,
@@ -169,8 +192,13 @@ impl Executor<'_> {
                 );
                 Value::Int(Box::pin(self.drawing().set_value(text(0), value, is_called)).await?)
             }
-            Builtin::CurrentSetting | Builtin::SetSetting => {
-                self.setting(builtin, &text(0).to_lowercase(), arguments)?
+            Builtin::CurrentSetting => {
+                self.current_setting(text(0), arguments.get(1).is_some_and(Value::is_true))?
+            }
+            Builtin::SetSetting => {
+                let name = text(0).to_lowercase();
+                self.set_parameter(&name, arguments[1].as_str(), arguments[2].is_true())?;
+                self.current_setting(&name, arguments[1].is_true())?
             }
             Builtin::Notify => {
                 crate::notify::notify(self, text(0), text(1)).map(|()| Value::text(""))?
@@ -189,32 +217,10 @@ impl Executor<'_> {
         })
     }
 
-    fn setting(&mut self, builtin: Builtin, name: &str, arguments: &[Value]) -> Flow<Value> {
-        self.identity()?;
-        if builtin == Builtin::SetSetting {
-            self.set_parameter(name, arguments[1].as_str(), arguments[2].is_true())?;
-        }
-        Ok(match self.work.show(name) {
-            Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
-            shown => Value::text(shown?.1),
-        })
-    }
-
     fn random_uuid(&mut self) -> Value {
         let mut bytes = (u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes();
         (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
         Value::Uuid(bytes)
-    }
-
-    fn current_user(&self) -> Flow<Value> {
-        Ok(match (&self.authority.principal, &self.work.attempt.configuration.role) {
-            (Principal::Owner(Some(owner)), _) => Value::text(&**owner),
-            (Principal::Owner(None), Some(_)) => {
-                Value::text(self.engine.settings().administrator.as_str())
-            }
-            (_, Some(role)) => Value::text(&*role.name),
-            (_, None) => Value::text(&*self.identity()?.user.name),
-        })
     }
 
     async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
@@ -229,50 +235,5 @@ impl Executor<'_> {
             self.work.tape.naps.note_sleep(span);
         }
         Ok(Value::text(""))
-    }
-
-    /// `SET`, or `RESET` if there is no value.
-    pub fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Flow<()> {
-        let identity = self.identity()?;
-        if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
-            fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
-        } else if is_for_superusers(name) && self.rights().are_limited() {
-            return Err(permission_denied_to_set(name).into());
-        }
-        fuel::note(self.work.attempt.configuration.memory_bytes());
-        let catalog = self.work.has_read().then(|| self.work.attempt.catalog.clone());
-        let changed = |before: &Configuration| -> Result<_> {
-            let mut after = before.clone();
-            match value {
-                Some(value) => after.set(name, value, &identity.user)?,
-                None => after.reset(name, &identity.startup, &identity.user)?,
-            }
-            if let ("role", Some(catalog)) = (name, &catalog) {
-                after.find_role(catalog)?;
-            }
-            Ok(Arc::new(after))
-        };
-        let work = &mut *self.work;
-        let (current, before) = (
-            &work.attempt.configuration,
-            work.attempt.lasting.as_ref().unwrap_or(&work.attempt.configuration),
-        );
-        let (current, lasting) = match name {
-            // The one is for this transaction only, and the other for those after it.
-            "default_transaction_read_only" => {
-                let mut after = Configuration::clone(&*changed(current)?);
-                after.is_read_only = current.is_read_only;
-                (Arc::new(after), if is_local { before.clone() } else { changed(before)? })
-            }
-            _ if is_local || name == "transaction_read_only" => (changed(current)?, before.clone()),
-            _ => (changed(current)?, changed(before)?),
-        };
-        if let ("transaction_isolation", Some(level)) = (name, value.and_then(Isolation::named)) {
-            work.ask_for_isolation(level)?;
-        }
-        work.permit_mode(current.is_read_only)?;
-        work.configure(current, Some(lasting));
-        work.note_effect(&(name, value, is_local));
-        Ok(())
     }
 }

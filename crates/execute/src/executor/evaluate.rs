@@ -231,7 +231,10 @@ impl Executor<'_> {
                     (Some(task), Box::pin(self.perform_for_cursor(task, operands, frame)).await?)
                 }
                 Err(Halt::Needs(task, operands)) => {
-                    (Some(task), self.perform(task, operands, frame).await?)
+                    match self.perform_at_once(task, operands, frame)? {
+                        Some(value) => (Some(task), value),
+                        None => (Some(task), self.perform(task, operands, frame).await?),
+                    }
                 }
             };
             if self.must_weigh() {

@@ -14,6 +14,7 @@ mod interrupts;
 mod pacing;
 pub(crate) mod raised;
 mod reach;
+mod settings;
 mod store;
 pub(crate) mod stream;
 mod temporary;

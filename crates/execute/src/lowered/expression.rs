@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use conclave_plan::lowered::{Label, Place, Register, Step};
 use conclave_plan::plan::{Builtin, Expression, Operation, Slot, Task};
+use conclave_plan::replication::FeedFunction;
 use conclave_plan::routine::variables::Record;
 use conclave_runtime::Bug;
 use conclave_syntax::ast::LockWait;
@@ -27,8 +28,19 @@ fn is_self_contained(task: &Task) -> bool {
     use Builtin::*;
     match task {
         Task::Builtin(Random | RandomUuid | Clock | CurrentSetting | CurrentUser | Lock(_)) => true,
+        Task::Builtin(Feed(FeedFunction::TransactionId)) => true,
         Task::Builtin(NextValue | StoredNextValue | CurrentValue | LastValue) => true,
         _ => matches!(task, Task::Identity | Task::System(_) | Task::LockRow(_)),
+    }
+}
+
+/// Whether it could tell that it is performed outside its routine, which may have rights or a path of its own.
+fn minds_caller(task: &Task, has_own_authority: bool) -> bool {
+    use Builtin::*;
+    match task {
+        Task::System(function) => !function.is_of_session(),
+        Task::Builtin(Random | RandomUuid | Feed(FeedFunction::TransactionId)) => false,
+        _ => has_own_authority,
     }
 }
 
@@ -141,8 +153,8 @@ impl Lowering<'_, '_> {
                 self.code.set(to, Value::Bool(true));
             }
             None if value.has_task() => {
-                let minds_caller = has_task(&value, |it| matches!(it, Task::System(_)))
-                    || self.current_call().is_some_and(|it| it.has_own_authority);
+                let has_authority = self.current_call().is_some_and(|it| it.has_own_authority);
+                let minds_caller = has_task(&value, |it| minds_caller(it, has_authority));
                 self.code.push(Step::Perform { to, value: Box::new(value), minds_caller });
             }
             None => self.code.push(Step::Evaluate {

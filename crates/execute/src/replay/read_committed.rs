@@ -144,7 +144,7 @@ impl Work {
         (start.is_empty || (is_of_rows && start.attempts < ATTEMPTS_WITH_WRITES))
             && self.is_read_committed()
             && portals.count() == start.portals
-            && self.tape.has_only_draws_and_identifier()
+            && self.tape.has_only_draws()
             && !self.attempt.catalog.is_private
             && !self.is_long_writer(engine)
             && self.answers.can_take_back(start.answers)

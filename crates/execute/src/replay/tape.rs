@@ -88,6 +88,8 @@ pub enum Source {
     Setting(SequenceId),
     /// Whether an advisory lock was taken.
     Lock(LockRequest, [Option<i64>; 2]),
+    /// The transaction's own, from level 6 on. No run moves along its track, and none forgets it.
+    Identifier,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -176,16 +178,11 @@ impl Tape {
 
     /// Whether the transaction has done nothing outside itself that a rollback would leave.
     pub(crate) fn has_only_draws(&self) -> bool {
-        self.has_only_draws_and_identifier() && self.feed_calls.is_empty()
-    }
-
-    /// The same, but for an identifier, which is given again to a statement that runs again.
-    pub(crate) fn has_only_draws_and_identifier(&self) -> bool {
         let is_setting = |track: &Track| matches!(track.source, Source::Setting(_));
         self.trees.is_empty()
             && self.table_locks.is_none()
             && self.signals.is_empty()
-            && !self.feed_calls.have_changed_slots()
+            && self.feed_calls.is_empty()
             && !self.draws.tracks.iter().any(is_setting)
     }
 
@@ -240,6 +237,9 @@ impl Tape {
     pub(crate) fn forget_since(&mut self, start: &Positions, statement: u32) {
         for index in 0..self.draws.tracks.len() {
             let source = self.draws.tracks[index].source;
+            if source == Source::Identifier {
+                continue;
+            }
             let found = start.0.binary_search_by_key(&index, |&(track, _)| track);
             self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
         }
@@ -323,6 +323,17 @@ impl Track {
 impl Draws {
     fn track(&mut self, source: Source) -> Option<&mut Track> {
         self.tracks.iter_mut().find(|track| track.source == source)
+    }
+
+    pub fn identifier(&self) -> Option<i64> {
+        Some(self.tracks.iter().find(|it| it.source == Source::Identifier)?.series.first()?.first)
+    }
+
+    pub(crate) fn keep_identifier(&mut self, first: i64) {
+        if self.identifier().is_none() {
+            let series = vec![Series { first, step: 0, count: 1 }];
+            self.tracks.push(Track { source: Source::Identifier, series, position: (0, 0) });
+        }
     }
 
     pub fn position(&self, source: Source) -> Position {

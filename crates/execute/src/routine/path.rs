@@ -96,8 +96,8 @@ fn user_schema<'s>(executor: &'s Executor, source: &'s Source) -> Flow<Option<&'
         }
     };
     if may_matter {
-        // Forwarded work has the schemas of its path, but not the text that they came from.
-        executor.identity()?;
+        // Only then has forwarded work the text that the schemas of its path came from.
+        executor.session()?;
     }
     Ok(schema)
 }

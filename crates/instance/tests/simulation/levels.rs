@@ -56,7 +56,7 @@ async fn roll(cluster: &SimulatedCluster, processes: &[Process], level: Level) {
     }
 }
 
-async fn finalize(cluster: &SimulatedCluster) -> Result<Level, Error> {
+pub async fn finalize(cluster: &SimulatedCluster) -> Result<Level, Error> {
     let (runtime, deployment) = (cluster.world.runtime(), &cluster.deployment);
     Session::attach(&runtime, deployment, Some(NodeId(1))).await?.finalize(deployment).await
 }

@@ -43,6 +43,7 @@ mod intake;
 mod lamps;
 mod lasting;
 mod ledger;
+mod lent_sessions;
 mod levels;
 mod marks;
 mod migrations;

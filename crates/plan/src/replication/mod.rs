@@ -52,7 +52,11 @@ pub trait Slots: Send + Sync {
     /// since a later attempt's position would pass over the deletion of rows that an earlier one has shown.
     fn begin_copy(&self) -> BoxFuture<'_, Result<Lsn>>;
 
-    /// It is like no other, and above all that were given before the call.
+    /// [`Self::new_transaction_id`], if that needs no waiting.
+    fn try_new_transaction_id(&self) -> Option<i64>;
+
+    /// It is like no other, and above all that were given before the call, provided that the caller is still a member.
+    /// So that must commit, or prove its membership afresh, before it shows the number.
     fn new_transaction_id(&self) -> BoxFuture<'_, Result<i64>>;
 
     fn create<'a>(

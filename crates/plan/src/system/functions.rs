@@ -403,6 +403,14 @@ fn options(arguments: &[Value]) -> Vec<Vec<Option<&str>>> {
 }
 
 impl SystemFunction {
+    /// Whether it only names something of the session, which takes no time, and is the same in any routine.
+    pub fn is_of_session(&self) -> bool {
+        matches!(
+            self.names[0],
+            "session_user" | "current_database" | "pg_backend_pid" | "inet_client_addr"
+        )
+    }
+
     pub fn call(&self, session: &dyn SessionView, arguments: &[Value]) -> Flow<Value> {
         let needed = if self.names == ["format_type"] { &arguments[..1] } else { arguments };
         if needed.iter().any(Value::is_null) {

@@ -6,9 +6,9 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::sync::Arc;
 
-use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
 use conclave_execute::statistics::Unchained;
+use conclave_execute::{Engine, Identity};
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::log::StatementClass;
@@ -71,7 +71,7 @@ pub struct Chain {
 
 pub(super) struct Used {
     pub prepared: Arc<Prepared>,
-    /// Absent for `BEGIN` and `COMMIT`.
+    /// Absent for `BEGIN`, `COMMIT` and `SET`.
     pub plan: Option<Arc<Plan>>,
     pub formats: Formats,
     pub sent: Sent,
@@ -138,14 +138,19 @@ pub(super) struct Ground {
     path: conclave_plan::catalog::SearchPath,
     /// Its [`Borrowed`] part, encoded.
     settings: Vec<u8>,
+    level: Level,
+    /// What precedes its chains. It is empty if the session cannot be lent.
+    introduction: Vec<u8>,
 }
 
 impl Ground {
-    fn new(of: &Arc<Configuration>, catalog: &Catalog) -> Self {
+    fn new(identity: &Identity, of: &Arc<Configuration>, catalog: &Catalog, level: Level) -> Self {
         let followed = of.following(catalog).map_or_else(|| of.clone(), Arc::new);
         let settings = codec::encode(&Borrowed::of(&followed));
         let path = followed.path_in(catalog);
-        Self { version: catalog.version, of: of.clone(), followed, path, settings }
+        let introduction = Message::introducing(identity, &followed, level);
+        let (version, of) = (catalog.version, of.clone());
+        Self { version, of, followed, path, settings, level, introduction }
     }
 }
 
@@ -155,6 +160,7 @@ struct Surroundings<'a> {
     catalog: Arc<Catalog>,
     context: Context,
     level: Level,
+    lends_session: bool,
 }
 
 impl Session {
@@ -251,17 +257,19 @@ impl Session {
     fn surroundings<'a>(&mut self, engine: &'a Engine) -> Surroundings<'a> {
         self.follow_role(engine);
         let (mut catalog, kept) = (engine.latest_catalog(), &mut self.chaining.ground);
+        let level = engine.database().membership().look_at_view(|view| view.level);
         kept.take_if(|it| {
-            it.version != catalog.version || !Arc::ptr_eq(&it.of, &self.configuration)
+            (it.version, it.level) != (catalog.version, level)
+                || !Arc::ptr_eq(&it.of, &self.configuration)
         });
-        let Ground { followed, path, .. } =
-            kept.get_or_insert_with(|| Ground::new(&self.configuration, &catalog));
+        let Ground { followed, path, introduction, .. } = kept.get_or_insert_with(|| {
+            Ground::new(&self.identity, &self.configuration, &catalog, level)
+        });
         if catalog.path != *path {
             catalog = Arc::new(catalog.with_path(path.clone()));
         }
         let context = followed.context_at(timestamp_of(engine.database().clock().shown_time()));
-        let level = engine.database().membership().look_at_view(|view| view.level);
-        Surroundings { engine, catalog, context, level }
+        Surroundings { engine, catalog, context, level, lends_session: !introduction.is_empty() }
     }
 
     fn add_part(
@@ -307,7 +315,7 @@ impl Session {
         &mut self,
         chain: &mut Chain,
         source: Source,
-        around @ Surroundings { engine, catalog, context, level }: &Surroundings,
+        around @ Surroundings { engine, catalog, context, level, .. }: &Surroundings,
         Buffers { access_sets, values, key, arguments, .. }: &mut Buffers,
     ) -> Option<()> {
         let (reader, text) =
@@ -443,18 +451,24 @@ impl Chain {
             }
             _ => steps,
         };
-        inner.iter().all(|step| self.statement_of(step).plan.is_some())
+        // A `SET` alone is quicker where it is, unless it would cut a chain in two.
+        let runs_plan = |step| self.statement_of(step).plan.is_some();
+        inner.iter().all(|step| control(step).is_none())
+            && (inner.is_empty() || self.call_count > 0 || inner.iter().any(runs_plan))
     }
 
     /// Gives it its plan, unless its call is on trial: the long way has a role pay before anything is planned.
     fn add_statement(
         &mut self,
         mut used: Used,
-        Surroundings { engine, catalog, .. }: &Surroundings,
+        Surroundings { engine, catalog, lends_session, .. }: &Surroundings,
         (is_on_trial, has_role, level): (bool, bool, Level),
     ) -> Option<usize> {
         let statement = &used.prepared.statement;
-        if !is_on_trial && used.control().is_none() {
+        if statement.sets_label() {
+            (*lends_session && (is_on_trial || engine.role().is_none() || statement.is_paid()))
+                .then_some(())?;
+        } else if !is_on_trial && used.control().is_none() {
             let plan = Interrupts::Nothing.run(|| used.prepared.plain_plan(catalog)).ok()??;
             let may_go = plan.is_forwardable()
                 && !plan.may_be_misread_at(level)
@@ -528,6 +542,7 @@ impl Chain {
                 formats: Cow::Borrowed(formats),
                 sent: *sent,
             });
+        let ground = session.chaining.ground.as_ref().expect("the chain was begun on it");
         let head = ChainHead {
             occasion: Occasion {
                 pid: session.identity.pid().0.cast_unsigned(),
@@ -536,15 +551,10 @@ impl Chain {
                 version: self.version,
                 now: self.now,
             },
-            settings: &session
-                .chaining
-                .ground
-                .as_ref()
-                .expect("the chain was begun on it")
-                .settings,
+            settings: &ground.settings,
             statements: statements.collect(),
         };
-        message.clear();
+        message.clone_from(&ground.introduction);
         let has_wants = self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count;
         if has_wants {
             engine.runtime().probe("sql: a chain took its predictions along");

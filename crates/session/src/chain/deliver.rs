@@ -14,7 +14,6 @@ use conclave_profile::Stopwatch;
 use conclave_routing::{Outcome, Standing, Terms};
 use conclave_runtime::Instant;
 use conclave_transaction::{Error, SessionId};
-use conclave_types::codec;
 use conclave_value::SqlError;
 
 use super::compose::{Pending, Used};
@@ -159,8 +158,13 @@ impl Session {
         let shares = Shares::new(time, steps_run.map(|it| chain.statement_of(it).plan.is_some()));
         let (had_texts, mut count, mut halt) = (self.chaining.forwarding.sends_texts, 0, None);
         for (call, answer) in chain.calls().zip(outcome.answers()) {
-            match codec::decode(answer) {
-                Ok(Reply::Answered { version, answers, drawn }) => {
+            let mut labels = Vec::new();
+            match Reply::decode(answer, &mut labels) {
+                Some(Reply::Answered { version, answers, drawn }) => {
+                    if !labels.is_empty() {
+                        engine.runtime().probe("sql: a chain changed its session's labels");
+                        self.configuration = self.configuration.with_labels(labels);
+                    }
                     if version != chain.version {
                         engine.hear_of_schema(version);
                     }
@@ -169,7 +173,7 @@ impl Session {
                     count += 1;
                 }
                 reply => {
-                    halt = Some(self.chaining.forwarding.judge(reply.ok()));
+                    halt = Some(self.chaining.forwarding.judge(reply));
                     break;
                 }
             }

@@ -23,7 +23,7 @@ use conclave_value::SqlState;
 use smallvec::SmallVec;
 
 use super::doubt::CANCEL_LAG;
-use super::message::{Call, Reference, Reply, Request};
+use super::message::{Call, Reference, Reply, Request, with_session};
 use super::reply::{Form, Verdict, declined, is_blocked, lost, reply_for};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
@@ -89,7 +89,7 @@ impl ForwardedRequest {
                 Err(Stop::declined(Decline::LargeAnswer))
             }
             Some(chain) => {
-                let answer = answered(work);
+                let answer = answered(work, false);
                 Ok(chain.confirm(&mut work.transaction, &answer).await?)
             }
             None => Ok(work.transaction.confirm().await?),
@@ -100,7 +100,7 @@ impl ForwardedRequest {
         if self.chain.is_some() && work.locks.principal.is_some() {
             work.note_draw_under_lock();
         }
-        let reply = answered(work);
+        let reply = answered(work, true);
         if let Some(principal) = work.locks.principal {
             let (locks, session) = (engine.locks().clone(), work.locks.session());
             work.transaction.when_durable(move || locks.release_committed(session, principal));
@@ -117,18 +117,17 @@ impl ForwardedRequest {
     }
 }
 
-fn answered(work: &Work) -> Vec<u8> {
-    let version = work.attempt.catalog.version;
-    let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
-    codec::encode_into(
-        &Reply::Answered {
-            version,
-            answers: work.answers.held(),
-            drawn: (!work.attempt.drawn.is_empty()).then(|| Box::new(work.attempt.drawn.clone())),
-        },
-        &mut reply,
-    );
-    reply
+fn answered(work: &Work, commits: bool) -> Vec<u8> {
+    let (version, answers) = (work.attempt.catalog.version, work.answers.held());
+    let drawn = (!work.attempt.drawn.is_empty()).then(|| Box::new(work.attempt.drawn.clone()));
+    let changed = work.changed_configuration(commits);
+    let reply = match changed.map(|it| it.labels_changed_since(work.initial_configuration())) {
+        Some(labels) if !labels.is_empty() => Reply::Labeled { version, answers, drawn, labels },
+        _ => Reply::Answered { version, answers, drawn },
+    };
+    let mut bytes = Vec::with_capacity(answers.len() + 8);
+    codec::encode_into(&reply, &mut bytes);
+    bytes
 }
 
 /// Up to its deadline, or a cancel of the session `pid`.
@@ -155,13 +154,13 @@ pub(super) async fn until<T>(
 pub(super) async fn run_request(
     server: &Server,
     engine: &Engine,
-    request: Request<'_>,
+    (request, session): (Request<'_>, Option<&[u8]>),
     forwarded: &Forwarded,
 ) -> Option<Vec<u8>> {
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
     name.inspect(|_| engine.runtime().hurry());
     let deadline = forwarded.arrived_at + Duration::from_millis(request.time_left.into());
-    let Some(mut script) = receive(server, engine, request, forwarded.id, name) else {
+    let Some(mut script) = receive(server, engine, (request, session), forwarded.id, name) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch.clone());
@@ -192,7 +191,7 @@ pub(super) async fn run_request(
         Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {
             Some(Verdict::Decline(Decline::LargeAnswer))
         }
-        Ok((_, Some(_))) => return Some(answered(&script.work)),
+        Ok((_, Some(_))) => return Some(answered(&script.work, false)),
         Ok((Ending::Stays, None)) if script.work.tape.is_portable() => None,
         Ok((_, None)) => Some(Verdict::Decline(Decline::NeedsSession)),
         Err(stop) => {
@@ -282,7 +281,7 @@ impl Script {
 fn receive(
     server: &Server,
     engine: &Engine,
-    request: Request,
+    (request, session): (Request, Option<&[u8]>),
     id: RequestId,
     name: Option<Name>,
 ) -> Option<Script> {
@@ -306,7 +305,10 @@ fn receive(
                 (engine.router().begin_forwarded(id), TransactionLocks::new(session))
             }
         };
-        let configuration = request.settings.into_configuration();
+        let mut configuration = request.settings.into_configuration();
+        if let Some(session) = session {
+            configuration = with_session(&configuration, session);
+        }
         let mut work =
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
         (work.answers, work.tape.draws) =

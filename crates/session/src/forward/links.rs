@@ -77,6 +77,7 @@ impl Runner {
             let engine = &self.stage.grounds[open.ground].engine;
             let (runtime, now) = (engine.runtime(), engine.runtime().now());
             runtime.probe("sql: a hub went on with a chain");
+            open.follow(&script.work, matches!(outcome, Ok(Ending::Committed)), runtime);
             if position == 1 {
                 deadline = deadline.min(now + CHAIN_TIME_MAX);
                 (turn_ends, next_pause) = (now + TURN, now + PAUSE_INTERVAL);
@@ -122,9 +123,9 @@ impl Runner {
 
     #[inline]
     fn script_for(&mut self, forwarded: &Forwarded, open: &OpenChain) -> Box<Script> {
-        let Ground { engine, catalog, configuration, .. } = &self.stage.grounds[open.ground];
+        let Ground { engine, catalog, .. } = &self.stage.grounds[open.ground];
         let mut script = self.script.take().unwrap_or_else(|| {
-            let transaction = engine.database().begin();
+            let (transaction, configuration) = (engine.database().begin(), &open.configuration);
             Box::new(Script::new(Work::new(transaction, catalog.clone(), configuration.clone(), 0)))
         });
         let chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
@@ -141,8 +142,7 @@ impl Runner {
         (place, position): (usize, u32),
         deadline: Instant,
     ) -> Flow<Ending> {
-        let Ground { engine, catalog, configuration, statements, .. } =
-            &mut self.stage.grounds[open.ground];
+        let Ground { engine, catalog, statements, .. } = &mut self.stage.grounds[open.ground];
         let (call, access_set) = (&mut self.stage.calls[place], &self.stage.access_sets[place]);
         let step =
             |(at, arguments): (usize, _)| statements[at].step_with(arguments, call.is_predicted);
@@ -159,7 +159,7 @@ impl Runner {
         let last_time = work.context.now.max(work.history.latest_time);
         work.renew(
             catalog,
-            configuration,
+            &open.configuration,
             if position == 0 { open.occasion.now } else { last_time + 1 },
         );
         work.locks =

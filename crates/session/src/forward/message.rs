@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use conclave_execute::Identity;
 use conclave_execute::answers::{Digest, Hash};
 use conclave_execute::locks::held::LockChoices;
 use conclave_execute::replay::tape::Draws;
@@ -9,9 +10,9 @@ use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::{Statement, Template};
 use conclave_locks::Grants;
 use conclave_plan::catalog::{RoleId, SchemaVersion, SearchPath};
-use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_plan::configuration::{Configuration, Isolation, Labels, LentSession};
 use conclave_plan::protocol::Formats;
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use conclave_value::{IntervalStyle, SqlError, TimeZone, Value};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -32,9 +33,35 @@ pub(crate) enum Message<'a> {
     PredictedChain(#[serde(borrow)] ChainHead<'a>),
     /// The session with this process id would rather not wait for what it has sent.
     Cancel(u32),
+    /// From level 6 on: an encoded [`LentSession`]. It is followed by that session's chain or request.
+    Session(#[serde(serialize_with = "conclave_plan::protocol::as_bytes")] &'a [u8]),
 }
 
 impl<'a> Message<'a> {
+    /// What precedes a session's messages, which is nothing if it cannot be lent.
+    pub fn introducing(
+        identity: &Identity,
+        configuration: &Configuration,
+        level: Level,
+    ) -> Vec<u8> {
+        match configuration.can_be_lent(level) {
+            true => codec::encode(&Message::Session(&codec::encode(
+                &configuration.lend(&identity.facts),
+            ))),
+            false => Vec::new(),
+        }
+    }
+
+    /// The encoded [`LentSession`] that a request begins with, if any, and the message after that.
+    pub fn split_session(bytes: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
+        match bytes {
+            [6, rest @ ..] if let Ok((session, rest)) = codec::decode_prefix(rest) => {
+                (Some(session), rest)
+            }
+            _ => (None, bytes),
+        }
+    }
+
     /// Its head and its links, if the message is a chain, and whether that is predicted.
     pub fn chain_in(bytes: &'a [u8]) -> Option<(&'a [u8], bool)> {
         match bytes {
@@ -44,7 +71,7 @@ impl<'a> Message<'a> {
     }
 }
 
-/// All that forwarded work looks at of its session's configuration.
+/// All that decides how forwarded work is planned and run.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Borrowed {
     /// Absent for UTC.
@@ -220,6 +247,33 @@ pub(crate) enum Reply<'a> {
     Unacquainted,
     /// It is `Queued` for a lock that only its `COMMIT` needs.
     QueuedToCommit,
+    /// From level 6 on: it is `Answered`, and has changed these labels of its session.
+    Labeled {
+        version: SchemaVersion,
+        #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+        answers: &'a [u8],
+        drawn: Option<Box<Drawn>>,
+        labels: Labels,
+    },
+}
+
+impl<'a> Reply<'a> {
+    /// In place of `Labeled` it gives `Answered`, and sets the `changed` labels.
+    #[inline]
+    pub fn decode(bytes: &'a [u8], changed: &mut Labels) -> Option<Self> {
+        match codec::decode(bytes).ok() {
+            Some(Self::Labeled { version, answers, drawn, labels }) => {
+                *changed = labels;
+                Some(Self::Answered { version, answers, drawn })
+            }
+            reply => reply,
+        }
+    }
+}
+
+/// Adds what its origin has said of the `session` to a borrowed configuration.
+pub(super) fn with_session(borrowed: &Configuration, session: &[u8]) -> Configuration {
+    borrowed.with_session(codec::decode::<LentSession>(session).expect("members encode them"))
 }
 
 pub(crate) fn farewell(number: u64) -> Vec<u8> {
@@ -238,6 +292,16 @@ mod tests {
     #[test]
     fn a_wait_of_a_commit_keeps_its_bytes() {
         assert_eq!(conclave_types::codec::encode(&Reply::QueuedToCommit), [6]);
+    }
+
+    #[test]
+    fn a_session_and_its_labels_keep_their_bytes() {
+        let introduced = [codec::encode(&Message::Session(b"ab")), vec![5, 7]].concat();
+        assert_eq!(introduced, b"\x06\x02ab\x05\x07");
+        assert_eq!(Message::split_session(&introduced), (Some(&b"ab"[..]), &[5, 7][..]));
+        let (version, labels) = (SchemaVersion::default(), vec![("a.b".into(), "c".into())]);
+        let reply = Reply::Labeled { version, answers: b"x", drawn: None, labels };
+        assert_eq!(codec::encode(&reply), b"\x07\0\x01x\0\x01\x03a.b\x01c");
     }
 
     #[test]

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use conclave_execute::activity::find_cycle;
 use conclave_execute::answers::responses;
 use conclave_execute::executor::{Origin, interruptible, timed_out};
+use conclave_execute::sequence::Drawn;
 use conclave_execute::{Engine, Identity};
 use conclave_locks::Grants;
+use conclave_plan::configuration::Labels;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Stop};
 use conclave_routing::{Standing, Terms};
@@ -139,11 +141,9 @@ impl Script {
             hub = on_duty;
             let stay = self.stay(engine, hub, identity);
             let time_left = time_left_for_hub(identity, engine, runtime.now())?;
-            let request =
-                self.request(stay, (time_left, deadlines.patience(engine)), forwarding.sends_texts);
-            if request.len() > REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len() {
-                return Ok(None);
-            }
+            let times = (time_left, deadlines.patience(engine));
+            let request = self.request(identity, stay, times, forwarding.sends_texts);
+            let Some(request) = request else { return Ok(None) };
             let sent =
                 self.send(engine, identity, (hub, opening.take()), &request, deadlines).await;
             if sent.as_ref().is_err_and(Stop::is_conflict) {
@@ -152,11 +152,11 @@ impl Script {
                 hub = next;
                 continue;
             }
-            match codec::decode(&sent?).ok() {
+            let mut labels = Vec::new();
+            match Reply::decode(&sent?, &mut labels) {
                 Some(Reply::Answered { version, answers, drawn }) => {
                     engine.hear_of_schema(version);
-                    self.note_ended_on_hub(engine);
-                    self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
+                    self.note_ended_on_hub(engine, drawn, labels);
                     return Ok(Some(self.merge(answers)));
                 }
                 Some(Reply::Paused {
@@ -211,7 +211,9 @@ impl Script {
         }
     }
 
-    fn note_ended_on_hub(&mut self, engine: &Engine) {
+    fn note_ended_on_hub(&mut self, engine: &Engine, drawn: Option<Box<Drawn>>, labels: Labels) {
+        self.work.take_labels(labels);
+        self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
         engine.runtime().probe(match (self.first, &self.site) {
             (0, _) => "sql: forwarded a whole transaction",
             (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
@@ -322,12 +324,14 @@ impl Script {
         Some(Stay { number, known, is_interactive, has_locks })
     }
 
+    /// Absent if it is too large.
     fn request(
         &self,
+        identity: &Identity,
         stay: Option<Stay>,
         (time_left, patience): (u16, Duration),
         with_texts: bool,
-    ) -> Vec<u8> {
+    ) -> Option<Vec<u8>> {
         let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
             let Step::Execute(run) = step else { return None };
             let statement = &run.prepared.statement;
@@ -355,9 +359,14 @@ impl Script {
             answered: self.first,
             calls: calls.collect(),
         };
-        let mut bytes = Vec::with_capacity(64 + 64 * request.calls.len());
+        let mut bytes = match stay {
+            Some(Stay { known: 1.., .. }) => Vec::new(),
+            _ => Message::introducing(identity, configuration, work.transaction.level()),
+        };
+        let bytes_max = bytes.len() + REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len();
+        bytes.reserve(64 + 64 * request.calls.len());
         codec::encode_into(&Message::Request(request), &mut bytes);
-        bytes
+        (bytes.len() <= bytes_max).then_some(bytes)
     }
 
     /// Puts the hub's answers among those of the steps that were not sent. The transaction may

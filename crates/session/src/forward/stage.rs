@@ -8,30 +8,34 @@ use std::time::Duration;
 
 use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
+use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::plan::Plan;
 use conclave_routing::{Forwarded, GROUP_CALLS};
-use conclave_runtime::{Bug, Instant};
+use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::AccessSet;
 use conclave_types::{HashMap, codec};
 use conclave_value::{Context, Value};
 use smallvec::SmallVec;
 
 use super::hub::statement_of;
-use super::message::{Borrowed, ChainHead, Chained, Link, Occasion, Reference};
+use super::message::{Borrowed, ChainHead, Chained, Link, Occasion, Reference, with_session};
 use crate::step::{Arguments, Execute, Prepared, Step};
 
 /// It forgets all its statements once it has so many, and so often. Their roles pay for them meanwhile.
 const STATEMENTS_MAX: usize = 512;
 const MEMORY_SPAN: Duration = Duration::from_secs(1);
 const HEADS_MAX: usize = 8;
+/// The same for the sessions that it has been lent.
+const SESSION_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Stage {
     pub grounds: Vec<Ground>,
     by_settings: HashMap<Box<[u8]>, usize>,
     statement_count: usize,
+    session_bytes: usize,
     /// The latest first.
     heads: Vec<KnownHead>,
     /// That of the grounds' catalogs.
@@ -55,7 +59,9 @@ struct KnownHead {
 /// What the chains with the same settings share.
 pub(super) struct Ground {
     pub engine: Engine,
-    pub configuration: Arc<Configuration>,
+    configuration: Arc<Configuration>,
+    /// The same with what has been lent, by the encoding of that. Most sessions of an application share one.
+    sessions: HashMap<Box<[u8]>, Arc<Configuration>>,
     pub catalog: Arc<Catalog>,
     context: Context,
     pub statements: Vec<KnownStatement>,
@@ -85,6 +91,8 @@ pub(super) struct StagedCall {
 pub(super) struct OpenChain {
     pub occasion: Occasion,
     pub ground: usize,
+    /// Its session's, as the calls so far have left that.
+    pub configuration: Arc<Configuration>,
     /// The places of its statements among the ground's.
     statements: SmallVec<[u32; 4]>,
     /// The places of the next calls on the stage.
@@ -96,17 +104,31 @@ pub(super) struct OpenChain {
     has_wants: bool,
 }
 
+impl OpenChain {
+    /// Gives its next call the labels that the `last` has left.
+    #[inline]
+    pub fn follow(&mut self, last: &Work, has_committed: bool, runtime: &Runtime) {
+        if let Some(changed) = last.changed_configuration(has_committed)
+            && !runtime.planted(Bug("ChainsForgetLabels"))
+        {
+            self.configuration = changed;
+        }
+    }
+}
+
 impl Stage {
     /// For a new group, which arrived about `now`.
     pub fn clear(&mut self, engine: &Engine, now: Instant) {
         self.length = 0;
         let version = engine.latest_version();
-        if version != self.version || now > self.kept_until || self.statement_count > STATEMENTS_MAX
-        {
+        let is_full =
+            self.statement_count > STATEMENTS_MAX || self.session_bytes > SESSION_BYTES_MAX;
+        if version != self.version || now > self.kept_until || is_full {
             self.grounds.clear();
             self.heads.clear();
             self.by_settings.clear();
-            (self.version, self.kept_until, self.statement_count) = (version, now + MEMORY_SPAN, 0);
+            (self.version, self.kept_until) = (version, now + MEMORY_SPAN);
+            (self.statement_count, self.session_bytes) = (0, 0);
         }
     }
 
@@ -115,6 +137,7 @@ impl Stage {
         &mut self,
         engine: &Engine,
         forwarded: &Forwarded,
+        session: Option<&[u8]>,
         (message, has_wants): (&[u8], bool),
     ) -> Option<OpenChain> {
         let (occasion, rest): (Occasion, _) =
@@ -126,6 +149,7 @@ impl Stage {
         let mut chain = OpenChain {
             occasion,
             ground: *ground,
+            configuration: self.grounds[*ground].configuration_of(session, &mut self.session_bytes),
             statements: SmallVec::from_slice(statements),
             staged: self.length..self.length,
             staged_count: 0,
@@ -226,8 +250,8 @@ impl Stage {
                                     access_set,
                                 ))
                     };
-                    call.is_predicted
-                        && plan.as_ref().map_or_else(|| steps[0].control().is_some(), predict)
+                    let needs_no_plan = || steps[0].control().is_some() || steps[0].sets_label();
+                    call.is_predicted && plan.as_ref().map_or_else(needs_no_plan, predict)
                 });
                 if link.is_last {
                     let end = request.len() - links.len();
@@ -270,9 +294,28 @@ impl Ground {
             engine,
             context: configuration.context_at(0),
             configuration,
+            sessions: HashMap::default(),
             catalog,
             statements: Vec::new(),
         }
+    }
+
+    /// Adds to `bytes` what it keeps anew.
+    fn configuration_of(
+        &mut self,
+        session: Option<&[u8]>,
+        bytes: &mut usize,
+    ) -> Arc<Configuration> {
+        let Some(session) = session else { return self.configuration.clone() };
+        let mixes_them_up = self.engine.runtime().planted(Bug("WorkerKeepsSession"));
+        let key = if mixes_them_up { &[] } else { session };
+        self.sessions.get(key).cloned().unwrap_or_else(|| {
+            self.engine.runtime().probe("sql: a hub was lent a session");
+            let configuration = Arc::new(with_session(&self.configuration, session));
+            *bytes += key.len() + configuration.memory_bytes();
+            self.sessions.insert(key.into(), configuration.clone());
+            configuration
+        })
     }
 
     #[cold]

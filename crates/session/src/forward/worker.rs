@@ -36,9 +36,9 @@ impl Worker for HubWorker {
             if self.opened.is_empty() {
                 stage.clear(engine, forwarded.arrived_at);
             }
-            let chain =
-                Message::chain_in(&forwarded.request).filter(|_| forwarded.refusal.is_none());
-            let open = |message| forwarded.id.blamed_for(|| stage.open(engine, forwarded, message));
+            let (session, message) = Message::split_session(&forwarded.request);
+            let chain = Message::chain_in(message).filter(|_| forwarded.refusal.is_none());
+            let open = |it| forwarded.id.blamed_for(|| stage.open(engine, forwarded, session, it));
             self.opened.push_back(chain.and_then(open));
         }
         if self.opened.iter().any(Option::is_some) {
@@ -64,13 +64,13 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
     if let Some(refusal) = forwarded.refusal {
         return Some(codec::encode(&Reply::Lost(refused(refusal))));
     }
-    let engine = &server.engine;
-    match codec::decode_prefix(&forwarded.request).map(|(message, _)| message) {
+    let (engine, (session, message)) = (&server.engine, Message::split_session(&forwarded.request));
+    match codec::decode_prefix(message).map(|(message, _)| message) {
         Ok(Message::Request(request)) => {
             run_request(
                 server,
                 &engine.clone().for_role(request.settings.payer()),
-                request,
+                (request, session),
                 forwarded,
             )
             .await
@@ -91,6 +91,8 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
         Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
             Some(codec::encode(&Reply::Unacquainted))
         }
-        Err(_) => Some(codec::encode(&declined(engine, Decline::OtherPlans, None))),
+        Ok(Message::Session(_)) | Err(_) => {
+            Some(codec::encode(&declined(engine, Decline::OtherPlans, None)))
+        }
     }
 }

@@ -129,7 +129,6 @@ impl Script {
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
     /// could run them.
     pub fn predict(&mut self, engine: &Engine, start: usize, access_set: &mut AccessSet) -> bool {
-        use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
         // The earlier steps would be bound to other tables than they have used.
         if start < self.first
@@ -157,17 +156,9 @@ impl Script {
             if burnt > PREDICTING_FUEL {
                 return false;
             }
-            let is_simple_control = match step.control() {
-                // A report of several statements needs a snapshot that lasts.
-                Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
-                    let level = modes.isolation.and_then(Isolation::named).unwrap_or_default();
-                    !work.request.is_interactive
-                        || (modes.read_only != Some(true) && !level.has_one_snapshot())
-                }
-                control => control == Some(&Commit),
-            };
+            let travels_as_it_is = travels_without_plan(step, work);
             match step {
-                Step::Execute(_) if is_simple_control => {}
+                Step::Execute(_) if travels_as_it_is => {}
                 Step::Execute(run)
                     if run.prepared.statement.planned().is_some()
                         && !work.attempt.catalog.is_private =>
@@ -203,7 +194,7 @@ impl Script {
         if only_reads && scans && start == 0 && !self.work.request.is_interactive {
             self.expect_trees();
         }
-        is_forwardable && self.work.tape.is_portable()
+        is_forwardable && self.work.is_portable()
     }
 
     /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.
@@ -214,6 +205,21 @@ impl Script {
         let tables = plans.flat_map(|(plan, _)| &plan.uses.tables);
         let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
         self.work.transaction.expect_trees(&trees);
+    }
+}
+
+/// Whether it is a statement that has no plan, and that a hub can run.
+fn travels_without_plan(step: &Step, work: &Work) -> bool {
+    use TransactionControl::{Begin, Commit, SetModes, Start};
+    match step.control() {
+        // A report of several statements needs a snapshot that lasts.
+        Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
+            let level = modes.isolation.and_then(Isolation::named).unwrap_or_default();
+            !work.request.is_interactive
+                || (modes.read_only != Some(true) && !level.has_one_snapshot())
+        }
+        Some(control) => *control == Commit,
+        None => step.sets_label() && work.can_lend_session(),
     }
 }
 

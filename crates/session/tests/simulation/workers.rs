@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use conclave_plan::stop::Decline;
 use conclave_runtime::Bug;
 use conclave_session::{CallForm, CallPart, PortalCall};
 use conclave_simulator::{World, catch_bug, simulate};
@@ -65,6 +66,49 @@ fn a_worker_that_keeps_settings_is_caught() {
     let message =
         catch_bug(Bug("WorkerKeepsSettings"), 0..4, sessions_that_differ_share_the_workers);
     assert!(message.contains("another's settings"), "{message}");
+}
+
+#[test]
+fn a_hub_knows_each_call_s_user_address_and_parameters() {
+    const CALL: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING session_user, current_user,
+        inet_client_addr(), current_database(), current_setting('App.Till'), path()";
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = hot_table(&world).await;
+        a.run(
+            "CREATE ROLE guest LOGIN; GRANT ALL ON t TO guest; CREATE SCHEMA guest; GRANT USAGE ON SCHEMA guest TO guest;
+             CREATE FUNCTION path() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS
+                $$ BEGIN RETURN current_user || ' ' || current_schema(); END $$;
+             GRANT EXECUTE ON FUNCTION path TO guest",
+        )
+        .await;
+        join_all((0..12).map(async |number| {
+            let (user, acting) =
+                [("conclave", "conclave"), ("conclave", "guest"), ("guest", "guest")][number / 4];
+            let layers = cluster.next_life(1 + number as u16 % 3).await.layers;
+            let mut client = Connection::new(layers, user, user == "conclave");
+            client.session.set_client_address(&format!("10.0.0.{number}:5000"));
+            client.run(&format!("SET ROLE {acting}")).await;
+            for till in 0..12 {
+                client.run(&format!("SET app.till = '{}'", till / 2)).await;
+                let expected =
+                    format!("{user}|{acting}|10.0.0.{number}|conclave|{}|conclave public", till / 2);
+                assert_eq!(client.call(CALL).await, Ok(vec![expected]));
+            }
+        }))
+        .await;
+        let needs_session = |node| {
+            let engine = cluster.life(node).unwrap().layers;
+            engine.retry_counts().declines().find(|it| it.0 == Decline::NeedsSession).unwrap().1
+        };
+        assert_eq!((1..=3).map(needs_session).sum::<u64>(), 0);
+
+        // More than can be lent is still shown.
+        a.run(&format!("SET app.till = '{}'", "x".repeat(9000))).await;
+        for _ in 0..8 {
+            assert_eq!(a.call(CALL).await.unwrap()[0].matches('x').count(), 9000);
+        }
+    })
+    .assert_reached(&["sql: a hub was lent a session"]);
 }
 
 /// Their plans go stale between their staging and their runs, and half of them wait for a lock.

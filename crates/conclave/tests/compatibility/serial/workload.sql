@@ -60,6 +60,7 @@ CREATE TRIGGER add_volume AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION
 CREATE TRIGGER cap_credit BEFORE INSERT OR UPDATE OF credit ON cards FOR EACH ROW EXECUTE FUNCTION cap_credit()
 
 -- [common]
+INSERT INTO notes SELECT :key, set_config('app.figure', ':amount', true)::bigint + current_setting('app.figure')::bigint + (session_user = current_user)::int
 SELECT balance, alias, length(memo) FROM accounts WHERE id = :key
 SELECT id FROM accounts WHERE alias = :other
 SELECT count(*), sum(balance) FROM accounts WHERE id BETWEEN :key AND :high
