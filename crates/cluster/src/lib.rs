@@ -128,7 +128,7 @@ pub use format::{format, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use jobs::{Awaited, Job, JobKind, Standstill};
-pub use membership::{Membership, Published, join};
+pub use membership::{Membership, Published, Question, join};
 pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;

@@ -36,6 +36,10 @@ pub async fn join(runtime: &Runtime, config: &Config, node: NodeId) -> Result<Me
     }
 }
 
+/// Names a round to the vote disks that begins after [`Membership::ask`] was called. It serves one answer.
+#[must_use]
+pub struct Question(u64);
+
 /// Shown to the simulator's checkers each time that a member is given a view.
 #[derive(Clone, Debug)]
 pub struct Published {
@@ -174,8 +178,19 @@ impl Membership {
     /// Succeeds only if no view without this member had been published anywhere at the time of the
     /// call, which is when the question is queued. It waits while no vote-disk majority answers.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {
-        let rounds = &self.agent().rounds;
-        rounds.outcome(rounds.request())
+        self.answer_to(self.ask())
+    }
+
+    /// The first half of [`Self::confirm`], for a caller that has other work meanwhile.
+    pub fn ask(&self) -> Question {
+        Question(self.agent().rounds.request())
+    }
+
+    pub fn answer_to(
+        &self,
+        Question(round): Question,
+    ) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {
+        self.agent().rounds.outcome(round)
     }
 
     /// Whether the eviction of `member` is known to be decided, even if no view shows it yet. Once a

@@ -12,7 +12,8 @@
 //!    earlier record dropped.
 //! 2. Once a fence is acknowledged, no write of a member outside it lands. A request's member is
 //!    checked, and the request counted as in flight, under one lock as it goes to the device. A
-//!    fence takes that lock to revoke, then waits for the count to reach zero.
+//!    fence takes that lock to revoke, then waits for the count to reach zero. A read is checked again when it ends,
+//!    so a member never sees what was written after its fence.
 //! 3. Once a member's new session is open, no write of the sessions that it replaces lands. So a
 //!    request that is sent again cannot be overtaken by its own earlier copy.
 //! 4. Within one [`BootId`], reads see every finished write. The disk draws a new boot id whenever

@@ -193,6 +193,15 @@ impl Work {
         }
     }
 
+    /// Must precede the last answers to a request that commits no writes. An advisory lock guards what happens outside
+    /// the database, so no proof counts that is older than its grant.
+    pub async fn confirm_request(&mut self) -> conclave_transaction::Result<()> {
+        if self.attempt.effects.locks.is_some() {
+            self.transaction.forget_early_proof();
+        }
+        self.transaction.confirm_request().await
+    }
+
     /// Lets go of what it has read and written, now that a hub has done that again.
     pub fn leave_to_hub(&mut self) {
         self.attempt.is_catalog_read = false;

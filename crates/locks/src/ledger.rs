@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     pub request: Option<Request>,
     pub answered: Arc<Notify>,
     pub has_waited: bool,
+    /// One of its domains has had a new term, so a master may have been told of its locks a second time.
+    pub has_met_roll_call: bool,
     pub blame: Blame,
 }
 
@@ -61,7 +63,18 @@ pub(crate) struct Request {
 impl Ledger {
     pub fn new(owner: Owner, answered: Arc<Notify>) -> Self {
         let (held, untold, domains, blame) = Default::default();
-        Self { owner, held, untold, domains, request: None, answered, has_waited: false, blame }
+        let (request, has_waited, has_met_roll_call) = Default::default();
+        Self {
+            owner,
+            held,
+            untold,
+            domains,
+            request,
+            answered,
+            has_waited,
+            has_met_roll_call,
+            blame,
+        }
     }
 
     pub fn modes_of(&self, lock: &Lock) -> Modes {
@@ -123,6 +136,7 @@ impl Ledger {
 
     /// Closes a request that names the domain, so that no reply to it counts (invariant 2).
     pub fn ask_again_in(&mut self, domain: Domain) {
+        self.has_met_roll_call |= self.domains.contains(&domain);
         if let Some(request) = &self.request
             && request.terms.iter().any(|it| it.0 == domain)
         {

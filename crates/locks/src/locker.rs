@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_masters::{Service, Term};
 use conclave_transaction::{Lock, LockKind, LockMode, Note, SessionId, Tenure, TreeId};
-use conclave_types::{HashMap, HashSet};
+use conclave_types::{HashMap, HashSet, Member};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
@@ -221,15 +221,18 @@ impl Locker {
         Next::Look
     }
 
-    /// Waits for the verdict on what it has last asked for, if there is none yet.
-    pub async fn verdict(&self) {
+    /// Waits for the verdict on what it has last asked for, if there is none yet. Returns whether it has waited.
+    pub async fn verdict(&self) -> bool {
         let is_waiting = || {
             let state = &mut *self.shared.state.lock();
             self.ledger(state).request.as_ref().is_some_and(|request| request.verdict.is_none())
         };
+        let mut has_waited = false;
         while is_waiting() {
             self.answered.notified().await;
+            has_waited = true;
         }
+        has_waited
     }
 
     /// Those of the notes for which it has neither the lock nor a pass.
@@ -333,6 +336,22 @@ impl Locker {
             });
             surplus
         })
+    }
+
+    /// For a transaction that `hub` has committed and [released](Locks::release_committed): that need not be told again.
+    pub fn forget_released(&self, hub: Member) {
+        let State { masters, ledgers, .. } = &mut *self.shared.state.lock();
+        let ledger =
+            ledgers.get_mut(&self.owner.number).expect("a ledger lasts as long as its locker");
+        // What it has asked for itself may reach the hub after the commit.
+        if ledger.has_met_roll_call || ledger.request.is_some() {
+            return;
+        }
+        let is_elsewhere = |domain| masters.get(&domain).is_none_or(|it| it.member != hub);
+        ledger.domains.retain(|domain| is_elsewhere(*domain));
+        let Ledger { held, untold, domains, .. } = ledger;
+        held.retain(|lock, _| domains.contains(&Domain::of(lock)));
+        untold.retain(|claim| domains.contains(&claim.domain()));
     }
 
     pub fn release_all(&self) -> Release {

@@ -37,7 +37,8 @@
 //!    above finds harmless. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member at some time after the call: its own redo write proves
-//!    that, and a reader asks the vote disks. No proof is kept for a later answer. A caller
+//!    that, and a reader asks the vote disks. No proof is kept for a later answer. That of an open
+//!    transaction's answer may begin as soon as its request has arrived (`transaction::proof`). A caller
 //!    that does the waiting itself is given a [`Commit`] or a [`Validated`] to wait with.
 //!    (`commit::release`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on

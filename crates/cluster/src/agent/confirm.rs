@@ -1,8 +1,8 @@
 //! "Am I still a member?", asked once for everyone who is waiting.
 //!
-//! One round to the vote disks is in flight at a time. A caller joins the next one to start, so the
-//! busier the node, the more callers share a round. Only if a round takes long does the next start
-//! beside it, so that late answers cost a caller one round trip and not two.
+//! A caller joins the next round to start. If the vote disks are near, one round is in flight at a time, so the
+//! busier the node, the more callers share a round. If they are far, or a round takes long, the next starts
+//! beside it, so that a caller waits for one round trip and not two (journal 930).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,6 +24,13 @@ use crate::record::Record;
 /// After how long a round, or a question to one disk, no longer holds up the next.
 const OVERLAP: Duration = Duration::from_millis(250);
 
+/// The vote disks are far if no round has lately been quicker than this. Load makes most rounds slow, but not all.
+const FAR: Duration = Duration::from_micros(400);
+/// So many rounds may then be open without any being late.
+const FAR_OPEN_MAX: usize = 8;
+/// The quickest round is forgotten after between one and two times so many.
+const ROUNDS_REMEMBERED: u64 = 4096;
+
 /// The most rounds that are open, and the most questions that wait for one disk.
 const OPEN_MAX: usize = 32;
 
@@ -31,8 +38,8 @@ const OPEN_MAX: usize = 32;
 pub(crate) struct Rounds {
     next: Mutex<NextRound>,
     wanted: Notify,
-    /// For even and for odd rounds, so that the end of one does not wake the callers of the next.
-    progress: [Watched<Progress>; 2],
+    /// By the round's number, so that the end of one does not wake the callers of the next.
+    progress: [Watched<Progress>; FAR_OPEN_MAX + 1],
     /// When the last round that succeeded began.
     pub(super) confirmed_at: Mutex<Instant>,
 }
@@ -80,7 +87,7 @@ impl Rounds {
     }
 
     fn progress_of(&self, round: u64) -> &Watched<Progress> {
-        &self.progress[(round % 2) as usize]
+        &self.progress[round as usize % self.progress.len()]
     }
 }
 
@@ -91,6 +98,7 @@ impl Agent {
             epoch: Epoch(0),
             voters: BTreeMap::new(),
             answers: FuturesUnordered::new(),
+            distance: Distance::default(),
         };
         // The rounds that have not passed, oldest first, each with the time that it began.
         let mut open = VecDeque::new();
@@ -103,6 +111,17 @@ impl Agent {
             }
             let ((round, began), (latest, latest_began)) = (open[0], open[open.len() - 1]);
             if !canvass.has_passed(round) && !self.workers.planted(Bug("ConfirmWithoutAsking")) {
+                if canvass.distance.is_far() && open.len() < FAR_OPEN_MAX {
+                    tokio::select! {
+                        biased;
+                        () = canvass.pursue(latest) => {}
+                        () = self.rounds.wanted.notified() => {
+                            self.workers.yield_now().await;
+                            open.push_back((self.rounds.start_next(), self.workers.now()));
+                        }
+                    }
+                    continue;
+                }
                 canvass.pursue(latest).await;
                 let may_overlap =
                     self.workers.now() - latest_began >= OVERLAP && open.len() < OPEN_MAX;
@@ -117,7 +136,27 @@ impl Agent {
                 progress.passed = round + 1;
             });
             *self.rounds.confirmed_at.lock() = began;
+            canvass.distance.note(round, self.workers.now() - began);
         }
+    }
+}
+
+/// How long the quickest round has taken, in this span of rounds and in the last. Only speed rests on it.
+#[derive(Default)]
+struct Distance([Duration; 2]);
+
+impl Distance {
+    fn note(&mut self, round: u64, took: Duration) {
+        let [this, last] = self.0;
+        self.0 = match round {
+            0 => [took; 2],
+            _ if round.is_multiple_of(ROUNDS_REMEMBERED) => [took, this],
+            _ => [took.min(this), last],
+        };
+    }
+
+    fn is_far(&self) -> bool {
+        self.0[0].min(self.0[1]) >= FAR
     }
 }
 
@@ -128,6 +167,7 @@ struct Canvass<'a> {
     /// By disk, and by whether the connection is a detour.
     voters: BTreeMap<(DiskId, bool), Voter>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+    distance: Distance,
 }
 
 /// A connection of its own, since the heartbeats' must stay idle enough to be prompt.
@@ -197,7 +237,9 @@ impl Canvass<'_> {
             let connect = || Voter::new(agent, agent.endpoint(disk, Some(&record.view)), is_detour);
             let voter = self.voters.entry((disk, is_detour)).or_insert_with(connect);
             let has_answered = voter.admitted.is_some_and(|(when, _)| when == round);
-            let may_overlap = voter.asked.0 < round && now - voter.asked.1 >= OVERLAP;
+            let is_due = now - voter.asked.1 >= OVERLAP
+                || (self.distance.is_far() && voter.questions < FAR_OPEN_MAX);
+            let may_overlap = voter.asked.0 < round && is_due;
             let is_free = voter.questions == 0 || may_overlap && voter.questions < OPEN_MAX;
             if !has_answered && is_free && agent.workers.now() >= voter.rests_until {
                 (voter.questions, voter.asked) = (voter.questions + 1, (round, now));

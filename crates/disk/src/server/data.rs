@@ -234,6 +234,7 @@ impl Session {
         let unplaced = self.path.doublewrite.unplaced(&(offset..offset + length));
         let result = self.path.device.read(RESERVED_BYTES + offset, length as usize).await;
         let data = self.judge_read(result).await?;
+        self.admission.require_member()?;
         if unplaced.is_empty() {
             return Ok(data);
         }

@@ -300,6 +300,14 @@ impl GatePass {
         })
     }
 
+    /// Must follow a read. No fence waits for that, so it may have met what was written after one.
+    pub fn require_member(&self) -> Result<(), Stopped> {
+        match self.gate.state.read(|gate| self.gate.check_data(gate, &self.hello)) {
+            Err(error @ Error::Revoked(_)) => Err(Stopped::Refused(error)),
+            _ => Ok(()),
+        }
+    }
+
     /// Ends the session. Its writes at the device still hold up its successor.
     pub fn end(&self) {
         self.gate.state.update(|gate| gate.change_session(self.id, |session| session.live = None));

@@ -176,7 +176,7 @@ pub enum Wait {
     /// Priority holds others up like a short table lock, so a role backs off for an attempt that took this long.
     BackOff(Duration),
     /// Until it has locked the tables that it writes.
-    LockStatements,
+    TableLocks,
 }
 
 /// Where the next attempt runs.
@@ -306,7 +306,7 @@ fn after_conflict(strategy: Strategy, facts: &Facts) -> Choice {
     } else if !facts.expects_writes {
         Next { strategy: strategy.reading(Reads::Snapshot), ..again }
     } else if it.can_lock_rivals_out {
-        Next { wait: Wait::LockStatements, ..again }
+        Next { wait: Wait::TableLocks, ..again }
     } else {
         in_bulk(strategy, facts)
     })

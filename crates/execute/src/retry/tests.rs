@@ -77,7 +77,7 @@ const TABLE: &[(RetryCause, &str, &str)] = &[
     (Conflict, "writes outrun on-hub", "Defeat Bulk Origin"),
     (Conflict, "writes spared wide queued", "Defeat Bulk"),
     (Conflict, "starving", "Defeat Snapshot"),
-    (Conflict, "writes starving can-lock wide", "Defeat LockStatements"),
+    (Conflict, "writes starving can-lock wide", "Defeat TableLocks"),
     (Conflict, "writes starving", "Defeat Bulk"),
     (Conflict, "writes slow", "Defeat"),
     (Conflict, "writes slow losing", "Defeat BackOff(1s)"),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 const SPAN: Duration = Duration::from_millis(2);
 
-/// How often the machine's idle time is looked at, and how many processors must have been idle.
+/// How often the idle time of the process's own processors is looked at, and how many must have been idle.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_CORES_MIN: u32 = 2;
 
@@ -17,7 +17,7 @@ pub(super) struct Alert {
     workers_max: usize,
     workers: usize,
     until: Instant,
-    /// When the machine's idle time was last read, and what it was.
+    /// When that idle time was last read, and what it was.
     reviewed: (Instant, Duration),
     has_room: bool,
 }

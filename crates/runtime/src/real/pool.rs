@@ -27,7 +27,7 @@ use tokio::runtime::{Builder, Handle};
 use super::STACK_BYTES;
 use super::alert::Alert;
 use super::run_queue::RunQueue;
-use super::threads::idle_time;
+use super::threads::own_idle_time;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
@@ -125,7 +125,7 @@ impl Pool {
             alert: Alert::new(
                 thread::available_parallelism().map_or(1, usize::from),
                 now,
-                idle_time(),
+                own_idle_time(),
             ),
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
@@ -176,7 +176,7 @@ impl Pool {
 
     pub fn stay_alert(self: &Arc<Self>, workers: usize) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.alert.raise(workers, now, idle_time);
+        state.alert.raise(workers, now, own_idle_time);
         if state.awake() < state.alert.workers(now) {
             self.call_worker(state);
         }

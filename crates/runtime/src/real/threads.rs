@@ -82,6 +82,31 @@ pub(super) fn idle_time() -> Duration {
     seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).unwrap_or_default()
 }
 
+/// The same of those that this process may run on. It takes ten times as long to read.
+pub(super) fn own_idle_time() -> Duration {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    idle_time_in(&read("/proc/stat"), &read("/proc/self/status"))
+}
+
+fn idle_time_in(statistics: &str, status: &str) -> Duration {
+    const TICK: Duration = Duration::from_millis(10);
+    let allowed = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed_list:"));
+    let is_allowed = |number: u32| {
+        allowed.unwrap_or_default().trim().split(',').any(|range| {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            first.parse().is_ok_and(|it| number >= it) && last.parse().is_ok_and(|it| number <= it)
+        })
+    };
+    let of_line = |line: &str| {
+        let mut fields = line.strip_prefix("cpu")?.split(' ');
+        fields.next()?.parse().ok().filter(|&number| is_allowed(number))?;
+        fields.nth(3)?.parse::<u64>().ok()
+    };
+    Duration::from_millis(
+        statistics.lines().filter_map(of_line).sum::<u64>() * TICK.as_millis() as u64,
+    )
+}
+
 pub(super) fn usage() -> ThreadUsage {
     let Ledger { threads, running, waiting } = &mut *LEDGER.lock();
     let (mut is_one_asleep, mut is_one_at_work) = (false, false);
@@ -109,6 +134,14 @@ mod tests {
     use crate::Runtime;
 
     use super::*;
+
+    #[test]
+    fn only_the_processors_that_it_may_use_count_as_idle() {
+        let statistics =
+            "cpu  1 0 1 1111\ncpu0 1 0 1 1\ncpu1 0 0 0 10\ncpu2 0 0 0 100\ncpu3 0 0 0 1000\nintr 5";
+        let idle = idle_time_in(statistics, "Name:\tconclave\nCpus_allowed_list:\t0,2-3\n");
+        assert_eq!(idle, Duration::from_millis(11_010));
+    }
 
     #[test]
     fn a_task_that_blocks_its_thread_is_seen() {

@@ -23,7 +23,7 @@ use conclave_value::SqlState;
 use smallvec::SmallVec;
 
 use super::doubt::CANCEL_LAG;
-use super::message::{Call, Reference, Reply, Request, with_session};
+use super::message::{Call, Paused, Reference, Reply, Request, with_session};
 use super::reply::{Form, Verdict, declined, is_blocked, lost, reply_for};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
@@ -37,11 +37,27 @@ pub(crate) struct ForwardedRequest {
     describes_others: bool,
     /// Present if it is a call of this.
     chain: Option<Chain>,
+    tells_of_release: bool,
+}
+
+/// How the origin shares the work of a request with its hub.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Duties {
+    /// The origin proves that the hub is a member.
+    pub is_proved: bool,
+    /// The origin does not release again what it is told that the hub has.
+    pub tells_of_release: bool,
 }
 
 impl ForwardedRequest {
     pub(super) fn of_call(chain: Chain, version: SchemaVersion) -> Self {
-        Self { id: chain.next_call(), version, describes_others: false, chain: Some(chain) }
+        Self {
+            id: chain.next_call(),
+            version,
+            describes_others: false,
+            chain: Some(chain),
+            tells_of_release: false,
+        }
     }
 
     /// The origin has decoded the arguments of the `steps`, and described their results, by its own catalog
@@ -89,10 +105,10 @@ impl ForwardedRequest {
                 Err(Stop::declined(Decline::LargeAnswer))
             }
             Some(chain) => {
-                let answer = answered(work, false);
+                let answer = answered(work, false, false);
                 Ok(chain.confirm(&mut work.transaction, &answer).await?)
             }
-            None => Ok(work.transaction.confirm().await?),
+            None => Ok(work.confirm_request().await?),
         }
     }
 
@@ -100,7 +116,8 @@ impl ForwardedRequest {
         if self.chain.is_some() && work.locks.principal.is_some() {
             work.note_draw_under_lock();
         }
-        let reply = answered(work, true);
+        let releases = work.locks.principal.is_some() && work.transaction.has_writes();
+        let reply = answered(work, true, releases && self.tells_of_release);
         if let Some(principal) = work.locks.principal {
             let (locks, session) = (engine.locks().clone(), work.locks.session());
             work.transaction.when_durable(move || locks.release_committed(session, principal));
@@ -117,12 +134,13 @@ impl ForwardedRequest {
     }
 }
 
-fn answered(work: &Work, commits: bool) -> Vec<u8> {
+fn answered(work: &Work, commits: bool, is_released: bool) -> Vec<u8> {
     let (version, answers) = (work.attempt.catalog.version, work.answers.held());
     let drawn = (!work.attempt.drawn.is_empty()).then(|| Box::new(work.attempt.drawn.clone()));
     let changed = work.changed_configuration(commits);
     let reply = match changed.map(|it| it.labels_changed_since(work.initial_configuration())) {
         Some(labels) if !labels.is_empty() => Reply::Labeled { version, answers, drawn, labels },
+        _ if is_released => Reply::Released { version, answers, drawn },
         _ => Reply::Answered { version, answers, drawn },
     };
     let mut bytes = Vec::with_capacity(answers.len() + 8);
@@ -154,13 +172,13 @@ pub(super) async fn until<T>(
 pub(super) async fn run_request(
     server: &Server,
     engine: &Engine,
-    (request, session): (Request<'_>, Option<&[u8]>),
+    (request, session, duties): (Request<'_>, Option<&[u8]>, Duties),
     forwarded: &Forwarded,
 ) -> Option<Vec<u8>> {
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
-    name.inspect(|_| engine.runtime().hurry());
     let deadline = forwarded.arrived_at + Duration::from_millis(request.time_left.into());
-    let Some(mut script) = receive(server, engine, (request, session), forwarded.id, name) else {
+    let Some(mut script) = receive(server, engine, (request, session, duties), forwarded.id, name)
+    else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
     script.work.transaction.time_with(forwarded.stopwatch.clone());
@@ -191,7 +209,7 @@ pub(super) async fn run_request(
         Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {
             Some(Verdict::Decline(Decline::LargeAnswer))
         }
-        Ok((_, Some(_))) => return Some(answered(&script.work, false)),
+        Ok((_, Some(_))) => return Some(answered(&script.work, false, false)),
         Ok((Ending::Stays, None)) if script.work.tape.is_portable() => None,
         Ok((_, None)) => Some(Verdict::Decline(Decline::NeedsSession)),
         Err(stop) => {
@@ -215,7 +233,7 @@ pub(super) async fn run_request(
     // Even if it was declined, its origin will say farewell.
     if let Some(name) = name {
         script.work.transaction.time_with(Stopwatch::default());
-        server.hosted_sessions.keep(name, Box::new(script), engine.runtime().now());
+        server.hosted_sessions.keep(name, script, engine.runtime().now());
     }
     Some(reply)
 }
@@ -245,9 +263,11 @@ impl Script {
     /// Goes on with a wait that was put off. A replay would ask for other locks first, and lose its place.
     async fn is_still_queued(&mut self, engine: &Engine) -> bool {
         let Some(locker) = self.work.locks.locker() else { return false };
-        Box::pin(engine.runtime().timeout(self.work.request.patience, locker.verdict()))
-            .await
-            .is_err()
+        let verdict = engine.runtime().timeout(self.work.request.patience, locker.verdict()).await;
+        if verdict == Ok(true) {
+            self.work.transaction.note_wait_for_holder();
+        }
+        verdict.is_err()
     }
 
     /// The reply for a remote session whose new steps have all been answered.
@@ -263,7 +283,7 @@ impl Script {
         let is_awaited = self.work.transaction.is_awaited();
         let Work { answers, tape, locks, attempt: Attempt { drawn, .. }, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
-        let reply = codec::encode(&Reply::Paused {
+        let reply = codec::encode(&Reply::Paused(Paused {
             version,
             answers: answers.held(),
             drawn,
@@ -271,7 +291,7 @@ impl Script {
             choices: Cow::Borrowed(&locks.choices),
             grants,
             is_awaited,
-        });
+        }));
         answers.release(true, |_| ());
         reply
     }
@@ -281,16 +301,16 @@ impl Script {
 fn receive(
     server: &Server,
     engine: &Engine,
-    (request, session): (Request, Option<&[u8]>),
+    (request, session, duties): (Request, Option<&[u8]>, Duties),
     id: RequestId,
     name: Option<Name>,
-) -> Option<Script> {
+) -> Option<Box<Script>> {
     let steps = steps_of(engine, request.calls)?;
     let (known, is_interactive) =
         request.stay.map_or((0, false), |it| (it.known, it.is_interactive));
     let hosted = name.and_then(|name| server.hosted_sessions.take(name));
     let mut script = if known > 0 {
-        let mut hosted = *hosted?;
+        let mut hosted = hosted?;
         assert!(hosted.steps.len() == known && hosted.work.answers.given() == request.given);
         hosted.extend(steps.into_iter(), !is_interactive);
         hosted
@@ -314,7 +334,7 @@ fn receive(
         (work.answers, work.tape.draws) =
             (Answers::owing(request.given), request.draws.into_owned());
         (work.locks, work.request.is_interactive) = (locks, is_interactive);
-        Script::forwarded(work, steps, request.answered)
+        Box::new(Script::forwarded(work, steps, request.answered))
     };
     (script.work.request.is_interactive, script.work.request.patience) =
         (is_interactive, Duration::from_millis(request.patience.into()));
@@ -322,11 +342,13 @@ fn receive(
     (locks.principal, locks.choices) = (name.map(|it| it.1), request.choices.into_owned());
     locks.are_told = request.stay.is_some_and(|stay| stay.has_locks);
     script.work.transaction.take_findings(request.findings);
+    script.work.transaction.begin_request(duties.is_proved);
     script.site = Site::Forwarded(ForwardedRequest {
         id,
         version: request.version,
         describes_others: request.describes_others,
         chain: None,
+        tells_of_release: duties.tells_of_release,
     });
     Some(script)
 }

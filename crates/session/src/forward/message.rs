@@ -20,7 +20,6 @@ use smallvec::SmallVec;
 use crate::step::Sent;
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
 pub(crate) enum Message<'a> {
     /// It is followed by a [`Link`] for each statement. [`Self::chain_in`] takes it to be the first variant.
     Chain(#[serde(borrow)] ChainHead<'a>),
@@ -35,6 +34,13 @@ pub(crate) enum Message<'a> {
     Cancel(u32),
     /// From level 6 on: an encoded [`LentSession`]. It is followed by that session's chain or request.
     Session(#[serde(serialize_with = "conclave_plan::protocol::as_bytes")] &'a [u8]),
+    /// From level 6 on: a request whose origin has a locker for it, and understands [`Reply::Released`].
+    Stay {
+        /// The origin has asked the vote disks since its client's request arrived, and will vouch for the hub.
+        is_proved: bool,
+        #[serde(borrow)]
+        request: Request<'a>,
+    },
 }
 
 impl<'a> Message<'a> {
@@ -227,18 +233,7 @@ pub(crate) enum Reply<'a> {
         answers: &'a [u8],
         drawn: Option<Box<Drawn>>,
     },
-    /// It stays open.
-    Paused {
-        version: SchemaVersion,
-        #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
-        answers: &'a [u8],
-        drawn: Cow<'a, Drawn>,
-        draws: Cow<'a, Draws>,
-        choices: Cow<'a, LockChoices>,
-        grants: Grants,
-        /// Others probably wait for its rows.
-        is_awaited: bool,
-    },
+    Paused(#[serde(borrow)] Paused<'a>),
     /// It is still waiting for a lock, or for its turn. Send the same again.
     Queued,
     Lost(SqlError),
@@ -255,6 +250,27 @@ pub(crate) enum Reply<'a> {
         drawn: Option<Box<Drawn>>,
         labels: Labels,
     },
+    /// From level 6 on: as `Answered`. It has committed writes, and the hub releases what it masters of the origin's locks before this leaves.
+    Released {
+        version: SchemaVersion,
+        #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+        answers: &'a [u8],
+        drawn: Option<Box<Drawn>>,
+    },
+}
+
+/// The transaction stays open.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Paused<'a> {
+    pub version: SchemaVersion,
+    #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+    pub answers: &'a [u8],
+    pub drawn: Cow<'a, Drawn>,
+    pub draws: Cow<'a, Draws>,
+    pub choices: Cow<'a, LockChoices>,
+    pub grants: Grants,
+    /// Others probably wait for its rows.
+    pub is_awaited: bool,
 }
 
 impl<'a> Reply<'a> {
@@ -302,6 +318,41 @@ mod tests {
         let (version, labels) = (SchemaVersion::default(), vec![("a.b".into(), "c".into())]);
         let reply = Reply::Labeled { version, answers: b"x", drawn: None, labels };
         assert_eq!(codec::encode(&reply), b"\x07\0\x01x\0\x01\x03a.b\x01c");
+    }
+
+    #[test]
+    fn a_reply_after_a_release_keeps_its_bytes() {
+        let reply =
+            Reply::Released { version: SchemaVersion::default(), answers: &[9], drawn: None };
+        assert_eq!(codec::encode(&reply), [8, 0, 1, 9, 0]);
+    }
+
+    #[test]
+    fn a_stay_keeps_its_bytes() {
+        let request = || Request {
+            pid: 7,
+            patience: 0,
+            choices: Cow::default(),
+            stay: None,
+            time_left: 0,
+            version: SchemaVersion::default(),
+            describes_others: false,
+            now: 0,
+            settings: Borrowed::of(&Configuration::borrowed(
+                Default::default(),
+                None,
+                false,
+                Isolation::default(),
+                SearchPath::default(),
+            )),
+            draws: Cow::default(),
+            given: None,
+            answered: 0,
+            findings: &[],
+            calls: SmallVec::new(),
+        };
+        let bytes = codec::encode(&Message::Stay { is_proved: true, request: request() });
+        assert_eq!(bytes, [&[7, 1], &codec::encode(&request())[..]].concat());
     }
 
     #[test]

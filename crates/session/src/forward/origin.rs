@@ -1,6 +1,7 @@
 //! The origin's side: sending the steps, and putting the hub's answers among its own.
 
 use std::borrow::Cow;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,17 +10,17 @@ use conclave_execute::answers::responses;
 use conclave_execute::executor::{Origin, interruptible, timed_out};
 use conclave_execute::sequence::Drawn;
 use conclave_execute::{Engine, Identity};
-use conclave_locks::Grants;
+use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::configuration::Labels;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Stop};
 use conclave_routing::{Standing, Terms};
 use conclave_transaction::{AccessSet, Error};
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 
 use super::doubt::forward_commit;
 use super::forwarding::{Forwarding, Halt};
-use super::message::{Borrowed, Call, Message, Reference, Reply, Request, Stay};
+use super::message::{Borrowed, Call, Message, Paused, Reference, Reply, Request, Stay};
 use crate::remote::{Deadlines, RemoteSession};
 use crate::script::{Ended, Ending, Phase, Script, Site};
 use crate::step::Step;
@@ -144,8 +145,8 @@ impl Script {
             let times = (time_left, deadlines.patience(engine));
             let request = self.request(identity, stay, times, forwarding.sends_texts);
             let Some(request) = request else { return Ok(None) };
-            let sent =
-                self.send(engine, identity, (hub, opening.take()), &request, deadlines).await;
+            let (place, request) = ((hub, opening.take()), (&request.0[..], request.1));
+            let sent = self.send(engine, identity, place, request, deadlines).await;
             if sent.as_ref().is_err_and(Stop::is_conflict) {
                 let next = self.next_hub(engine, access_set, &mut forwarding)?;
                 let Some(next) = next else { return Ok(None) };
@@ -155,28 +156,17 @@ impl Script {
             let mut labels = Vec::new();
             match Reply::decode(&sent?, &mut labels) {
                 Some(Reply::Answered { version, answers, drawn }) => {
-                    engine.hear_of_schema(version);
-                    self.note_ended_on_hub(engine, drawn, labels);
-                    return Ok(Some(self.merge(answers)));
+                    return Ok(Some(self.end_on_hub(engine, version, answers, (drawn, labels))));
                 }
-                Some(Reply::Paused {
-                    version,
-                    answers,
-                    drawn,
-                    draws,
-                    choices,
-                    grants,
-                    is_awaited,
-                }) => {
-                    engine.hear_of_schema(version);
-                    if !self.accept(engine, grants, is_awaited) {
-                        continue;
+                Some(Reply::Released { version, answers, drawn }) => {
+                    runtime.probe("sql: a hub released its origin's locks");
+                    self.work.locks.locker().inspect(|locker| locker.forget_released(hub));
+                    return Ok(Some(self.end_on_hub(engine, version, answers, (drawn, labels))));
+                }
+                Some(Reply::Paused(paused)) => {
+                    if let Some(ended) = self.pause_on_hub(engine, paused) {
+                        return Ok(Some(ended));
                     }
-                    (self.work.attempt.drawn, self.work.tape.draws, self.work.locks.choices) =
-                        (drawn.into_owned(), draws.into_owned(), choices.into_owned());
-                    self.work.locks.list_as_reader(engine);
-                    self.note_away(engine, version);
-                    return Ok(Some(self.merge(answers)));
                 }
                 Some(reply @ (Reply::Queued | Reply::QueuedToCommit)) => {
                     if !Box::pin(self.queues_on(engine, origin, hub, deadlines, &reply)).await? {
@@ -211,28 +201,43 @@ impl Script {
         }
     }
 
-    fn note_ended_on_hub(&mut self, engine: &Engine, drawn: Option<Box<Drawn>>, labels: Labels) {
+    fn end_on_hub(
+        &mut self,
+        engine: &Engine,
+        version: SchemaVersion,
+        answers: &[u8],
+        (drawn, labels): (Option<Box<Drawn>>, Labels),
+    ) -> Ended {
         self.work.take_labels(labels);
-        self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
+        engine.hear_of_schema(version);
         engine.runtime().probe(match (self.first, &self.site) {
             (0, _) => "sql: forwarded a whole transaction",
             (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
             _ => "sql: forwarded the replay of a transaction",
         });
         self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+        self.work.attempt.drawn = drawn.map(|it| *it).unwrap_or_default();
+        self.merge(answers)
     }
 
-    /// Takes the locks that the hub has taken for its answers. Returns false if some are lost, so that it must begin again.
-    fn accept(&mut self, engine: &Engine, grants: Grants, is_awaited: bool) -> bool {
+    /// Takes the answers, and the locks that the hub has taken for them. Returns nothing if some of those are lost, so
+    /// that it must begin again.
+    fn pause_on_hub(&mut self, engine: &Engine, paused: Paused) -> Option<Ended> {
+        let Paused { version, answers, drawn, draws, choices, grants, is_awaited } = paused;
+        engine.hear_of_schema(version);
         if is_awaited {
             engine.runtime().stay_alert(1);
         }
-        let is_whole = self.work.locks.accept(grants, engine);
-        if !is_whole {
+        if !self.work.locks.accept(grants, engine) {
             engine.runtime().probe("sql: locks came too late for a roll call");
             self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
+            return None;
         }
-        is_whole
+        (self.work.attempt.drawn, self.work.tape.draws, self.work.locks.choices) =
+            (drawn.into_owned(), draws.into_owned(), choices.into_owned());
+        self.work.locks.list_as_reader(engine);
+        self.note_away(engine, version);
+        Some(self.merge(answers))
     }
 
     /// The hub has said that the transaction still waits for a lock. Returns false if it is in a cycle of waits,
@@ -268,7 +273,7 @@ impl Script {
         engine: &Engine,
         identity: &Identity,
         (hub, opening): (Member, Option<Standing>),
-        request: &[u8],
+        (request, is_proved): (&[u8], bool),
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
         let terms = self.terms(engine, deadlines.statement);
@@ -278,8 +283,16 @@ impl Script {
                 forward_commit(engine, (&mut self.work, identity), hub, (request, terms)).await?
             );
         }
-        let reply = engine.router().forward(&mut self.work.transaction, hub, request, terms);
-        match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
+        let transaction = &mut self.work.transaction;
+        let reply = pin!(async {
+            let question = is_proved.then(|| transaction.ask_for_proof());
+            let reply = engine.router().forward(transaction, hub, request, terms).await?;
+            if let Some(question) = question {
+                transaction.vouch_for(hub, question).await?;
+            }
+            Ok(reply)
+        });
+        match interruptible(engine, identity, deadlines.statement, reply).await {
             Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
             Some(reply) => Ok(reply?),
             None => {
@@ -324,14 +337,14 @@ impl Script {
         Some(Stay { number, known, is_interactive, has_locks })
     }
 
-    /// Absent if it is too large.
+    /// Absent if it is too large. It comes with whether it tells the hub that this instance proves its membership.
     fn request(
         &self,
         identity: &Identity,
         stay: Option<Stay>,
         (time_left, patience): (u16, Duration),
         with_texts: bool,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(Vec<u8>, bool)> {
         let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
             let Step::Execute(run) = step else { return None };
             let statement = &run.prepared.statement;
@@ -365,8 +378,12 @@ impl Script {
         };
         let bytes_max = bytes.len() + REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len();
         bytes.reserve(64 + 64 * request.calls.len());
-        codec::encode_into(&Message::Request(request), &mut bytes);
-        (bytes.len() <= bytes_max).then_some(bytes)
+        let stays = stay.is_some() && work.transaction.level() >= Level::V0_6;
+        let is_proved = stays && work.request.is_interactive;
+        let message =
+            if stays { Message::Stay { is_proved, request } } else { Message::Request(request) };
+        codec::encode_into(&message, &mut bytes);
+        (bytes.len() <= bytes_max).then_some((bytes, is_proved))
     }
 
     /// Puts the hub's answers among those of the steps that were not sent. The transaction may

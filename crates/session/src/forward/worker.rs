@@ -7,7 +7,7 @@ use conclave_plan::stop::Decline;
 use conclave_routing::{Chain, Forwarded, Pauses, Worker};
 use conclave_types::codec;
 
-use super::hub::run_request;
+use super::hub::{Duties, run_request};
 use super::links::Runner;
 use super::message::{Message, Reply};
 use super::queueing::refused;
@@ -65,34 +65,35 @@ async fn answer(server: &Server, forwarded: &Forwarded) -> Option<Vec<u8>> {
         return Some(codec::encode(&Reply::Lost(refused(refusal))));
     }
     let (engine, (session, message)) = (&server.engine, Message::split_session(&forwarded.request));
-    match codec::decode_prefix(message).map(|(message, _)| message) {
-        Ok(Message::Request(request)) => {
-            run_request(
-                server,
-                &engine.clone().for_role(request.settings.payer()),
-                (request, session),
-                forwarded,
-            )
-            .await
+    let (request, duties) = match codec::decode_prefix(message).map(|it| it.0) {
+        Ok(Message::Request(request)) => (request, Duties::default()),
+        Ok(Message::Stay { is_proved, request }) => {
+            (request, Duties { is_proved, tells_of_release: true })
         }
-        Ok(Message::Farewell(number)) => {
+        other => return Some(answer_at_once(server, forwarded, other.ok())),
+    };
+    let engine = &engine.clone().for_role(request.settings.payer());
+    run_request(server, engine, (request, session, duties), forwarded).await
+}
+
+/// For a message that runs nothing. It is absent if it could not be decoded.
+fn answer_at_once(server: &Server, forwarded: &Forwarded, message: Option<Message>) -> Vec<u8> {
+    let engine = &server.engine;
+    match message {
+        Some(Message::Farewell(number)) => {
             server.hosted_sessions.dismiss((forwarded.origin, number), engine.runtime().now());
-            Some(Vec::new())
+            Vec::new()
         }
-        Ok(Message::Abandon(locker)) => {
+        Some(Message::Abandon(locker)) => {
             engine.runtime().probe("sql: a hub abandoned a commit in doubt");
             engine.locks().abandon(forwarded.origin, locker);
-            Some(Vec::new())
+            Vec::new()
         }
-        Ok(Message::Cancel(pid)) => {
+        Some(Message::Cancel(pid)) => {
             engine.router().note_cancel(forwarded, pid);
-            Some(Vec::new())
+            Vec::new()
         }
-        Ok(Message::Chain(_) | Message::PredictedChain(_)) => {
-            Some(codec::encode(&Reply::Unacquainted))
-        }
-        Ok(Message::Session(_)) | Err(_) => {
-            Some(codec::encode(&declined(engine, Decline::OtherPlans, None)))
-        }
+        Some(Message::Chain(_) | Message::PredictedChain(_)) => codec::encode(&Reply::Unacquainted),
+        _ => codec::encode(&declined(engine, Decline::OtherPlans, None)),
     }
 }

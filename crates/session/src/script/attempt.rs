@@ -190,7 +190,7 @@ impl Script {
             _ if only_roll_back(&self.steps[self.first..]) => {
                 self.work.transaction.confirm_midway().await?
             }
-            _ => self.work.transaction.confirm().await?,
+            _ => self.work.confirm_request().await?,
         }
         if ending == Ending::Stays {
             self.work.settle_locks();

@@ -214,7 +214,7 @@ impl Script {
                 Wait::BackOff(time) => {
                     self.executor(engine, series).holding().rest_before_priority(time).await?
                 }
-                Wait::LockStatements => {
+                Wait::TableLocks => {
                     self.executor(engine, series).holding().lock_against_rivals().await?
                 }
                 Wait::InQueue(queue) => {

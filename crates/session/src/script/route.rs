@@ -30,8 +30,9 @@ impl Script {
         }
         self.limit_waits(engine, origin.identity);
         self.work.request.is_interactive = !self.will_end();
-        if self.work.request.is_interactive {
-            engine.runtime().hurry();
+        match self.work.request.is_interactive {
+            true => self.work.transaction.begin_request(false),
+            false => self.work.transaction.forget_early_proof(),
         }
         // Moving takes a replay, which would have to read the same again. Nor can an anchor move.
         let stays = (self.work.is_read_committed() || self.work.has_asked_for_one_snapshot())

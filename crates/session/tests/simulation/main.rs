@@ -27,6 +27,7 @@ mod overload;
 mod plans;
 mod portals;
 mod privileges;
+mod proofs;
 mod read_committed;
 mod refusals;
 mod remote_sessions;

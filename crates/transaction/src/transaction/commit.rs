@@ -7,6 +7,7 @@ use conclave_runtime::Bug;
 use conclave_tree::TreeId;
 use smallvec::SmallVec;
 
+use super::proof::EarlyProof;
 use crate::commit::{Goal, LARGE_COMMIT_BYTES, Obstacle, Proposal};
 use crate::{ChangePart, Commit, Error, RESERVED, Result, Transaction, Validated};
 
@@ -17,11 +18,15 @@ impl Transaction {
     /// Checks that all reads so far fit one instant and are durable, and that this instance is still
     /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
     /// asks the vote disks even if nothing new was read, since a lock or a master's word ends with the membership too.
-    pub async fn confirm(&mut self) -> Result<()> {
+    pub fn confirm(&mut self) -> impl Future<Output = Result<()>> {
+        self.confirm_by(EarlyProof::default())
+    }
+
+    pub(super) async fn confirm_by(&mut self, proof: EarlyProof) -> Result<()> {
         let had_read = self.attempt.unconfirmed;
-        self.confirm_midway().await?;
+        self.confirm_reads(proof).await?;
         if !had_read {
-            self.confirm_membership().await?;
+            self.await_confirmation(None, proof).await?;
         } else if !self.is_on_snapshot() {
             // A reader that keeps losing its snapshot just after its first answers must give up in the end.
             self.forget_conflicts();
@@ -31,12 +36,16 @@ impl Transaction {
 
     /// For an answer that rests on no new read.
     pub async fn confirm_membership(&mut self) -> Result<()> {
-        self.await_confirmation(None).await
+        self.await_confirmation(None, EarlyProof::default()).await
     }
 
     /// Like [`Self::confirm`] within a request, but free if nothing was read since either last succeeded.
     /// Its conflicts go on counting, or it might lose at its end for ever.
-    pub async fn confirm_midway(&mut self) -> Result<()> {
+    pub fn confirm_midway(&mut self) -> impl Future<Output = Result<()>> {
+        self.confirm_reads(EarlyProof::default())
+    }
+
+    async fn confirm_reads(&mut self, proof: EarlyProof) -> Result<()> {
         self.note_activity();
         if !self.attempt.unconfirmed {
             self.let_go();
@@ -47,7 +56,7 @@ impl Transaction {
             true => None,
             false => Some(self.propose(Goal::Check).await.map_err(|error| self.outgrow(error))?),
         };
-        self.await_confirmation(validated).await?;
+        self.await_confirmation(validated, proof).await?;
         self.attempt.unconfirmed = false;
         if !std::mem::replace(&mut self.is_counted, true) {
             self.database.0.counters.checks.increment();
@@ -55,11 +64,16 @@ impl Transaction {
         Ok(())
     }
 
-    async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
+    async fn await_confirmation(
+        &mut self,
+        validated: Option<Validated>,
+        proof: EarlyProof,
+    ) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
         // The question leaves now, so the two waits overlap.
-        let asked = (!shared.runtime.planted(Bug("NoMembershipCheckOnReads")))
-            .then(|| shared.membership.confirm());
+        let is_proved = proof.covers(validated.as_ref())
+            || shared.runtime.planted(Bug("NoMembershipCheckOnReads"));
+        let asked = (!is_proved).then(|| shared.membership.confirm());
         if let Some(validated) = &validated {
             // A hot row changes hands once for each write of the log, so it sets the pace.
             if self.locking.holds_locks {

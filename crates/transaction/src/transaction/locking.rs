@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use conclave_runtime::Bug;
+
 use super::Transaction;
+use super::proof::EarlyProof;
 use crate::commit::Proposal;
 use crate::{Claimant, Error, Lock, LockMode, Note, Notes, ReadMark, Tenure, TreeId};
 
@@ -16,6 +19,7 @@ pub(crate) struct Locking {
     has_waited: bool,
     times_overtaken: u32,
     forgotten_trees: BTreeSet<TreeId>,
+    pub(super) proof: EarlyProof,
 }
 
 impl Transaction {
@@ -61,9 +65,11 @@ impl Transaction {
         shared.committing.last_writes.keep_for_a_while(&shared.pages);
     }
 
-    /// Must follow a wait for a lock's holder. That time was not lost to conflicts.
+    /// Must follow a wait for a lock's holder. That time was not lost to conflicts, and the origin's proof may be older.
     pub fn note_wait_for_holder(&mut self) {
         (self.locking.has_waited, self.conflicting_since) = (true, None);
+        self.locking.proof.is_left_to_origin &=
+            self.database.0.runtime.planted(Bug("ProofOutlastsLockWait"));
     }
 
     /// Whether it has had to wait for a lock, so that others are probably waiting for it in turn.

@@ -6,6 +6,7 @@ mod commit;
 mod locking;
 mod prefetch;
 mod premise;
+mod proof;
 mod restart;
 pub(crate) mod serial_queue;
 mod snapshot;
