@@ -38,6 +38,17 @@ pub struct Modes {
     passes: u8,
 }
 
+/// For each set of modes, all that oppose one of them.
+const OPPONENTS: [u8; 256] = {
+    let (mut all, mut bits) = ([0; 256], 1_usize);
+    while bits < all.len() {
+        all[bits] =
+            all[bits & (bits - 1)] | LockMode::ALL[bits.trailing_zeros() as usize].opponents();
+        bits += 1;
+    }
+    all
+};
+
 impl Modes {
     pub fn real(mode: LockMode) -> Self {
         Self { real: 1 << mode as u8, passes: 0 }
@@ -53,7 +64,7 @@ impl Modes {
 
     /// All that oppose one of these.
     pub(crate) fn opponents(self) -> Self {
-        let of = |bits| modes_in(bits).fold(0, |all, mode| all | mode.opponents());
+        let of = |bits: u8| OPPONENTS[usize::from(bits)];
         Self { real: of(self.real | self.passes), passes: of(self.real) }
     }
 

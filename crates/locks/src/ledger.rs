@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use crate::Blockade;
 use crate::claim::{Claim, Domain, Manner, Modes, Owner};
 use crate::message::Terms;
-use crate::table::Verdict;
+use crate::table::{USUAL_LOCKS, Verdict};
 
 pub(crate) struct Ledger {
     pub owner: Owner,
@@ -102,6 +102,9 @@ impl Ledger {
     /// Returns whether it is new.
     pub fn add(&mut self, claim: &Claim) -> bool {
         self.note_domain(claim.domain());
+        if self.held.capacity() == 0 {
+            self.held.reserve(USUAL_LOCKS);
+        }
         let own = self.held.entry(claim.lock.clone()).or_default();
         !std::mem::replace(own, own.with(claim.modes)).contains(claim.modes)
     }

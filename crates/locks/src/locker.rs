@@ -1,11 +1,10 @@
 //! One owner's handle: asking for locks, giving them up, and handing them to its origin.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_masters::{Service, Term};
 use conclave_transaction::{Lock, LockKind, LockMode, Note, SessionId, Tenure, TreeId};
-use conclave_types::{HashMap, HashSet, Member};
+use conclave_types::{HashSet, Member};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
@@ -121,9 +120,15 @@ fn principal(session: SessionId, number: u64) -> Owner {
     Owner { number, keeper: session.origin, session, is_of_session: false }
 }
 
-fn by_domain(claims: impl IntoIterator<Item = Claim>) -> BTreeMap<Domain, Vec<Claim>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    claims.into_iter().for_each(|claim| groups.entry(claim.domain()).or_default().push(claim));
+/// In the order of the domains.
+fn by_domain(claims: impl IntoIterator<Item = Claim>) -> SmallVec<[(Domain, Vec<Claim>); 2]> {
+    let mut groups = SmallVec::<[(_, Vec<_>); 2]>::new();
+    for claim in claims {
+        match groups.binary_search_by_key(&claim.domain(), |it| it.0) {
+            Ok(at) => groups[at].1.push(claim),
+            Err(at) => groups.insert(at, (claim.domain(), vec![claim])),
+        }
+    }
     groups
 }
 
@@ -145,6 +150,23 @@ impl Locker {
     /// Whether it has had to wait for a holder, so that others are probably waiting for it in turn.
     pub fn has_waited(&self) -> bool {
         self.ledger(&mut self.shared.state.lock()).has_waited
+    }
+
+    /// [`Self::take`], if that ends without a wait or a message's return. Otherwise that goes on from here.
+    pub fn take_at_once(
+        &self,
+        mut claims: &[Claim],
+        manner: Manner,
+    ) -> Option<Result<Taken, Refusal>> {
+        let mut taken = self.shared.masters.is_loaded().then_some(Taken::Before)?;
+        loop {
+            match self.shared.change(|state| self.step(state, &mut claims, manner)) {
+                Next::Done => return Some(Ok(taken)),
+                Next::Refused(refusal) => return Some(Err(refusal)),
+                Next::Look => taken = Taken::AtOnce,
+                Next::Wait | Next::FindMaster(_) => return None,
+            }
+        }
     }
 
     /// Takes the claims, in order. After a refusal it keeps those before. If the future is dropped, the locker stays
@@ -322,16 +344,21 @@ impl Locker {
     /// For when answers leave: keeps only what lasting notes ask for. Unless these `are_all` the notes, they
     /// are those since it last settled, and what it had then stays.
     pub fn settle(&self, notes: &[Note], are_all: bool) -> Release {
-        let mut noted = HashMap::<&Lock, Modes>::default();
-        for note in notes.iter().filter(|note| note.tenure == Tenure::Lasting) {
-            let modes = noted.entry(&note.lock).or_default();
-            *modes = modes.with(Modes::real(note.mode));
-        }
+        let mut noted = SmallVec::<[_; 4]>::from_iter(
+            notes.iter().filter(|note| note.tenure == Tenure::Lasting),
+        );
+        noted.sort_unstable_by_key(|note| &note.lock);
+        let modes_of = |lock: &Lock| {
+            let same = noted[noted.partition_point(|it| it.lock < *lock)..]
+                .iter()
+                .take_while(|it| it.lock == *lock);
+            same.fold(Modes::default(), |all, it| all.with(Modes::real(it.mode)))
+        };
         self.release_chosen(|ledger| {
             let untold = std::mem::take(&mut ledger.untold);
             let mut surplus = if are_all { ledger.claims().collect() } else { untold };
             surplus.retain_mut(|it| {
-                it.modes = it.modes.without(noted.get(&it.lock).copied().unwrap_or_default());
+                it.modes = it.modes.without(modes_of(&it.lock));
                 !it.modes.is_empty()
             });
             surplus
@@ -394,13 +421,14 @@ impl Locker {
             for (domain, claims) in groups {
                 // Only an evicted member can have a lock in a domain that is vacant.
                 let Some(&master) = state.masters.get(&domain) else { return is_whole = false };
-                grants.push((domain, master.term, claims.clone()));
                 if master.member == self.shared.me {
                     is_whole &= master.serves_here && state.transfer(from, to, &claims);
                 } else {
-                    let message = |receipt| Message::Transfer { from, to, claims, receipt };
+                    let message =
+                        |receipt| Message::Transfer { from, to, claims: claims.clone(), receipt };
                     receipts.push(self.shared.send_for_receipt(state, (domain, master), message));
                 }
+                grants.push((domain, master.term, claims));
             }
         });
         for receipt in receipts {

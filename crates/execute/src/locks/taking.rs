@@ -7,7 +7,6 @@ use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
-use futures::FutureExt;
 
 use super::table_lock::poll_pause;
 use crate::activity::Blockage;
@@ -295,9 +294,18 @@ impl Locking<'_, '_> {
         claims: &[Claim],
         manner: Manner,
     ) -> Flow<Result<Taken, Refusal>> {
-        if let Some(outcome) = locker.take(claims, manner).now_or_never() {
-            return Ok(outcome);
+        match locker.take_at_once(claims, manner) {
+            Some(outcome) => Ok(outcome),
+            None => Box::pin(self.queue_for(locker, claims, manner)).await,
         }
+    }
+
+    async fn queue_for(
+        &mut self,
+        locker: &Locker,
+        claims: &[Claim],
+        manner: Manner,
+    ) -> Flow<Result<Taken, Refusal>> {
         // No page is kept from others meanwhile.
         self.executor.work.transaction.let_go();
         let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::RowQueue);

@@ -20,6 +20,9 @@ use crate::slots::{Change, slot_of};
 /// A waiting commit counts for so many others when rows are handed on.
 const WEIGHT_OF_PASS: u64 = 8;
 
+/// Room for those of a payment, so that no map grows from one of its statements to the next.
+pub(crate) const USUAL_LOCKS: usize = 14;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Verdict {
     /// So many of the first claims are granted.
@@ -61,6 +64,10 @@ pub(crate) struct Table {
     waits: HashMap<SessionId, SmallVec<[Awaited; 1]>>,
     gates: usize,
     pub effects: Effects,
+}
+
+fn new_holding() -> HashSet<Lock> {
+    HashSet::with_capacity_and_hasher(USUAL_LOCKS, Default::default())
 }
 
 impl Table {
@@ -134,8 +141,11 @@ impl Table {
             self.gates += usize::from(lock.kind == LockKind::Gate);
             Queue::default()
         });
-        let gained = queue.add(owner, *modes);
-        self.note_holder(owner, lock, gained);
+        let gained = match self.holdings.entry(owner).or_default().insert(lock.clone()) {
+            true => queue.add_newcomer(owner, *modes),
+            false => queue.add(owner, *modes),
+        };
+        self.effects.changes.push(Change::Began(slot_of(lock), gained));
     }
 
     fn note_holder(&mut self, owner: Owner, lock: &Lock, gained: Modes) {
@@ -171,7 +181,14 @@ impl Table {
     /// Gives the locks to another owner of the same session, with no moment in between.
     pub fn transfer(&mut self, from: Owner, to: Owner, claims: &[Claim]) {
         assert_eq!(from.session, to.session, "invariant 1: a lock stays with its session");
-        for claim in claims {
+        for claim @ Claim { lock, modes } in claims {
+            // Nothing changes for anybody else then, so commits need not be kept off the slots.
+            let is_new = self.holdings.get(&to).is_none_or(|it| !it.contains(lock));
+            if is_new && self.queues.get_mut(lock).is_some_and(|it| it.rename(from, to, *modes)) {
+                self.forget_holding(from, lock);
+                self.holdings.entry(to).or_insert_with(new_holding).insert(lock.clone());
+                continue;
+            }
             self.restore(to, claim);
             let lost = self.remove(from, &claim.lock, Some(claim.modes));
             assert_eq!(lost, claim.modes, "invariant 2: the master has what a ledger has");
@@ -187,13 +204,17 @@ impl Table {
         }
         self.effects.changes.push(Change::Ended(slot_of(lock), lost));
         if kept.is_empty() {
-            let locks = self.holdings.get_mut(&owner).expect("a holder is known");
-            if locks.remove(lock) && locks.is_empty() {
-                self.holdings.remove(&owner);
-            }
+            self.forget_holding(owner, lock);
         }
         self.advance(lock);
         lost
+    }
+
+    fn forget_holding(&mut self, owner: Owner, lock: &Lock) {
+        let locks = self.holdings.get_mut(&owner).expect("a holder is known");
+        if locks.remove(lock) && locks.is_empty() {
+            self.holdings.remove(&owner);
+        }
     }
 
     /// Must follow whatever may let a waiter go on, or leave a queue empty.

@@ -94,17 +94,29 @@ impl Queue {
 
     /// Returns the modes that are new.
     pub fn add(&mut self, owner: Owner, modes: Modes) -> Modes {
-        self.held = self.held.with(modes);
-        let Some((_, own)) = self.holders.iter_mut().find(|it| it.0 == owner) else {
-            self.holders.push((owner, modes));
-            return modes;
+        let Some((_, own)) = self.holders.iter_mut().rfind(|it| it.0 == owner) else {
+            return self.add_newcomer(owner, modes);
         };
+        self.held = self.held.with(modes);
         modes.without(std::mem::replace(own, own.with(modes)))
+    }
+
+    /// The same for one that is known to be no holder. Every open writer of a table is one, so this spares a long search.
+    pub fn add_newcomer(&mut self, owner: Owner, modes: Modes) -> Modes {
+        self.held = self.held.with(modes);
+        self.holders.push((owner, modes));
+        modes
+    }
+
+    /// Gives all that `from` has to `to`, which is no holder. Returns false, and does nothing, unless it has just these modes.
+    pub fn rename(&mut self, from: Owner, to: Owner, modes: Modes) -> bool {
+        let holder = self.holders.iter_mut().rfind(|it| it.0 == from).filter(|it| it.1 == modes);
+        holder.map(|it| it.0 = to).is_some()
     }
 
     /// Takes these modes from `owner`, or else all. Returns what it has lost, and what it keeps.
     pub fn remove(&mut self, owner: Owner, modes: Option<Modes>) -> (Modes, Modes) {
-        let Some(position) = self.holders.iter().position(|it| it.0 == owner) else {
+        let Some(position) = self.holders.iter().rposition(|it| it.0 == owner) else {
             return Default::default();
         };
         let own = &mut self.holders[position].1;
@@ -114,7 +126,15 @@ impl Queue {
         if kept.is_empty() {
             self.holders.swap_remove(position);
         }
-        self.held = self.holders.iter().fold(Modes::default(), |all, it| all.with(it.1));
+        // The first other holder usually has the same modes.
+        let mut unheld = lost;
+        for (_, modes) in &self.holders {
+            unheld = unheld.without(*modes);
+            if unheld.is_empty() {
+                break;
+            }
+        }
+        self.held = self.held.without(unheld);
         (lost, kept)
     }
 
