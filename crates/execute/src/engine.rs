@@ -23,6 +23,7 @@ use crate::executor::raised::RaisedQuotas;
 use crate::loader::Loader;
 use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::exclusive_locks::LastingExclusiveLocks;
+use crate::locks::intents::Losers;
 use crate::locks::oversight::Rests;
 use crate::retry::RetryCounts;
 use crate::statement::StatementCache;
@@ -166,6 +167,7 @@ struct Shared {
     rests: Rests,
     raised_quotas: RaisedQuotas,
     locks: Locks,
+    losers: Arc<Losers>,
     blockers: Blockers,
     lasting_exclusive_locks: LastingExclusiveLocks,
     tenancies: Arc<Tenancies>,
@@ -193,6 +195,7 @@ impl Engine {
             Arc::new(Shared {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
+                losers: Arc::default(),
                 retry_counts: RetryCounts::default(),
                 statistics: Statistics::new(runtime.wall_clock()),
                 feed: Default::default(),
@@ -430,6 +433,10 @@ impl Engine {
         work: impl Future<Output = Flow<T>>,
     ) -> Result<T, SqlError> {
         self.unless_given_up(None, work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
+    }
+
+    pub(crate) fn losers(&self) -> &Arc<Losers> {
+        &self.0.losers
     }
 
     /// It may be out of date.

@@ -4,6 +4,9 @@ use conclave_transaction::{Lock, LockKind, LockMode, SessionId, TreeId};
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
+/// The mode for a row that has been read, and is likely to be updated. PostgreSQL has no such lock.
+pub const INTENT: LockMode = LockMode::ShareUpdateExclusive;
+
 /// The locks that share a master. It is stored, as the key of its mastership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Domain {

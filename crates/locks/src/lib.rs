@@ -16,7 +16,8 @@
 //!
 //! # Invariants
 //!
-//! 1. **No two sessions hold opposing modes of a lock.** Nothing expires, and nobody is overtaken. (`table`)
+//! 1. **No two sessions hold opposing modes of a lock.** Nothing expires, and nobody is overtaken. The exception is
+//!    an [`INTENT`], on which only speed rests. (`table`)
 //! 2. **What a ledger has, the master that serves has too.** A grant enters a ledger only in the term that its
 //!    member has adopted, every ledger is listed at the roll call, and a lock leaves the ledger before the
 //!    master is told. So a lock lasts as long as the member that keeps its ledger. (`ledger`, `service`)
@@ -39,7 +40,7 @@ mod slots;
 mod survey;
 mod table;
 
-pub use claim::{Claim, Manner, Modes};
+pub use claim::{Claim, INTENT, Manner, Modes};
 pub use locker::{Grants, Locker, Refusal, Release, Taken};
 pub use service::Locks;
 pub use survey::{Listed, Wait};

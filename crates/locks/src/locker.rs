@@ -1,8 +1,10 @@
 //! One owner's handle: asking for locks, giving them up, and handing them to its origin.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_masters::{Service, Term};
+use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{Lock, LockKind, LockMode, Note, SessionId, Tenure, TreeId};
 use conclave_types::{HashSet, Member};
 use serde::{Deserialize, Serialize};
@@ -132,7 +134,29 @@ fn by_domain(claims: impl IntoIterator<Item = Claim>) -> SmallVec<[(Domain, Vec<
     groups
 }
 
+impl Shared {
+    /// Those that have [expired](Locker::expire_after). Their lockers stay in any queue.
+    pub(crate) fn end_intents(&self, state: &mut State, now: Instant) {
+        let due = Vec::from_iter(state.expiries.iter().filter(|it| *it.1 <= now).map(|it| *it.0));
+        for number in due.into_iter().filter(|_| !self.runtime.planted(Bug("IntentsNeverEnd"))) {
+            let ledger = state.ledgers.get_mut(&number).expect("an expiry ends with its ledger");
+            let (owner, groups) = (ledger.owner, by_domain(ledger.claims()));
+            ledger.held.clear();
+            ledger.untold.clear();
+            for (domain, claims) in groups {
+                self.release_in(state, domain, owner, Some(claims));
+            }
+        }
+    }
+}
+
 impl Locker {
+    /// For one that takes only intents: they are released once this time has passed, and nobody is blamed for them.
+    pub fn expire_after(&self, time: Duration) {
+        let end = self.shared.runtime.now() + time;
+        self.shared.state.lock().expiries.insert(self.owner.number, end);
+    }
+
     /// Names it to other members, together with this one.
     pub fn number(&self) -> u64 {
         self.owner.number
@@ -454,6 +478,7 @@ impl Drop for Locker {
         self.shared.change(|state| {
             self.release_all_in(state);
             state.ledgers.remove(&self.owner.number);
+            state.expiries.remove(&self.owner.number);
         });
     }
 }

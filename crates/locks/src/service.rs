@@ -56,6 +56,8 @@ pub(crate) struct State {
     pub receipts: HashMap<u64, (Domain, oneshot::Sender<()>)>,
     /// Other members' lockers, for which nothing may commit here any more.
     pub abandoned: HashSet<(Member, u64)>,
+    /// The lockers that have only intents, and when those end.
+    pub expiries: HashMap<u64, Instant>,
     /// The evicted members whose locks have been freed.
     forgotten: HashSet<Member>,
     last_number: u64,
@@ -175,6 +177,7 @@ impl Shared {
                 self.release_in(state, domain, owner, None);
                 return None;
             };
+            let blockade = blockade.filter(|_| !state.expiries.contains_key(&owner.number));
             let (total, session) = (ledger.blame.add(blockade?, self.runtime.now()), owner.session);
             if session.origin == self.me {
                 return Some(total);
@@ -235,6 +238,7 @@ impl Shared {
             let span = (now - std::mem::replace(&mut last, now)).min(2 * TICK);
             let is_excused = self.database.forest().pages().sees_a_failure();
             let blockades = self.change(|state| {
+                self.end_intents(state, now);
                 state.table.review_passes(now);
                 state.table.blame(if is_excused { Duration::ZERO } else { span })
             });

@@ -152,7 +152,11 @@ impl Block {
                     }
                     Some(_) => {
                         executor.work.attempt.has_queried |= is_query;
+                        let reads = executor.work.transaction.mark_reads();
                         run_planned(run, executor).await?;
+                        if let Some(query) = run.unlocked_query() {
+                            executor.locking().follow_unlocked_query(query, reads).await?;
+                        }
                         if executor.work.attempt.continuation.is_none() {
                             return Ok(());
                         }
@@ -183,9 +187,8 @@ impl Block {
                     Box::pin(executor.work.read_catalog(executor.engine)).await?;
                     prepared.pay(executor)?;
                 }
-                framing
-                    .frame(executor.catalog(), &executor.work.context)?
-                    .try_for_each(|response| executor.work.answers.put(&response))
+                let mut responses = framing.frame(executor.catalog(), &executor.work.context)?;
+                responses.try_for_each(|response| executor.work.answers.put(&response))
             }
         }
     }

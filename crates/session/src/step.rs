@@ -554,6 +554,14 @@ impl Prepared {
 }
 
 impl Execute {
+    /// Its statement, if that has been bound, and neither locks nor changes anything.
+    #[inline]
+    pub fn unlocked_query(&self) -> Option<&Statement> {
+        let (plan, _) = self.bound.as_ref()?;
+        let is_one = plan.is_plain_query() && plan.uses.locked_tables.is_empty();
+        is_one.then_some(&self.prepared.statement)
+    }
+
     pub fn simple(prepared: Arc<Prepared>, arguments: Arguments) -> Self {
         Self {
             prepared,

@@ -121,6 +121,21 @@ impl ReadSet {
         ReadMark { points, segments, segment_bytes: self.segment_bytes, cuts: self.cuts }
     }
 
+    /// The rows that were found between the marks. It may miss some, or give others, once reads have been forgotten.
+    pub fn rows_between(
+        &self,
+        from: ReadMark,
+        to: ReadMark,
+    ) -> impl Iterator<Item = (TreeId, &[u8])> + Clone {
+        let points =
+            (from.points..to.points.min(self.points.len())).filter(|&at| self.points[at].present);
+        let scanned = self.segments.iter().take(to.segments).skip(from.segments).flat_map(|it| {
+            let rows = [&it.rows, &it.cold.rows].into_iter();
+            rows.flat_map(move |rows| (0..rows.len()).map(move |at| (it.tree, rows.row(at).0)))
+        });
+        points.map(|at| (self.points[at].tree, self.point_rows.row(at).0)).chain(scanned)
+    }
+
     /// Does nothing if a validation has cut a segment meanwhile, since a part of an earlier read then lies beyond the mark.
     pub fn truncate(&mut self, mark: ReadMark) {
         if self.cuts != mark.cuts {

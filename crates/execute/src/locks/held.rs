@@ -10,6 +10,7 @@ use conclave_plan::stop::{Abort, Flow, Stop, error};
 use conclave_transaction::{Claimant, Lock, Notes, SessionId, TreeId};
 use serde::{Deserialize, Serialize};
 
+use super::intents::Intents;
 use super::readers::{GivenNotice, Reader};
 use crate::Engine;
 use crate::replay::writes::AnsweredWrites;
@@ -42,6 +43,8 @@ pub struct TransactionLocks {
     awaited_table_lock: Option<u64>,
     /// How often, since answers last left, another holder has let it yield once more.
     fresh_starts: u8,
+    pub(super) intents: Option<Box<Intents>>,
+    pub(super) forgoes_intents: bool,
     released: Release,
     pub choices: LockChoices,
     charge: Charge,
@@ -189,7 +192,7 @@ impl TransactionLocks {
 
     /// For a transaction that has ended. If its commit is in doubt, they go when that is over.
     pub fn release_all(&mut self) {
-        self.notice = None;
+        (self.notice, self.intents) = (None, None);
         if let Some(reader) = self.reader.take() {
             self.choices.read.clear();
             self.note_release(reader.set_tables(std::iter::empty()));

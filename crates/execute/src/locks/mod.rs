@@ -11,6 +11,7 @@ pub mod blockade;
 mod bulk;
 pub mod exclusive_locks;
 pub mod held;
+pub mod intents;
 pub mod oversight;
 pub(crate) mod readers;
 pub(crate) mod rows;

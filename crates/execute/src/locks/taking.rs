@@ -105,6 +105,7 @@ impl Locking<'_, '_> {
     #[inline]
     pub async fn secure_locks(&mut self, stays_open: bool, commits: bool) -> Flow<()> {
         let work = &mut *self.executor.work;
+        work.locks.intents.iter_mut().for_each(|it| it.note_updates(work.transaction.notes()));
         if commits {
             work.transaction.notes_mut().add_deferred(Tenure::Momentary);
         } else if stays_open {
@@ -200,7 +201,12 @@ impl Locking<'_, '_> {
         let may_yield = !work.locks.are_told && work.history.is_replayable;
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let claims = &*if only_tries { claims.into() } else { self.after_contested_tables(claims) };
-        let outcome = self.ask(&locker, claims, manner).await?;
+        let has_intents = self.executor.work.locks.intents.is_some();
+        let first = Manner { may_yield: may_yield || has_intents, ..manner };
+        let mut outcome = self.ask(&locker, claims, first).await?;
+        if outcome == Err(Refusal::Deadlock) && self.give_up_intents() {
+            outcome = Box::pin(self.ask(&locker, claims, manner)).await?;
+        }
         if outcome == Err(Refusal::Deadlock) {
             self.note_contested_tables(claims);
         }

@@ -32,7 +32,7 @@ const SHAPES_EVICTED: usize = SHAPES_MAX / 10;
 
 /// What a [`Statement`] is counted as.
 pub(crate) struct Shape {
-    id: i64,
+    pub id: i64,
     text: Arc<str>,
 }
 

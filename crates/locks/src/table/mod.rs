@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use self::queue::{Queue, Waiter};
 use self::waits::Awaited;
 pub use self::waits::Blockade;
-use crate::claim::{Claim, Domain, Manner, Modes, Owner};
+use crate::claim::{Claim, Domain, INTENT, Manner, Modes, Owner};
 use crate::slots::{Change, slot_of};
 
 /// A waiting commit counts for so many others when rows are handed on.
@@ -88,7 +88,15 @@ impl Table {
             let weight = if modes.has_passes() { WEIGHT_OF_PASS } else { 1 };
             Waiter { owner, request, modes, opponents: modes.opponents(), manner, weight, since }
         };
-        let count = claims.iter().take_while(|it| self.try_grant(it, &waiter(it.modes))).count();
+        // One who only tries must not find a row taken that would be free in PostgreSQL.
+        let asker = |claim: &Claim| {
+            let (mut asker, intent) = (waiter(claim.modes), Modes::real(INTENT));
+            if manner.only_tries && claim.lock.kind == LockKind::Row {
+                asker.opponents = asker.opponents.without(intent);
+            }
+            asker
+        };
+        let count = claims.iter().take_while(|it| self.try_grant(it, &asker(it))).count();
         let first = &claims[0];
         let verdict = match count {
             1.. if first.lock.kind == LockKind::Gate => {

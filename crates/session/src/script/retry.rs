@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_execute::executor::{Executor, Origin, interruptible};
+use conclave_execute::locks::intents::Reading;
 use conclave_execute::replay::read_committed::StatementStart;
 use conclave_execute::retry::{
     self, Contention, Facts, GiveUp, Groundwork, Next, Place, Queue, Reads, Start, Wait,
@@ -39,6 +40,8 @@ struct Series<'a, 'o> {
     was_snapshot_too_old: bool,
     /// Present as long as a conflict has only the new statements run again.
     statements: Option<Box<NewStatements>>,
+    /// The queries that are to blame if the replay after the last conflict diverges.
+    suspects: Vec<Reading>,
 }
 
 /// How things stood before the new statements of `READ COMMITTED`.
@@ -158,6 +161,13 @@ impl Script {
         loop {
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
             engine.retry_counts().count_cause(cause);
+            match cause {
+                RetryCause::Conflict => series.suspects = self.work.suspects_of_conflict(engine),
+                RetryCause::Diverged => {
+                    engine.note_lost_readings(&std::mem::take(&mut series.suspects))
+                }
+                _ => {}
+            }
             if let Some(statement) = self.current_statement() {
                 engine.count_setback(statement, Setback::FailedAttempt(cause));
             }

@@ -11,6 +11,7 @@ mod check;
 mod connection;
 mod cursors;
 mod identities;
+mod intents;
 mod interruptions;
 mod ledger;
 mod limits;

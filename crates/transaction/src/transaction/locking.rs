@@ -19,6 +19,7 @@ pub(crate) struct Locking {
     has_waited: bool,
     times_overtaken: u32,
     forgotten_trees: BTreeSet<TreeId>,
+    pub(super) longest_wait: Option<std::time::Duration>,
     pub(super) proof: EarlyProof,
 }
 
@@ -131,6 +132,14 @@ impl Transaction {
 
     pub fn mark_reads(&self) -> ReadMark {
         self.attempt.proposal.reads.mark()
+    }
+
+    /// Only speed may rest on this.
+    pub fn rows_read_between(
+        &self,
+        (from, to): (ReadMark, ReadMark),
+    ) -> impl Iterator<Item = (TreeId, &[u8])> + Clone {
+        self.attempt.proposal.reads.rows_between(from, to)
     }
 
     /// For reads on which nothing rests: neither an answer, nor a write. They need not stand at the commit.

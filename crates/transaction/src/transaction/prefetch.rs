@@ -82,7 +82,13 @@ impl Transaction {
     /// Has a wait for leaves that a failure holds up end early, as [`crate::Error::Unavailable`].
     #[inline]
     pub fn limit_waits(&mut self, limits: WaitLimits) {
+        self.locking.longest_wait = limits.longest;
         self.claim.limit_waits(limits);
+    }
+
+    /// The limit for any one wait.
+    pub fn longest_wait(&self) -> Option<std::time::Duration> {
+        self.locking.longest_wait
     }
 
     /// Whether one has ended so since then.
