@@ -95,6 +95,7 @@ impl Transaction {
             && self.origin.is_none()
             && !proposal.reads.has_ranges()
             && !proposal.change_log.has_spilled()
+            && proposal.rekeyed.is_empty()
             && !changes_trees;
         can_leave.then_some((assumption.tree, &assumption.key[..]))
     }

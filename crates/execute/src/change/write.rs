@@ -310,6 +310,9 @@ impl RowWriter<'_, '_> {
         self.executor.locking().note_change(table, Lock::row(tree, key), mode, self.returns_rows);
         if successor.is_none() {
             self.executor.work.transaction.delete(tree, key)?;
+            if new.is_some() {
+                self.executor.work.transaction.note_new_key(tree);
+            }
             if !table.key.is_empty() {
                 self.note_removal(table, Lock::key(tree, key));
             }

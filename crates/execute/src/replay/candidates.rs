@@ -17,7 +17,7 @@ use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Expression, Node, Plan, Query};
 use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_transaction::{Departure, Intent, KeptSnapshot, Lock, TreeId};
-use conclave_types::HashMap;
+use conclave_types::{HashMap, Level};
 use conclave_value::Value;
 
 use super::cursors::{Opening, query_of};
@@ -234,7 +234,11 @@ impl Executor<'_> {
     ) -> Flow<()> {
         let are_its_own = candidates.has_given_its_own(self).await;
         self.require_fidelity(are_its_own).await?;
-        let may_miss_any = self.may_miss_any(candidates, plan, has_ended).await;
+        let may_miss_any = match self.may_miss_any(candidates, plan, has_ended).await {
+            // An upload of new jobs, or the death of an instance, must not fail a worker.
+            Err(stop) if stop.is_conflict() && candidates.may_skip => Ok(false),
+            outcome => outcome,
+        };
         self.require_fidelity(may_miss_any.map(|it| !it)).await
     }
 
@@ -244,8 +248,8 @@ impl Executor<'_> {
         plan: &Plan,
         has_ended: bool,
     ) -> Flow<bool> {
-        // It may pass over any row, as it would have while that was being changed.
-        if *may_skip {
+        // Beside an earlier release any change may be a new key, and that would fail every worker.
+        if *may_skip && self.work.transaction.level() < Level::V0_6 {
             list.iter_mut().for_each(|it| it.passed.clear());
             return Ok(false);
         }

@@ -665,3 +665,44 @@ fn a_cursor_that_locks_follows_its_rows_beside_keys_that_others_leave() {
         assert_eq!(kind.rest(&mut client).await.unwrap(), ["2", "9"]);
     });
 }
+
+/// PostgreSQL gives the row under its new key.
+#[test]
+fn a_cursor_that_skips_locked_rows_passes_over_none_for_its_new_key() {
+    let queries = [
+        "SELECT n FROM t ORDER BY id FOR UPDATE SKIP LOCKED",
+        "SELECT n FROM t ORDER BY id LIMIT 19 FOR UPDATE SKIP LOCKED",
+        "SELECT n FROM t WHERE random() < 2 FOR UPDATE SKIP LOCKED",
+    ];
+    simulate(0..6, move |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(SCHEMA).await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        let cursor = (kind, queries[world.seed() as usize / 2 % queries.len()]);
+        for change in ["UPDATE t SET id = 0 WHERE id = 19", "UPDATE t SET id = 30 WHERE id = 19"] {
+            let reading = read_beside((&mut client, &mut other), cursor, ["BEGIN", change, ""]);
+            assert!(!reading.await, "{cursor:?}: {change}");
+        }
+        // A worker that trades its job for a new one gives no row a new key.
+        other.run(FILL).await;
+        client.run("BEGIN").await;
+        kind.open(&mut client, "SELECT id FROM t WHERE id > 16 FOR UPDATE SKIP LOCKED").await;
+        other.run("DELETE FROM t WHERE id = 19; INSERT INTO t VALUES (21, 0)").await;
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["18", "20"]);
+    });
+}
+
+/// So the key of none of its rows can be used again by that.
+#[test]
+fn no_row_is_retired_under_a_cursor_that_locks() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run("CREATE TABLE r (id int PRIMARY KEY, age int NOT NULL) WITH (retention_column = age)").await;
+        other.run("INSERT INTO r VALUES (1, 9), (2, 9), (3, 1); SET lock_timeout = 1000").await;
+        let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+        client.run("BEGIN").await;
+        kind.open(&mut client, "SELECT id, age FROM r FOR UPDATE").await;
+        assert_eq!(other.refusal("ALTER TABLE r SET (retain_from = 5)").await, "55P03");
+        assert_eq!(kind.rest(&mut client).await.unwrap(), ["2|9", "3|1"]);
+    });
+}

@@ -313,6 +313,7 @@ impl Transaction {
             }
         }
         self.attempt.proposal.adopt_change_log(&bulk_transaction.attempt.proposal);
+        self.attempt.proposal.rekeyed.clone_from(&bulk_transaction.attempt.proposal.rekeyed);
         self.attempt.proposal.attached.clone_from(&bulk_transaction.attempt.proposal.attached);
         self.attempt.proposal.dropped_a_tree = bulk_transaction.attempt.proposal.dropped_a_tree;
         Ok(())

@@ -126,20 +126,17 @@ impl Committer<'_> {
                 continue;
             };
             before_images.keep(write.tree, write.key, old);
-            if !write.key.starts_with(&[RESERVED]) {
-                let is_reinsertion = proposal.writes.is_reinsertion(&write);
-                if old.is_some() && (is_reinsertion || write.value.is_none()) {
-                    departures.add(write.tree, write.key);
-                }
-                if is_reinsertion || (old.is_none() && write.value.is_some()) {
-                    departures.note_new_row(write.tree);
-                }
+            if !write.key.starts_with(&[RESERVED])
+                && old.is_some()
+                && (write.value.is_none() || proposal.writes.is_reinsertion(&write))
+            {
+                departures.add(write.tree, write.key);
             }
         }
         if !unread.is_empty() {
             return Err(Obstacle::Unread(unread));
         }
-        departures.keep_in(&mut before_images);
+        departures.keep_in(&mut before_images, &proposal.rekeyed);
         for (tree, ingested_run) in &proposal.ingested {
             ingested_run.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
         }

@@ -37,6 +37,8 @@ pub(crate) struct Proposal {
     /// The trees that its writes keep.
     pub attached: Vec<FreshTree>,
     pub dropped_a_tree: bool,
+    /// The trees in which it gives a row another key.
+    pub rekeyed: Vec<TreeId>,
     pub when_durable: Option<Action>,
     pub request: Request,
     pub goal: Goal,
@@ -90,6 +92,7 @@ impl Proposal {
             retrieves,
             attached,
             dropped_a_tree,
+            rekeyed,
             when_durable,
             request,
             goal,
@@ -101,6 +104,7 @@ impl Proposal {
         reads.clear();
         writes.clear();
         locks.clear();
+        rekeyed.clear();
         (*assumptions, *ingested, *attachments, *attached, *located) = Default::default();
         (*retrieves, *change_log, *dropped_a_tree, *when_durable, *request) = Default::default();
         (*goal, *makes_way_until, *supplies, *outcome) = Default::default();

@@ -2,7 +2,7 @@
 //!
 //! A row has no identity but its key, and its before-image is the same whether it was updated, or deleted and then
 //! inserted. So a commit that deletes a row leaves a second, empty before-image, under a reserved key that no row has.
-//! A new key for a row is a delete and an insert. So that before-image also says whether the commit has inserted into the tree.
+//! A new key for a row is a delete and an insert. So that before-image also says whether the commit has given any row of the tree one.
 
 use conclave_tree::TreeId;
 use conclave_types::Level;
@@ -37,7 +37,6 @@ impl Departure {
 #[derive(Default)]
 pub(crate) struct Departures<'a> {
     rows: Vec<(TreeId, &'a [u8])>,
-    trees_with_new_rows: Vec<TreeId>,
 }
 
 impl<'a> Departures<'a> {
@@ -45,15 +44,9 @@ impl<'a> Departures<'a> {
         self.rows.push((tree, key));
     }
 
-    pub fn note_new_row(&mut self, tree: TreeId) {
-        if !self.trees_with_new_rows.contains(&tree) {
-            self.trees_with_new_rows.push(tree);
-        }
-    }
-
-    pub fn keep_in(self, before_images: &mut BeforeImageWriter) {
+    pub fn keep_in(self, before_images: &mut BeforeImageWriter, rekeyed: &[TreeId]) {
         for (tree, key) in self.rows {
-            let departure = match self.trees_with_new_rows.contains(&tree) {
+            let departure = match rekeyed.contains(&tree) {
                 true => Departure::MayHaveMoved,
                 false => Departure::Deleted,
             };

@@ -95,6 +95,13 @@ impl Transaction {
         self.locking.times_overtaken
     }
 
+    /// Must accompany the delete of a row that goes on under another key. Others' cursors would take it for gone.
+    pub fn note_new_key(&mut self, tree: TreeId) {
+        if !self.attempt.proposal.rekeyed.contains(&tree) {
+            self.attempt.proposal.rekeyed.push(tree);
+        }
+    }
+
     /// Has `action` done once this attempt's writes are durable, and only then.
     pub fn when_durable(&mut self, action: impl FnOnce() + Send + Sync + 'static) {
         self.attempt.proposal.when_durable = Some(Box::new(action));
