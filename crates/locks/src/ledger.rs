@@ -60,6 +60,24 @@ pub(crate) struct Request {
     pub verdict: Option<Verdict>,
 }
 
+/// A request that is made again, as at a new master, has a higher number but is the same wait. Otherwise each change of
+/// master would start the search for a deadlock afresh. Numbers of earlier releases lack the mark.
+const MARK: u64 = 1 << 63;
+const REPEAT_BITS: u32 = 12;
+
+pub(crate) fn first_request(unique: u64) -> u64 {
+    MARK | unique << REPEAT_BITS
+}
+
+pub(crate) fn repeat(request: u64) -> Option<u64> {
+    Some(request + 1).filter(|&next| wait_of(next) == wait_of(request))
+}
+
+/// Tells a session's waits apart.
+pub(crate) fn wait_of(request: u64) -> u64 {
+    if request & MARK == 0 { request } else { request >> REPEAT_BITS }
+}
+
 impl Ledger {
     pub fn new(owner: Owner, answered: Arc<Notify>) -> Self {
         let (held, untold, domains, blame) = Default::default();

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::Locks;
 use crate::claim::{Claim, Domain, Manner, Modes, Owner};
-use crate::ledger::{Ledger, Request};
+use crate::ledger::{Ledger, Request, first_request, repeat};
 use crate::message::{Message, Terms};
 use crate::service::{Shared, State};
 use crate::table::Verdict;
@@ -251,8 +251,12 @@ impl Locker {
         let earlier = ledger.request.as_ref().filter(|it| it.claims[0] == *first);
         let since = earlier.map_or(now, |it| it.since);
         let waited = now - since;
+        let repeated = earlier
+            .filter(|it| it.verdict == Some(Verdict::AskAgain))
+            .and_then(|it| repeat(it.number));
         self.withdraw_in(state);
-        let (owner, number) = (self.owner, state.new_number());
+        let (owner, number) =
+            (self.owner, repeated.unwrap_or_else(|| first_request(state.new_number())));
         if master.member == self.shared.me {
             self.shared.acquire(state, (owner, number), (&claims, &terms), (manner, waited));
         } else {

@@ -227,7 +227,7 @@ impl Table {
                 let rivals = Vec::from_iter(owners.iter().map(|it| it.session.pid));
                 waits.push(Wait {
                     pid: session.pid,
-                    request: waiter.request,
+                    request: crate::ledger::wait_of(waiter.request),
                     kind: lock.kind,
                     is_at_origin: waiter.owner.keeper == session.origin,
                     rivals_at_hubs: rivals
