@@ -68,6 +68,14 @@ fn lost_disks_that_return_to_an_opened_site_are_caught() {
 }
 
 #[test]
+fn open_transactions_outlive_the_pause_and_the_death_of_their_hub() {
+    let faults = [Fault::PauseHub, Fault::KillHub].repeat(2);
+    let verdict = run(&Round { placement: Placement::OnHub, ..Round::new(&faults) });
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn what_real_drivers_tell_their_applications_is_true() {
     let mut round =
         Round::new(&[Fault::PauseHub, Fault::IsolateOne, Fault::KillHub, Fault::DrainHub]);

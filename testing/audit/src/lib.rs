@@ -145,6 +145,12 @@ impl Round {
             if !paths.contains("sql: an interactive transaction moved to the hub") {
                 stage.crowd.object(Claim::Exercised, "no interactive transaction ran on the hub");
             }
+            // They pile up behind a hub that is paused, whereas a kill may find none there.
+            let strikes_hub =
+                self.placement == Placement::OnHub && self.has_any(&[Fault::PauseHub]);
+            if strikes_hub && !paths.contains("sql: an open transaction lost its hub") {
+                stage.crowd.object(Claim::Exercised, "no open transaction lost its hub");
+            }
             if !paths.contains("sql: a hub went on with a chain") {
                 stage.crowd.object(Claim::Exercised, "no calls of a pipeline were chained");
             }

@@ -309,6 +309,9 @@ impl Script {
         forwarding: &mut Forwarding,
     ) -> Flow<Option<Member>> {
         forwarding.deaths += 1;
+        if self.first > 0 && self.site.is_remote() {
+            engine.runtime().probe("sql: an open transaction lost its hub");
+        }
         let is_suspect = forwarding.is_suspect(engine.role().is_none());
         if is_suspect && engine.role().is_some() {
             return Err(Error::Unavailable.into());
