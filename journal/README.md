@@ -1022,6 +1022,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Twenty ledgers, half of them held back](decisions/895-twenty-ledgers.md)
 - [Rising keys in the bench](decisions/896-rising-keys-in-the-bench.md)
 - [898. A statement is counted at its origin, in a table of its thread](decisions/898-statements-are-counted-at-their-origin.md)
+- [930. The proof of membership runs beside an open transaction's work](decisions/930-the-proof-runs-beside-the-work.md)
+- [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)
