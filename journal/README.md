@@ -1024,6 +1024,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [898. A statement is counted at its origin, in a table of its thread](decisions/898-statements-are-counted-at-their-origin.md)
 - [930. The proof of membership runs beside an open transaction's work](decisions/930-the-proof-runs-beside-the-work.md)
 - [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
+- [960. A look-up in the catalog describes one object](decisions/960-catalog-look-ups.md)
+- [961. Regular expressions](decisions/961-regular-expressions.md)
+- [962. A statement's time and text](decisions/962-a-statements-time-and-text.md)
+- [Tests that changed when refusals were lifted](checks/changed-tests-0.6.0-blockers.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)

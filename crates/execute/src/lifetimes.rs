@@ -29,6 +29,8 @@ pub struct Request {
     /// Only its last step runs anything.
     pub is_one_statement: bool,
     pub answered_steps: usize,
+    /// When it came, unless it began the transaction.
+    pub arrived: Option<i64>,
     /// Set before anything is done that a rollback would not undo: a change of a slot, a `setval` or a signal.
     pub has_outside_effect: bool,
 }

@@ -200,7 +200,10 @@ impl Statement {
         );
         fuel::burn(BINDING_FUEL * 8 + PART_FUEL * types.len())?;
         let read_at = self.template.read_at.as_ref();
-        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types, read_at));
+        let (plan, basis) = catalog.derive(|catalog| {
+            types.iter_mut().for_each(|it| *it = catalog.present_version(*it));
+            bind(catalog, tree, &types, read_at)
+        });
         // What was stopped must not be kept.
         fuel::burn(0)?;
         let plan = Arc::new(plan?.based_on(basis));

@@ -115,6 +115,9 @@ pub struct Field {
     /// In PostgreSQL it may have a domain that `declared` lacks. Only a routine's record heeds that.
     #[serde(skip)]
     pub(crate) hides_domain: bool,
+    /// It is a literal or a `ROW`, which can have lost no type. Only a routine's result heeds that.
+    #[serde(skip)]
+    pub(crate) is_spelt_out: bool,
 }
 
 impl Field {
@@ -125,6 +128,7 @@ impl Field {
             declared: declared.into(),
             source: ColumnSource::default(),
             hides_domain: false,
+            is_spelt_out: false,
         }
     }
 }

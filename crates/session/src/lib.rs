@@ -529,8 +529,7 @@ impl Session {
     }
 
     fn new_script(&self, engine: &Engine) -> Box<Script> {
-        let (now, catalog) =
-            (timestamp_of(engine.database().clock().shown_time()), engine.latest_catalog());
+        let (now, catalog) = (present(engine), engine.latest_catalog());
         let mut work =
             Work::new(engine.database().begin(), catalog, self.configuration.clone(), now);
         let (pid, origin) = (self.identity.pid().0.cast_unsigned(), engine.database().me());
@@ -550,11 +549,12 @@ impl Session {
         if matches!(self.state, State::Idle) && day.is_in_doubt() {
             Box::pin(day.compare()).await;
         }
-        let mut script = match replace(&mut self.state, State::Idle) {
-            State::Open(_, script) => script,
-            _ => self.new_script(engine),
+        let (mut script, arrived) = match replace(&mut self.state, State::Idle) {
+            State::Open(_, script) => (script, Some(present(engine))),
+            _ => (self.new_script(engine), None),
         };
         script.extend(steps, closes);
+        script.work.request.arrived = arrived;
         let now = engine.runtime().now();
         let began = self.chaining.waiting_since.take().unwrap_or(now);
         script.start_timeout(began, now);
@@ -754,4 +754,9 @@ impl Session {
             };
         }
     }
+}
+
+/// As `now()` would show it.
+fn present(engine: &Engine) -> i64 {
+    timestamp_of(engine.database().clock().shown_time())
 }

@@ -119,7 +119,8 @@ fn look_up(
 
 fn prepare(reader: Reader, text: &[u8], oids: &[u32]) -> Result<Arc<Prepared>> {
     let of_oid = |&oid| {
-        Type::from_oid(oid).ok_or_else(|| {
+        let the_users = || reader.engine?.latest_catalog().type_with_oid(oid);
+        Type::from_oid(oid).or_else(the_users).ok_or_else(|| {
             SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
         })
     };
@@ -456,11 +457,11 @@ impl Names {
     fn query(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
         let first = steps.len();
         self.statements(text, reader, steps)?;
-        if let several @ [_, _, ..] = &mut steps[first..] {
-            for step in several {
-                let Step::Execute(run) = step else { unreachable!("a query only runs statements") };
-                run.sent = Sent::InBlock;
-            }
+        let text = Arc::new(text.clone());
+        let sent = if steps.len() > first + 1 { Sent::InBlock } else { Sent::AsQuery };
+        for step in &mut steps[first..] {
+            let Step::Execute(run) = step else { unreachable!("a query only runs statements") };
+            (run.sent, run.query) = (sent, Some(text.clone()));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use conclave_execute::Engine;
+use conclave_execute::executor::Running;
 use conclave_execute::executor::{Executor, Interrupts, Portal};
 use conclave_execute::statement::Statement;
 use conclave_plan::bind::Binder;
@@ -107,6 +108,8 @@ pub(super) struct Execute {
     pub arguments: Arguments,
     pub formats: Formats,
     pub sent: Sent,
+    /// The whole text of its simple query, at its origin.
+    pub query: Option<Arc<Bytes>>,
     /// The portal that keeps the rest, if only so many rows are wanted now. That may be none.
     pub limit: Option<(u64, u32)>,
     /// The portal that it is executed through.
@@ -163,6 +166,18 @@ pub(super) enum Arguments {
 }
 
 impl Step {
+    #[inline]
+    pub fn running(&self) -> Running {
+        match self {
+            Self::Execute(run) if run.sent == Sent::AsPortal => {
+                Running::Prepared(run.prepared.clone())
+            }
+            Self::Execute(Execute { query: Some(text), .. }) => Running::Query(text.clone()),
+            Self::Continue(..) => Running::Continued,
+            _ => Running::Unknown,
+        }
+    }
+
     fn tree(&self) -> Option<&ast::Statement> {
         match self {
             Self::Parse(prepared) | Self::Bind(prepared) | Self::Describe(prepared, _) => {
@@ -553,6 +568,12 @@ impl Prepared {
     }
 }
 
+impl AsRef<str> for Prepared {
+    fn as_ref(&self) -> &str {
+        &self.statement.template.text
+    }
+}
+
 impl Execute {
     /// Its statement, if that has been bound, and neither locks nor changes anything.
     #[inline]
@@ -568,6 +589,7 @@ impl Execute {
             arguments,
             formats: Formats::default(),
             sent: Sent::AsQuery,
+            query: None,
             limit: None,
             portal: None,
             is_overtaken: false,

@@ -38,6 +38,8 @@ pub(crate) enum Kind {
     QuotedName,
     /// With its quotes and escapes undone.
     String,
+    /// `B'…'` or `X'…'`. Its text is the letter and the digits.
+    Bits,
     Number,
     /// The digits after a `$`.
     Parameter,
@@ -182,9 +184,12 @@ impl<'a> Lexer<'a> {
                 self.take(1);
                 (Kind::String, self.string(true)?)
             }
-            [b'b' | b'B' | b'x' | b'X' | b'n' | b'N', b'\'', ..]
-            | [b'u' | b'U', b'&', b'\'' | b'"', ..] => {
-                return Err(SqlError::unsupported("a bit, national or Unicode string"));
+            [radix @ (b'b' | b'B' | b'x' | b'X'), b'\'', ..] => {
+                self.take(1);
+                (Kind::Bits, format!("{}{}", char::from(radix), self.string(false)?).into())
+            }
+            [b'n' | b'N', b'\'', ..] | [b'u' | b'U', b'&', b'\'' | b'"', ..] => {
+                return Err(SqlError::unsupported("a national or Unicode string"));
             }
             [b'"', ..] => (Kind::QuotedName, self.quoted_name()?),
             [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => {

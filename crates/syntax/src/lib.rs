@@ -100,6 +100,10 @@ pub enum Referent {
     Star,
     /// Where a table in `FROM` has its alias, or would have it. Its position is the table's.
     Alias,
+    /// A word of syntax that release 0.5 cannot read. It is never replaced.
+    Feature,
+    /// A function that is called with the schema `pg_catalog`. Nor is it.
+    BuiltIn,
 }
 
 /// The text of a query or an expression, with the names for which `replace` gives other text.

@@ -53,7 +53,7 @@ pub fn shape_of(source: &str) -> Shape {
 fn is_literal(token: &Token, last: Option<&Token>) -> bool {
     let is_one_of =
         |it: &Token, words: [&str; 2]| it.kind == Kind::Word && words.contains(&&*it.text);
-    matches!(token.kind, Kind::String | Kind::Number)
+    matches!(token.kind, Kind::String | Kind::Bits | Kind::Number)
         || (is_one_of(token, ["true", "false"])
             && !last.is_some_and(|it| is_one_of(it, ["is", "not"])))
 }

@@ -5,7 +5,7 @@ use crate::types::Category;
 use crate::value::unpadded;
 use crate::{
     Array, Context, DeclaredType, Modifier, Numeric, Result, SqlError, SqlState, Text, Type, Value,
-    Xid8, time,
+    Xid8, bits, time,
 };
 
 /// Where a cast takes place. Each allows all that those before it do.
@@ -66,6 +66,8 @@ fn special(from: Type, to: Type) -> Option<Coercion> {
         (Xid8, Int8) | (Int2 | Int4, Xid8) => Coercion::Implicit,
         (Int8, Xid8) => Coercion::Assignment,
         (Xid8, _) if to.category() == Category::Number => Coercion::Assignment,
+        (Bit, VarBit) | (VarBit, Bit) => Coercion::Implicit,
+        (Int4 | Int8, Bit) | (Bit, Int4 | Int8) => Coercion::Explicit,
         (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Coercion::Explicit,
         (Jsonb, _) if to.category() == Category::Number => Coercion::Explicit,
         _ => return None,
@@ -121,7 +123,7 @@ impl Cast {
     /// The length to which it pads a text, or each text of an array.
     pub fn padded_length(&self) -> usize {
         match (self.to.base.element().unwrap_or(self.to.base), self.to.modifier) {
-            (Type::Char, Some(Modifier::Length(length))) => length as usize,
+            (Type::Char | Type::Bit, Some(Modifier::Length(length))) => length as usize,
             _ => 0,
         }
     }
@@ -146,6 +148,12 @@ impl Cast {
             }
             _ if self.through_text => {
                 Value::from_text(self.to.base, &value.to_text(context), context)?
+            }
+            Value::Int(integer) if self.to.base == Type::Bit => {
+                bits::of_integer(integer, self.padded_length().max(1))
+            }
+            Value::Text(text) if self.from == Type::Bit && self.to.base.is_integer() => {
+                bits::to_integer(&text, self.to.base)?
             }
             _ if self.is_compared => convert(value, self.to.base, context).map_err(|_| {
                 SqlError::unsupported("comparing a timestamp with a moment beyond its range")
@@ -195,6 +203,9 @@ impl Cast {
             }
             (Value::TimestampTz(at), Modifier::Fraction(digits)) => {
                 Value::TimestampTz(time::round_timestamp(at, digits))
+            }
+            (Value::Text(text), Modifier::Length(length)) if self.to.base.has_bits() => {
+                bits::fit(&text, (self.to, length as usize), self.truncates)?
             }
             (Value::Text(text), Modifier::Length(length)) => {
                 Value::Text(self.shorten(text, length as usize)?)

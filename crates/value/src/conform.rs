@@ -61,6 +61,16 @@ impl Value {
     fn conform_in_parts(&self, declared: DeclaredType) -> Result<(), SqlState> {
         let base = declared.base;
         match (self, declared.element(), base.fields(), base.labels()) {
+            (Self::Text(bits), None, ..) if base.has_bits() => {
+                let length = declared.modifier.filter(|_| base == Type::Bit);
+                let is_short =
+                    matches!(length, Some(Modifier::Length(it)) if bits.len() < it as usize);
+                let are_digits = bits.bytes().all(|it| matches!(it, b'0' | b'1'));
+                match are_digits && !is_short && has_length(bits, declared.modifier) {
+                    true => Ok(()),
+                    false => Err(SqlState::STRING_DATA_LENGTH_MISMATCH),
+                }
+            }
             (Self::Labeled(_), ..)
                 if base.is_reference() || matches!(base, Type::Lsn | Type::Xid8) =>
             {

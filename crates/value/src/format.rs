@@ -49,6 +49,7 @@ impl Value {
             Type::Time => Self::Time(time::parse_time(text)?),
             Type::Lsn => crate::Lsn::parse(text)?.value(),
             Type::Xid8 => crate::Xid8::parse(text)?.value(),
+            Type::Bit | Type::VarBit => crate::bits::parse(text)?,
             Type::Json | Type::Jsonb => json::parse(target, text)?,
             Type::Name => Self::text(&text[..text.floor_char_boundary(63)]),
             Type::Letter if text.is_ascii() && !text.starts_with('\\') => {
@@ -150,6 +151,9 @@ impl Value {
             Type::Oid => Self::Int(u32::from_be_bytes(exactly(bytes)?).into()),
             Type::Lsn => crate::Lsn(u64::from_be_bytes(exactly(bytes)?)).value(),
             Type::Xid8 => crate::Xid8(u64::from_be_bytes(exactly(bytes)?)).value(),
+            Type::Bit | Type::VarBit => {
+                crate::bits::from_binary(bytes).ok_or_else(invalid_binary)?
+            }
             Type::Letter if bytes == [0] => Self::text(""),
             Type::Jsonb => {
                 let text = bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(invalid_binary)?;
@@ -178,6 +182,9 @@ impl Value {
             Self::Real(float) => output.extend(float.to_be_bytes()),
             Self::Time(time) => output.extend(time.to_be_bytes()),
             Self::Text(text) if text.is_empty() && base == Type::Letter => output.push(0),
+            Self::Text(bits) if matches!(base, Type::Bit | Type::VarBit) => {
+                crate::bits::write_binary(bits, output)
+            }
             Self::Json(text) => output.extend_from_slice(text.as_bytes()),
             Self::Jsonb(text) => output.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
             Self::Labeled(it) if matches!(base, Type::Lsn | Type::Xid8) => {

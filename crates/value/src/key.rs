@@ -226,9 +226,14 @@ impl Reader<'_, '_> {
             Type::Date => Value::Date(self.integer()?.try_into().ok()?),
             Type::Timestamp => Value::Timestamp(self.integer()?),
             Type::TimestampTz => Value::TimestampTz(self.integer()?),
-            Type::Unknown | Type::Void | Type::Text | Type::Varchar | Type::Name | Type::Letter => {
-                Value::Text(self.text()?)
-            }
+            Type::Unknown
+            | Type::Void
+            | Type::Text
+            | Type::Varchar
+            | Type::Name
+            | Type::Letter
+            | Type::Bit
+            | Type::VarBit => Value::Text(self.text()?),
             Type::Char => Value::Char(self.text()?),
             Type::Bytea => Value::Bytes(self.bytes()?.into()),
             Type::Inet => crate::Inet::from_bytes(self.fixed()?)?.value(),

@@ -16,6 +16,7 @@
 
 mod aggregate;
 mod array;
+mod bits;
 mod cast;
 mod conform;
 pub mod copy;

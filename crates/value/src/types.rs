@@ -90,6 +90,9 @@ types! {
     Lsn (3220, 3221, 8, "pg_lsn", "pg_lsn"),
     /// Stored and sent only from level 6 on.
     Xid8 (5069, 271, 8, "xid8", "xid8"),
+    /// So are these two.
+    Bit (1560, 1561, -1, "bit", "bit"),
+    VarBit (1562, 1563, -1, "varbit", "bit varying"),
 }
 
 /// A type as it is stored and sent. The flag makes it an array.
@@ -132,6 +135,7 @@ pub(crate) enum Category {
     String,
     Moment,
     Span,
+    Bits,
     Identifier,
     Array,
     Other,
@@ -235,6 +239,16 @@ impl Type {
         self.element().unwrap_or(self) == Self::Xid8
     }
 
+    /// Whether it is `bit` or `bit varying`, or an array of either.
+    pub fn has_bits(self) -> bool {
+        matches!(self.element().unwrap_or(self), Self::Bit | Self::VarBit)
+    }
+
+    /// Whether it is stored and sent only from that level on.
+    pub fn is_of_level_6(self) -> bool {
+        self.has_xid8() || self.has_bits()
+    }
+
     /// What its name meant before release 0.6.
     pub fn with_bigint_for_xid8(self) -> Self {
         match self {
@@ -282,6 +296,7 @@ impl Type {
             Self::Text | Self::Varchar | Self::Char | Self::Name => Category::String,
             Self::Date | Self::Timestamp | Self::TimestampTz => Category::Moment,
             Self::Interval => Category::Span,
+            Self::Bit | Self::VarBit => Category::Bits,
             Self::Oid | Self::RegClass | Self::RegType | Self::RegProc => Category::Identifier,
             Self::RegProcedure | Self::RegNamespace | Self::RegRole => Category::Identifier,
             Self::Array(_) | Self::Int2Vector | Self::OidVector => Category::Array,
@@ -292,7 +307,13 @@ impl Type {
     pub(crate) const fn is_preferred(self) -> bool {
         matches!(
             self,
-            Self::Bool | Self::Float8 | Self::Text | Self::TimestampTz | Self::Interval | Self::Oid
+            Self::Bool
+                | Self::Float8
+                | Self::Text
+                | Self::TimestampTz
+                | Self::Interval
+                | Self::Oid
+                | Self::VarBit
         )
     }
 }
@@ -316,7 +337,7 @@ pub struct DeclaredType {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Modifier {
-    /// Characters, for `varchar` and `char`.
+    /// Characters, for `varchar` and `char`, or bits.
     Length(u32),
     Numeric {
         precision: u16,
@@ -343,6 +364,7 @@ impl DeclaredType {
     pub fn with_wire_modifier(base: Type, number: i32) -> Self {
         let modifier = match base.element().unwrap_or(base) {
             Type::Varchar | Type::Char if number > 4 => Some(Modifier::Length(number as u32 - 4)),
+            Type::Bit | Type::VarBit if number > 0 => Some(Modifier::Length(number as u32)),
             Type::Numeric if number >= 4 => Some(Modifier::Numeric {
                 precision: ((number - 4) >> 16) as u16,
                 scale: (((number - 4) & 0x7ff) ^ 0x400) as i16 - 0x400,
@@ -415,6 +437,7 @@ impl DeclaredType {
         match self.modifier {
             None | Some(Modifier::Domain(_) | Modifier::CollatedDomain { .. }) => -1,
             Some(Modifier::Collated { .. }) => self.without_collation().wire_modifier(),
+            Some(Modifier::Length(length)) if self.base.has_bits() => length as i32,
             Some(Modifier::Length(length)) => length as i32 + 4,
             Some(Modifier::Numeric { precision, scale }) => {
                 ((i32::from(precision) << 16) | (i32::from(scale) & 0x7ff)) + 4

@@ -4,6 +4,7 @@
 //! `POSTGRES_BIN` names the directory of PostgreSQL's programs, if it is not Debian's.
 //! `CONCLAVE_SEED` and `CONCLAVE_ROUNDS` vary and multiply the generated cases.
 
+mod catalog;
 mod clients;
 mod conversations;
 mod databases;
@@ -11,6 +12,7 @@ mod expressions;
 mod feed;
 mod hostile;
 mod oracle;
+mod patterns;
 mod peer;
 mod pipelines;
 mod promises;

@@ -46,6 +46,36 @@ fn column_sources() {
 }
 
 #[test]
+fn regular_expressions() {
+    compare(include_str!("cases/regular_expressions.sql"));
+}
+
+#[test]
+fn bits() {
+    compare(include_str!("cases/bits.sql"));
+}
+
+#[test]
+fn later_migrations() {
+    compare(include_str!("cases/later_migrations.sql"));
+}
+
+#[test]
+fn equal_nulls() {
+    compare(include_str!("cases/equal_nulls.sql"));
+}
+
+#[test]
+fn audit_triggers() {
+    compare(include_str!("cases/audit_triggers.sql"));
+}
+
+#[test]
+fn first_questions() {
+    compare(include_str!("cases/first_questions.sql"));
+}
+
+#[test]
 fn effects() {
     compare(include_str!("cases/effects.sql"));
 }

@@ -509,7 +509,11 @@ impl Changer<'_, '_> {
             Action::Insert { on_conflict: None, .. } => (false, true),
             Action::Insert { on_conflict: Some(clause), .. } => {
                 match self.resolve_conflict(modify, clause, frame).await? {
-                    Some(is_update) => (is_update, true),
+                    Some(true) => (true, true),
+                    Some(false) => {
+                        modify.obstacle_witness().inspect(|&slot| frame.slots[slot] = Value::Null);
+                        (false, true)
+                    }
                     None => return Ok(None),
                 }
             }

@@ -50,7 +50,7 @@ impl Pass {
             SetNotNull { .. } => Self::NotNull,
             AdoptIndex { .. }
             | AddConstraint(ast::Constraint {
-                kind: ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_),
+                kind: ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique { .. },
                 ..
             }) => Self::Keys,
             AddConstraint(_) | SetDefault { .. } | AddIdentity { .. } => Self::OtherConstraints,
@@ -74,7 +74,7 @@ impl Definer<'_, '_> {
         };
         match (kind, &alter.actions[..]) {
             (Some(kind), [AlterAction::Rename(to)]) => {
-                return self.rename(kind, &alter.name, ast::unqualified(to), false).await;
+                return self.rename(kind, &alter.name, to, false).await;
             }
             (_, [AlterAction::RenameColumn { from, to }])
                 if let Ok(Object::View(view)) = self.catalog().relation(&alter.name) =>
@@ -271,7 +271,7 @@ impl Definer<'_, '_> {
         append_constraint(self.catalog(), &mut new, constraint, &self.executor.work.context)?;
         match &constraint.kind {
             ConstraintKind::PrimaryKey(_) => self.rekey(old, new).await,
-            ConstraintKind::Unique(_) => self.changer().add_index(old, new).await,
+            ConstraintKind::Unique { .. } => self.changer().add_index(old, new).await,
             _ if constraint.is_unproven => self.put_table(new).await,
             ConstraintKind::Check(_) => self.changer().put_verified(old, new).await,
             ConstraintKind::ForeignKey(_) => {
@@ -444,6 +444,7 @@ impl Definer<'_, '_> {
 
     async fn rename_table(&mut self, old: &Arc<Table>, name: &str) -> Flow<()> {
         self.claim_name(name, false)?;
+        let before = self.executor.work.attempt.catalog.clone();
         // Its lockers know it by its name, which another table may get.
         self.executor.work.transaction.outwait_lockers_of(old.storage_id());
         let routines = Vec::from_iter(
@@ -481,7 +482,7 @@ impl Definer<'_, '_> {
         for routine in routines {
             self.executor.work.put_object(routine.retyped(row)).await?;
         }
-        self.follow_rename(&old.name, name).await
+        self.follow_rename(&before, &old.name, name).await
     }
 }
 

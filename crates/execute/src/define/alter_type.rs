@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Object, View};
+use conclave_plan::bind::{Literal, trace_condition, trace_default, trace_formula, trace_view};
+use conclave_plan::catalog::{Catalog, ColumnDefault, Object, Table, View};
+use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast::TypeAction;
-use conclave_value::{Shape, UserType};
+use conclave_value::{Result, Shape, Type, UserType, Value};
 
+use super::literals::relabel;
 use super::types::labeled;
 use super::{Definer, TypeDefiner};
 
@@ -27,7 +30,8 @@ impl TypeDefiner<'_, '_> {
                     );
                 };
                 labels[at] = labeled(labels[at].number, to)?;
-                Shape::Enum(labels)
+                let new = UserType::new(old.oid(), name, Shape::Enum(labels)).intern();
+                return Box::pin(self.rename_label(new, [from, to])).await;
             }
             (TypeAction::RenameLabel { .. }, ..) => {
                 fail!(WRONG_OBJECT_TYPE, "{name} is not an enum")
@@ -77,6 +81,48 @@ impl TypeDefiner<'_, '_> {
             .await
     }
 
+    /// Stored rows and stored texts spell out their labels, so all that have the type are written anew.
+    async fn rename_label(&mut self, new: Type, labels: [&str; 2]) -> Flow<()> {
+        let before = self.executor.work.attempt.catalog.clone();
+        let is_it = |base: Type| base.element().unwrap_or(base) == new;
+        let mut users = Vec::new();
+        for user in before.objects() {
+            self.executor.tick().await?;
+            let has_it = user.types().into_iter().any(is_it);
+            // Within a row's type it is out of reach, and so is a literal of that.
+            let hides_it = |base: Type| !is_it(base) && has_within(base, new);
+            if matches!(user, Object::Table(_)) && user.types().into_iter().any(hides_it) {
+                unsupported!("renaming a label that {} has within a composite value", user.title());
+            }
+            let mut renewed = user.retyped(new);
+            let is_respelt = respell_label(&before, (user, &mut renewed), new, labels)?;
+            users.extend(
+                (is_respelt || has_it && matches!(user, Object::Table(_)))
+                    .then_some((user, renewed)),
+            );
+        }
+        for (user, renewed) in users {
+            let (Object::Table(old), Object::Table(table)) = (user, &renewed) else {
+                self.executor.work.put_object(renewed).await?;
+                continue;
+            };
+            let (mut table, mut values) = (Table::clone(table), Vec::new());
+            for (at, column) in old.live_columns().filter(|it| is_it(it.1.declared.base)) {
+                let operands = vec![Expression::slot(at, column.declared)];
+                values.push((
+                    at,
+                    Expression::new(Operation::ToVersion, operands, table.columns[at].declared),
+                ));
+                table.columns[at].missing = Value::Null;
+            }
+            match values.is_empty() {
+                true => Definer::new(self.executor).put_user(renewed).await?,
+                false => Box::pin(self.write_anew(old, table, values)).await?,
+            }
+        }
+        self.executor.work.put_object(Object::Type(new)).await
+    }
+
     pub(super) async fn rename_view_column(
         &mut self,
         mut view: View,
@@ -95,7 +141,78 @@ impl TypeDefiner<'_, '_> {
     }
 }
 
-/// Stored rows and stored texts spell out a value's label or fields.
+/// Whether it is `inner`, or has that as an element or a field at any depth.
+fn has_within(base: Type, inner: Type) -> bool {
+    let base = base.element().unwrap_or(base);
+    base == inner || base.fields().into_iter().flatten().any(|it| has_within(it.1.base, inner))
+}
+
+/// Has the texts of `renewed`, which are those of `old`, spell the label of the enum `base` anew. Returns whether any did.
+fn respell_label(
+    catalog: &Catalog,
+    (old, renewed): (&Object, &mut Object),
+    base: Type,
+    [from, to]: [&str; 2],
+) -> Result<bool> {
+    // Their strings may be spelt with escapes.
+    let may_have_it = |text: &&mut String| {
+        text.contains(from) || text.contains('\\') || from.contains(['\'', '"'])
+    };
+    if !renewed.texts_mut().iter().any(may_have_it) {
+        return Ok(false);
+    }
+    let (all, mut is_respelt) = (literals_of(catalog, old)?, false);
+    for (text, mut literals) in renewed.texts_mut().into_iter().zip(all) {
+        literals.retain(|it| has_within(it.base, base));
+        if literals
+            .iter()
+            .any(|it| it.base != base && (it.text.contains(from) || from.contains(['"', '\\'])))
+        {
+            unsupported!("renaming a label that {} has in an array or a row", old.title());
+        }
+        literals.retain(|it| it.base == base && it.text == from);
+        if !literals.is_empty() {
+            (*text, is_respelt) = (relabel(text, &literals, to)?, true);
+        }
+    }
+    Ok(is_respelt)
+}
+
+/// For each of its [texts](Object::texts_mut), in that order.
+fn literals_of(catalog: &Catalog, object: &Object) -> Result<Vec<Vec<Literal>>> {
+    let mut traces = Vec::new();
+    match object {
+        Object::View(view) => traces.push(trace_view(catalog, view)),
+        Object::Routine(routine) => {
+            for it in &routine.parameters {
+                traces.extend(it.default.iter().map(|text| trace_default(catalog, text, it.base)));
+            }
+        }
+        Object::Domain(it) => {
+            traces.extend(
+                it.checks.iter().map(|check| trace_formula(&[it.column()], &check.condition)),
+            );
+            traces.extend(it.default.iter().map(|text| trace_default(catalog, text, it.over.base)));
+        }
+        Object::Table(table) => {
+            let of_formula = |it| trace_formula(&table.columns, it);
+            traces.extend(table.columns.iter().filter_map(|it| match it.default.as_ref()? {
+                ColumnDefault::Text(text) => Some(trace_default(catalog, text, it.declared.base)),
+                ColumnDefault::Generated(formula) => Some(of_formula(formula)),
+                _ => None,
+            }));
+            let parts =
+                table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+            traces.extend(table.checks.iter().map(|it| &it.condition).chain(parts).map(of_formula));
+            let conditions = table.triggers.iter().flat_map(|it| &it.condition);
+            traces.extend(conditions.map(|text| trace_condition(catalog, table, text)));
+        }
+        _ => {}
+    }
+    traces.into_iter().map(|it| Ok(it?.literals)).collect()
+}
+
+/// Stored rows and stored texts spell out a value's fields.
 fn require_no_values(catalog: &Catalog, name: &str) -> Flow<()> {
     catalog.dependents(name).try_for_each(|user| match user {
         Object::Routine(it)

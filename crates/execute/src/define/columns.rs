@@ -201,8 +201,12 @@ impl Definer<'_, '_> {
         self.put_table(new).await?;
         match old.path_of(part) {
             Some(path) => {
-                self.follow_rename(&beside(&old.name, old.name_of(path)), &beside(&old.name, to))
-                    .await
+                self.follow_rename(
+                    &self.executor.work.attempt.catalog.clone(),
+                    &beside(&old.name, old.name_of(path)),
+                    &beside(&old.name, to),
+                )
+                .await
             }
             None => Ok(()),
         }

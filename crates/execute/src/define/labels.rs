@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::*;
-use conclave_plan::stop::{Flow, error, fail};
+use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_plan::system;
-use conclave_syntax::ast::{ObjectKind, ObjectName, unqualified};
+use conclave_syntax::ast::{
+    AlterAction, AlterTable, ObjectKind, ObjectName, qualified, unqualified,
+};
 
 use super::Definer;
 use super::drop::find_object;
@@ -143,6 +145,52 @@ impl Definer<'_, '_> {
         Ok(None)
     }
 
+    /// As in PostgreSQL, a table takes its indexes and its sequences along.
+    pub(super) async fn set_schema(
+        &mut self,
+        (kind, object): (ObjectKind, &ObjectName),
+        schema: &str,
+        if_exists: bool,
+    ) -> Flow<()> {
+        let from = &object.name;
+        let found = match (kind, self.catalog().relation(from)) {
+            (ObjectKind::Table, Ok(it @ (Object::View(_) | Object::Sequence(_)))) => it.clone(),
+            _ => match find_object(self.catalog(), kind, object) {
+                Ok(found) => found,
+                Err(error) => return self.excuse(error, if_exists),
+            },
+        };
+        if schema.starts_with("pg_") || is_temporary(schema_name(from)) {
+            unsupported!("moving an object into or out of a temporary schema, or the catalog's,");
+        }
+        let to = self.catalog().place(&qualified(schema, unqualified(from)))?;
+        let kind = match &found {
+            _ if to == *from => return Ok(()),
+            Object::Routine(_) => return self.rename_routine((kind, object), &to).await,
+            Object::Sequence(it) if it.owner.is_some() => {
+                fail!(FEATURE_NOT_SUPPORTED, "cannot move an owned sequence into another schema")
+            }
+            Object::Table(_) => {
+                let (name, actions) = (from.clone(), vec![AlterAction::Rename(to.clone())]);
+                self.alter_table(&AlterTable { name, if_exists, actions, says_view: false })
+                    .await?;
+                for sequence in self.sequences_of(&to, |_| true) {
+                    let name = key_in(schema, unqualified(&sequence.name));
+                    if name != sequence.name {
+                        self.rename(ObjectKind::Sequence, &sequence.name, &name, false).await?;
+                    }
+                }
+                return Ok(());
+            }
+            Object::View(_) => ObjectKind::View,
+            Object::Sequence(_) => ObjectKind::Sequence,
+            Object::Type(_) => ObjectKind::Type,
+            other => unsupported!("moving {} to another schema", other.title()),
+        };
+        self.rename(kind, from, &to, false).await
+    }
+
+    /// `from` and `to` are keys.
     pub(super) async fn rename(
         &mut self,
         kind: ObjectKind,
@@ -156,19 +204,20 @@ impl Definer<'_, '_> {
             may_list_outputs: false,
             table: None,
         };
+        let before = self.executor.work.attempt.catalog.clone();
         let old = match find_object(self.catalog(), kind, &wanted) {
             Ok(Object::Table(table)) => {
                 let part = table.find_index(unqualified(from)).expect("it was found by that");
-                return self.rename_part(&table, part, to).await;
+                return self.rename_part(&table, part, unqualified(to)).await;
             }
             Ok(Object::Sequence(sequence)) => sequence,
-            Ok(Object::Type(old)) => return self.types().rename_type(old, &beside(from, to)).await,
+            Ok(Object::Type(old)) => return self.types().rename_type(old, to).await,
             Ok(Object::View(old))
                 if self.catalog().dependents(from).all(|it| {
                     matches!(it, Object::View(_)) || !it.prerequisites().contains(&from)
                 }) =>
             {
-                let name = beside(from, to).into_owned();
+                let name = to.to_owned();
                 self.claim_name(&name, false)?;
                 self.executor.work.remove_object(&Object::View(old.clone())).await?;
                 self.executor
@@ -178,12 +227,12 @@ impl Definer<'_, '_> {
                         ..View::clone(&old)
                     })))
                     .await?;
-                return self.follow_rename(from, &name).await;
+                return self.follow_rename(&before, from, &name).await;
             }
-            Ok(other) => conclave_plan::stop::unsupported!("renaming {}", other.title()),
+            Ok(other) => unsupported!("renaming {}", other.title()),
             Err(error) => return self.excuse(error, if_exists),
         };
-        let name = beside(from, to).into_owned();
+        let name = to.to_owned();
         self.claim_name(&name, false)?;
         self.executor.work.remove_object(&Object::Sequence(old.clone())).await?;
         self.executor
@@ -193,6 +242,6 @@ impl Definer<'_, '_> {
                 ..Sequence::clone(&old)
             })))
             .await?;
-        self.follow_rename(from, &name).await
+        self.follow_rename(&before, from, &name).await
     }
 }

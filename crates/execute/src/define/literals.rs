@@ -142,6 +142,17 @@ pub(super) fn mark_references(
     conclave_syntax::rewrite_at(text, |_, _, position| marked.get(&position).cloned())
 }
 
+/// The text, with another string for each of these literals.
+pub(super) fn relabel(text: &str, literals: &[Literal], label: &str) -> Result<String> {
+    let strings = strings_of(text)?;
+    let positions =
+        Vec::from_iter(literals.iter().filter_map(|it| Some(string_of(&strings, it)?.0)));
+    conclave_syntax::rewrite_at(text, |referent, _, position| {
+        let is_string = matches!(referent, Referent::Literal | Referent::TypedLiteral);
+        (is_string && positions.contains(&position)).then(|| quote_literal(label))
+    })
+}
+
 type Strings = BTreeMap<u32, (Referent, String)>;
 
 fn strings_of(text: &str) -> Result<Strings> {
@@ -167,6 +178,7 @@ fn type_name(base: Type) -> String {
     match base {
         // `character` has a length of one.
         Type::Char => "bpchar".to_owned(),
+        Type::Bit => "\"bit\"".to_owned(),
         Type::Array(element) => format!("{}[]", type_name(*element)),
         Type::User(user) => spell_fully(&user.name),
         _ => base.to_string(),

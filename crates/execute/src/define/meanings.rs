@@ -8,7 +8,8 @@ use std::sync::Arc;
 use conclave_plan::bind::{Meaning, Use, trace_condition, trace_default, trace_view};
 use conclave_plan::catalog::*;
 use conclave_plan::stop::{Flow, fail, unsupported};
-use conclave_syntax::Referent;
+use conclave_syntax::ast::{schema_of, unqualified};
+use conclave_syntax::{Referent, quote_identifier};
 use conclave_value::{Result, Type};
 
 use super::Definer;
@@ -235,32 +236,76 @@ impl Definer<'_, '_> {
         }
     }
 
-    /// Has the strings that named a relation or an index in stored texts name it by its new key.
-    pub(super) async fn follow_rename(&mut self, from: &str, to: &str) -> Flow<()> {
-        let respell = |referent, name: &str| {
-            (referent == Referent::Sequence
-                && stored_key(referent, name).is_some_and(|it| it == from))
-            .then(|| regclass(&spell_fully(to)))
-        };
-        for key in Vec::from_iter(self.catalog().dependents(from).map(Object::key)) {
-            let mut object = self.catalog().object(&key).expect("nothing is dropped here").clone();
+    /// Has the stored texts that named a relation or an index in `before` name it by its new key. A view goes on
+    /// knowing it by the old name, as an alias.
+    pub(super) async fn follow_rename(
+        &mut self,
+        before: &Catalog,
+        from: &str,
+        to: &str,
+    ) -> Flow<()> {
+        let keys = Vec::from_iter(self.catalog().dependents(from).map(Object::key));
+        for key in &keys {
+            let mut object = self.catalog().object(key).expect("nothing is dropped here").clone();
+            let unaliased = match &object {
+                Object::View(view) if unqualified(from) != unqualified(to) => {
+                    let items =
+                        trace_view(before, view).map(|it| it.meaning.items).unwrap_or_default();
+                    let items = items.into_iter().filter(|it| it.alias == unqualified(from));
+                    items
+                        .filter_map(|it| it.relation)
+                        .filter(|it| it.1 == from)
+                        .map(|it| it.0)
+                        .collect()
+                }
+                _ => Vec::new(),
+            };
+            let respell = |referent, name: &str, position| {
+                let is_it = stored_key(referent, name).is_some_and(|it| it == from);
+                match referent {
+                    Referent::Sequence if is_it => Some(regclass(&spell_fully(to))),
+                    Referent::Relation if is_it && schema_of(name).is_some() => {
+                        Some(spell_fully(to))
+                    }
+                    Referent::Alias if unaliased.contains(&position) => {
+                        Some(format!(" {}", quote_identifier(unqualified(from))))
+                    }
+                    _ => None,
+                }
+            };
             let mut is_changed = false;
             for text in object.texts_mut() {
-                let new = conclave_syntax::rewrite(text, respell)?;
+                let new = conclave_syntax::rewrite_at(text, respell)?;
                 is_changed |= std::mem::replace(text, new) != *text;
             }
             if let Object::Table(table) = &mut object {
                 is_changed |= Arc::make_mut(table).follow_sequence(from, to);
             }
-            match object {
-                _ if !is_changed => {}
-                Object::Table(table) => {
-                    self.executor.await_access(&table).await?;
-                    self.put_table(Table::clone(&table)).await?
-                }
-                other => self.executor.work.put_object(other).await?,
+            if is_changed {
+                self.put_user(object).await?;
+            }
+        }
+        self.list_uses_anew(&keys).await
+    }
+
+    /// For the views among these, once all their texts are as they will stay. One that fails is refused afterwards.
+    pub(super) async fn list_uses_anew(&mut self, keys: &[ObjectKey]) -> Flow<()> {
+        for key in keys {
+            if let Some(Object::View(view)) = self.catalog().object(key).cloned()
+                && trace_view(self.catalog(), &view).is_ok()
+            {
+                self.put_view(View::clone(&view), &Default::default()).await?;
             }
         }
         Ok(())
+    }
+
+    /// Stores an object whose texts have followed a change of something else.
+    pub(super) async fn put_user(&mut self, object: Object) -> Flow<()> {
+        let Object::Table(table) = object else {
+            return self.executor.work.put_object(object).await;
+        };
+        self.executor.await_access(&table).await?;
+        self.put_table(Table::clone(&table)).await
     }
 }

@@ -17,6 +17,7 @@ mod publication;
 mod retention;
 mod retype;
 mod roles;
+mod routines;
 mod table;
 mod temporary;
 mod triggers;
@@ -24,7 +25,7 @@ mod types;
 mod views;
 
 use conclave_plan::bind::tables_of_view;
-use conclave_plan::catalog::{Catalog, Object};
+use conclave_plan::catalog::{Catalog, Object, beside};
 use conclave_plan::plan::{Body, Plan};
 use conclave_plan::protocol::{Outcome, Severity};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
@@ -135,7 +136,7 @@ impl Definer<'_, '_> {
             _ => self.require_administrator()?,
         }
         self.access().require_database_for(statement)?;
-        self.begin_change()?;
+        self.begin_change(temporary::disturbs_nothing(statement))?;
         if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
             return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
         }
@@ -199,15 +200,15 @@ impl Definer<'_, '_> {
         }
         if !is_weak {
             self.require_administrator()?;
-            self.begin_change()?;
+            self.begin_change(false)?;
         }
         self.executor.locking().lock_tables(&tables, mode, waits).await
     }
 
-    fn begin_change(&mut self) -> Flow<()> {
+    fn begin_change(&mut self, disturbs_nothing: bool) -> Flow<()> {
         self.executor.identity()?;
         self.executor.refuse_if_read_only("a change of schema")?;
-        if self.executor.open_statements > 0 {
+        if self.executor.open_statements > 0 && !disturbs_nothing {
             unsupported!("changing the schema while a statement is reading tables");
         }
         self.executor.work.expect_writes();
@@ -299,8 +300,20 @@ impl Definer<'_, '_> {
             Statement::SetOwner { kind, object, owner } => {
                 self.set_owner(*kind, object, owner).await.map(|()| tags(*kind)[0])
             }
-            Statement::Rename { kind, from, to, if_exists } => {
-                self.rename(*kind, from, to, *if_exists).await.map(|()| tags(*kind)[0])
+            Statement::Rename { kind, from, to, if_exists } => self
+                .rename(*kind, from, &beside(from, to), *if_exists)
+                .await
+                .map(|()| tags(*kind)[0]),
+            Statement::AlterRoutine { kind, object, attributes } => {
+                self.alter_routine(*kind, object, attributes).await.map(|()| tags(*kind)[0])
+            }
+            Statement::RenameRoutine { kind, object, to } => {
+                let name = beside(&object.name, to);
+                self.rename_routine((*kind, object), &name).await.map(|()| tags(*kind)[0])
+            }
+            Statement::SetSchema { kind, object, schema, if_exists } => {
+                let moving = self.set_schema((*kind, object), schema, *if_exists);
+                Box::pin(moving).await.map(|()| tags(*kind)[0])
             }
             _ => unsupported!("this statement here"),
         }

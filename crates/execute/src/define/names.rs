@@ -174,15 +174,7 @@ impl Resolver<'_> {
                 let mut defaults = create.parameters.iter_mut().flat_map(|it| &mut it.default);
                 defaults.try_for_each(|it| self.text(it))?;
             }
-            CreateTrigger(create) => {
-                self.old(&mut create.table);
-                let (name, arguments) = (create.function.clone(), Some(Vec::new()));
-                let wanted = ObjectName { name, arguments, may_list_outputs: false, table: None };
-                create.function = self.routine(&wanted)?;
-                let trace =
-                    |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
-                create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))?;
-            }
+            CreateTrigger(create) => self.trigger(create)?,
             CreateType { name, definition: TypeDefinition::Domain(_, actions) } => {
                 self.place(name)?;
                 actions.iter_mut().try_for_each(|action| self.domain_action(action))?;
@@ -200,9 +192,11 @@ impl Resolver<'_> {
             | Rename { from: name, .. }
             | AlterType { name, .. }
             | Reindex(Some(name)) => self.old(name),
-            Comment { kind, object, .. } | SetOwner { kind, object, .. } => {
-                self.object(*kind, object)?
-            }
+            Comment { kind, object, .. }
+            | SetOwner { kind, object, .. }
+            | AlterRoutine { kind, object, .. }
+            | RenameRoutine { kind, object, .. }
+            | SetSchema { kind, object, .. } => self.object(*kind, object)?,
             Drop(drop) => drop.objects.iter_mut().try_for_each(|it| self.object(drop.kind, it))?,
             Grant(grant) | Revoke(grant) => grant
                 .objects
@@ -215,6 +209,15 @@ impl Resolver<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn trigger(&self, create: &mut CreateTrigger) -> Result<()> {
+        self.old(&mut create.table);
+        let (name, arguments) = (create.function.clone(), Some(Vec::new()));
+        let wanted = ObjectName { name, arguments, may_list_outputs: false, table: None };
+        create.function = self.routine(&wanted)?;
+        let trace = |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
+        create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))
     }
 
     fn object(&self, kind: ObjectKind, object: &mut ObjectName) -> Result<()> {
@@ -278,7 +281,7 @@ impl Resolver<'_> {
                 table.clone_into(&mut key.parent)
             }
             ConstraintKind::ForeignKey(key) => self.old(&mut key.parent),
-            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => {}
+            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique { .. } => {}
         }
         Ok(())
     }

@@ -281,7 +281,7 @@ impl Definer<'_, '_> {
 
 /// A routine that was declared with `xid8` before release 0.6 has `bigint` there. Its new definition
 /// would not replace it, and calls with the older columns would still run the old body.
-fn require_no_former_twin(catalog: &Catalog, routine: &Routine) -> Flow<()> {
+pub(super) fn require_no_former_twin(catalog: &Catalog, routine: &Routine) -> Flow<()> {
     let own = routine.input_types();
     let former = Vec::from_iter(own.iter().map(|it| it.with_bigint_for_xid8()));
     if former != own && catalog.overloads(&routine.name).iter().any(|it| it.input_types() == former)

@@ -41,7 +41,7 @@ impl Definer<'_, '_> {
         let mut constraints = without_equal_keys(&create.constraints);
         constraints.sort_by_key(|constraint| match constraint.kind {
             ConstraintKind::Check(_) => 0,
-            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => 1,
+            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique { .. } => 1,
             ConstraintKind::ForeignKey(_) => 2,
         });
         for constraint in constraints {
@@ -227,6 +227,7 @@ impl Definer<'_, '_> {
             // A tree can be read either way, so the directions change no answer.
             remarks: create.columns.iter().map(remark).chain(method).collect(),
             is_unique: create.unique,
+            has_equal_nulls: create.has_equal_nulls,
             included,
             is_constraint: false,
         });
@@ -399,7 +400,7 @@ pub(super) fn append_constraint(
             table.key_name = index_name(catalog, table, given, &[], "pkey")?;
             table.key.iter().for_each(|&column| table.columns[column].not_null = true);
         }
-        ConstraintKind::Unique(names) => {
+        ConstraintKind::Unique { columns: names, has_equal_nulls } => {
             let columns = table.distinct_columns(names)?;
             require_indexable(table, &columns)?;
             let name = index_name(catalog, table, given, &name_parts(table, &columns)[1..], "key")?;
@@ -412,6 +413,7 @@ pub(super) fn append_constraint(
                 tree: Table::NO_TREE,
                 columns,
                 is_unique: true,
+                has_equal_nulls: *has_equal_nulls,
                 is_constraint: true,
                 included: Vec::new(),
             });
@@ -647,7 +649,13 @@ fn without_equal_keys(constraints: &[ast::Constraint]) -> Vec<ast::Constraint> {
     let (mut kept, others): (Vec<_>, Vec<_>) =
         constraints.iter().cloned().partition(|it| matches!(it.kind, PrimaryKey(_)));
     for constraint in others {
-        let is_equal = |it: &&mut ast::Constraint| matches!((&it.kind, &constraint.kind), (PrimaryKey(own) | Unique(own), Unique(new)) if own == new);
+        let is_equal = |it: &&mut ast::Constraint| match (&it.kind, &constraint.kind) {
+            (PrimaryKey(own), Unique { columns, has_equal_nulls }) => {
+                own == columns && !has_equal_nulls
+            }
+            (own, new @ Unique { .. }) => own == new,
+            _ => false,
+        };
         match kept.iter_mut().find(is_equal) {
             Some(equal) => equal.name = equal.name.take().or(constraint.name),
             None => kept.push(constraint),

@@ -7,7 +7,9 @@ use conclave_plan::bind::bind_view;
 use conclave_plan::catalog::*;
 use conclave_plan::protocol::Severity;
 use conclave_plan::stop::{Flow, error, fail};
-use conclave_syntax::ast::{OnCommit, Statement, TEMPORARY, qualified, schema_of, unqualified};
+use conclave_syntax::ast::{
+    ConstraintKind, OnCommit, Statement, TEMPORARY, qualified, schema_of, unqualified,
+};
 use conclave_transaction::Allowance;
 use conclave_value::Result;
 
@@ -27,6 +29,13 @@ fn created_name(statement: &mut Statement) -> Option<&mut String> {
         }
         _ => None,
     }
+}
+
+/// Whether it only adds a temporary table that refers to none, which no running statement can be using.
+pub(super) fn disturbs_nothing(statement: &Statement) -> bool {
+    let Statement::CreateTable(table) = statement else { return false };
+    schema_of(&table.name).is_some_and(|it| it == TEMPORARY || is_temporary(it))
+        && !table.constraints.iter().any(|it| matches!(it.kind, ConstraintKind::ForeignKey(_)))
 }
 
 /// A foreign key stays among temporary tables, or among lasting ones.
@@ -87,7 +96,7 @@ impl Definer<'_, '_> {
             }
         }
         if created_name(statement).is_some_and(|name| schema_of(name) == Some(TEMPORARY)) {
-            self.begin_change()?;
+            self.begin_change(disturbs_nothing(statement))?;
             self.require_administrator()?;
             self.create_temporary_schema().await?;
         }

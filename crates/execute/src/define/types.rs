@@ -208,14 +208,25 @@ impl TypeDefiner<'_, '_> {
             }
             (new.columns[at].declared.base, new.columns[at].missing) = (base, Value::Null);
             let operands = vec![Expression::slot(at, column.declared)];
-            values.push((at, Expression::new(Operation::DropFields, operands, base)));
+            values.push((at, Expression::new(Operation::ToVersion, operands, base)));
         }
         if values.is_empty() {
             return Ok(());
         }
+        self.write_anew(old, new, values).await
+    }
+
+    /// With these `values` for some columns, which read the old row.
+    pub(super) async fn write_anew(
+        &mut self,
+        old: &Arc<Table>,
+        mut new: Table,
+        values: Vec<(usize, Expression)>,
+    ) -> Flow<()> {
         self.executor.await_access(old).await?;
         Definer::new(self.executor).changer().refuse_if_pending(old)?;
         new.lay_out();
+        new.bind_formulas()?;
         let filler = Filler { values, slot_count: old.width(), calls_routines: false };
         Definer::new(self.executor)
             .changer()

@@ -110,7 +110,11 @@ impl Executor<'_> {
             }
             Task::System(function) => {
                 let arguments = self.values(operands, frame).await?;
-                self.interrupts().run(|| function.call(self, &arguments))?
+                let value = self.interrupts().run(|| function.call(self, &arguments))??;
+                if value.is_null() && function.result.is_reference() {
+                    Box::pin(self.doubt_catalog()).await?;
+                }
+                Ok(value)
             }
             Task::Builtin(Builtin::RandomUuid) => Ok(self.random_uuid()),
             Task::Builtin(builtin) => {
@@ -170,6 +174,8 @@ impl Executor<'_> {
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
             Builtin::RandomUuid => self.random_uuid(),
             Builtin::Clock => Value::TimestampTz(self.drawing().read_clock().await?),
+            Builtin::StatementTime => Value::TimestampTz(self.statement_time()?),
+            Builtin::CurrentQuery => self.current_query()?,
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
             Builtin::NextValue => Value::Int(
                 Box::pin(self.drawing().next_value(Name::Text(text(0)), Naming::Call)).await?,
@@ -186,10 +192,8 @@ impl Executor<'_> {
                 if place.is_called { Value::Int(place.last) } else { Value::Null }
             }
             Builtin::SetValue => {
-                let (value, is_called) = (
-                    arguments[1].as_int().unwrap_or(0),
-                    arguments.get(2).is_none_or(Value::is_true),
-                );
+                let value = arguments[1].as_int().unwrap_or(0);
+                let is_called = arguments.get(2).is_none_or(Value::is_true);
                 Value::Int(Box::pin(self.drawing().set_value(text(0), value, is_called)).await?)
             }
             Builtin::CurrentSetting => {

@@ -139,6 +139,8 @@ impl Lowering<'_, '_> {
         let found_at = self.statement.as_of.filter(|_| manner.verifies);
         self.fire_before(modify, &change, found_at, end)?;
         if let Action::Insert { on_conflict: Some(clause), .. } = &modify.action {
+            let witness = modify.obstacle_witness();
+            require(!modify.returning.iter().any(|it| it.reads(|slot| Some(slot) == witness)))?;
             let (is_free, old) = (self.code.label(), self.code.allocate(modify.table.width()));
             let conflict = Conflict {
                 change: RowChange { old: Some(old), ..change.clone() },

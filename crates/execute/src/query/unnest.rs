@@ -3,6 +3,7 @@
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{ListSource, Unnest};
 use conclave_plan::stop::Flow;
+use conclave_plan::system::Sought;
 use conclave_value::Value;
 
 use super::rows::{Cursor, state};
@@ -27,16 +28,24 @@ pub(super) async fn next(
                         Value::Bool(place.is_called),
                     ])])
                 }
-                ListSource::System(table) => {
+                ListSource::System(table, Some(key)) => {
+                    let values = &executor.values(&key.values, frame).await?;
+                    let look_up = || {
+                        let sought = Sought { column: key.column, values, like: key.like };
+                        table.look_up(executor, frame.described.as_deref(), sought)
+                    };
+                    executor.interrupts().run(look_up)??
+                }
+                ListSource::System(table, None) => {
                     crate::system::read(table, executor, frame.described.as_deref()).await?
                 }
             });
             let bytes = || charge.used() + arrays.last().map_or(0, Value::memory_size);
             match list.source {
-                ListSource::System(table) if table.is_of_sessions() => {
+                ListSource::System(table, _) if table.is_of_sessions() => {
                     charge.resize(bytes(), &crate::engine::Monitoring(executor.engine))?
                 }
-                ListSource::System(_) => {}
+                ListSource::System(..) => {}
                 _ => charge.resize_for_role(bytes(), executor.engine)?,
             }
         }

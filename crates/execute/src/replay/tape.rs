@@ -90,6 +90,8 @@ pub enum Source {
     Lock(LockRequest, [Option<i64>; 2]),
     /// The transaction's own, from level 6 on. No run moves along its track, and none forgets it.
     Identifier,
+    /// When later requests came, from level 6 on. Each series is a time, and as its step the first statement that asked for it.
+    Arrival,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -237,7 +239,7 @@ impl Tape {
     pub(crate) fn forget_since(&mut self, start: &Positions, statement: u32) {
         for index in 0..self.draws.tracks.len() {
             let source = self.draws.tracks[index].source;
-            if source == Source::Identifier {
+            if matches!(source, Source::Identifier | Source::Arrival) {
                 continue;
             }
             let found = start.0.binary_search_by_key(&index, |&(track, _)| track);
@@ -398,6 +400,26 @@ impl Draws {
         value
     }
 
+    /// An earlier run of the statement may have noted its own.
+    pub(crate) fn note_arrival(&mut self, statement: u32, time: i64) {
+        let arrival = Series { first: time, step: statement.into(), count: 0 };
+        match self.track(Source::Arrival) {
+            Some(Track { series, .. }) => {
+                let is_later = |it: &Series| it.step < arrival.step && it.first < time;
+                series.extend(series.last().is_none_or(is_later).then_some(arrival))
+            }
+            None => {
+                let (source, series) = (Source::Arrival, vec![arrival]);
+                self.tracks.push(Track { source, series, position: (0, 0) })
+            }
+        }
+    }
+
+    pub(crate) fn arrival_of(&mut self, statement: u32) -> Option<i64> {
+        let series = &self.track(Source::Arrival)?.series;
+        series[..series.partition_point(|it| it.step <= statement.into())].last().map(|it| it.first)
+    }
+
     /// Whether there may have been draws that a later run cannot repeat.
     pub fn is_full(&self, source: Source) -> bool {
         self.tracks.iter().any(|track| track.source == source && track.series.len() == SERIES_MAX)
@@ -441,6 +463,17 @@ mod tests {
                 std::iter::from_fn(|| tape.draws.repeat(Source::Random)).collect();
             assert_eq!(repeated, [&values[..kept], &[8]].concat());
         }
+    }
+
+    #[test]
+    fn arrivals_keep_their_bytes_and_their_statements() {
+        let mut draws = Draws::default();
+        for (statement, time) in [(2, 5), (3, 5), (4, 9), (4, 11)] {
+            draws.note_arrival(statement, time);
+        }
+        let times = [1, 2, 3, 4, 5].map(|statement| draws.arrival_of(statement));
+        assert_eq!(times, [None, Some(5), Some(5), Some(9), Some(9)]);
+        assert_eq!(conclave_types::codec::encode(&draws), [1, 7, 2, 10, 4, 0, 18, 8, 0]);
     }
 
     /// More than the tape has room for, and no three at equal distances.

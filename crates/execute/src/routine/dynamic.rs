@@ -6,7 +6,7 @@ use conclave_plan::bind::{bind, bind_cursor};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, Expression, Moment, Plan};
 use conclave_plan::protocol::Field;
-use conclave_plan::routine::{Destination, Dynamic, DynamicMode, Program, compile};
+use conclave_plan::routine::{Destination, Dynamic, DynamicMode, Program, fill};
 use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_syntax::ast::Statement;
 use conclave_value::Value;
@@ -114,7 +114,7 @@ impl Interpreter<'_, '_> {
             return store(self.executor, &targets, result.get(0).unwrap_or(&nulls), frame);
         };
         let targets = interrupts
-            .run(|| compile::fill_result(catalog, &program.source.routine, into, fields))??;
+            .run(|| fill::fill_result(catalog, &program.source.routine, into, fields))??;
         frame.slots[program.found] = Value::Bool(!result.is_empty());
         for row in (0..).map_while(|position| result.get(position)) {
             self.executor.tick().await?;

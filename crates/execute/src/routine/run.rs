@@ -247,6 +247,7 @@ impl Interpreter<'_, '_> {
                 let Stop::Error(mut error) = stop else { return Err(stop) };
                 self.executor.redact(&mut error);
                 rows.drop_unfinished();
+                Box::pin(self.executor.doubt_catalog_for(&error)).await?;
                 self.catch(error, program, position, frame)?;
             }
             if replace(&mut catalog_changes, self.executor.work.attempt.catalog_changes)

@@ -230,6 +230,42 @@ fn no_statement_leaves_its_origin_whose_types_the_old_release_gives_otherwise() 
 }
 
 #[test]
+fn no_definition_that_the_old_release_cannot_read_is_stored_before_the_upgrade_is_finalized() {
+    const DEFINITIONS: [&str; 11] = [
+        "CREATE TABLE new (a int UNIQUE NULLS NOT DISTINCT)",
+        "CREATE TABLE new (a bit(2)[])",
+        "CREATE TABLE new (a int CHECK (a::bit(2)::int > 0))",
+        "CREATE TABLE new (a text CHECK (a SIMILAR TO 'a%'))",
+        "CREATE TABLE new (a text CHECK (regexp_replace(a, 'a', 'b', 2) > ''))",
+        "CREATE TABLE new (a text CHECK (pg_catalog.regexp_like(a, 'a')))",
+        "CREATE TABLE new (a text CHECK (pg_catalog.int4(a) > 0))",
+        "CREATE TABLE new (a text CHECK (date(a) > '2020-01-01'))",
+        "CREATE TABLE new (a timestamptz DEFAULT statement_timestamp())",
+        "CREATE TABLE new (a state DEFAULT state('new'))",
+        "CREATE VIEW new AS SELECT length(B'1')",
+    ];
+    simulate(0..1, |world| async move {
+        let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = OLD).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let old = "CREATE TYPE state AS ENUM ('new');
+            CREATE TABLE old (a text CHECK (regexp_replace(a, 'a', 'b', 'g') ~ 'b'), at timestamp CHECK (date(at) > '2020-01-01'))";
+        assert_eq!(ask(&mut connection, old).await.error, None);
+        for level in [OLD, NEW] {
+            for sql in DEFINITIONS {
+                let error = ask(&mut connection, &format!("BEGIN; {sql}")).await.error;
+                assert_eq!(
+                    error.as_ref().map(|it| &it.0[..]),
+                    (level == OLD).then_some("55000"),
+                    "{sql}"
+                );
+                ask(&mut connection, "ROLLBACK").await;
+            }
+            assert_eq!((finalize(&cluster).await, settle(&cluster).await), (Ok(NEW), NEW));
+        }
+    });
+}
+
+#[test]
 fn golden_bytes_of_a_group_in_a_report() {
     let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";
     for (end, ranges, restraint) in [

@@ -1,13 +1,14 @@
 //! Binds calls of functions and procedures.
 
-use std::sync::Arc;
-
-use conclave_syntax::ast::{Expr, ExprKind, FunctionCall, Privilege, schema_of, unqualified};
+use conclave_syntax::ast::{
+    Expr, ExprKind, FunctionCall, Privilege, TypeName, schema_of, unqualified,
+};
 use conclave_value::{
-    Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
-    is_aggregate, resolve_function,
+    Cast, Coercion, DeclaredType, Function, NoChoice, Resolved, Result, SqlError, Type, Value,
+    choose_overload, is_aggregate, resolve_function,
 };
 
+use super::overloads::Candidate;
 use super::scalar::types_of;
 use super::scope::Scope;
 use super::{Binder, parts};
@@ -26,6 +27,8 @@ pub(crate) const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("gen_random_uuid", &[], Uuid, Builtin::RandomUuid),
         ("uuid_generate_v4", &[], Uuid, Builtin::RandomUuid),
         ("clock_timestamp", &[], TimestampTz, Builtin::Clock),
+        ("statement_timestamp", &[], TimestampTz, Builtin::StatementTime),
+        ("current_query", &[], Text, Builtin::CurrentQuery),
         ("pg_notify", &[Text, Text], Void, Builtin::Notify),
         ("pg_sleep", &[Float8], Void, Builtin::Sleep),
         ("nextval", &[Text], Int8, Builtin::NextValue),
@@ -70,16 +73,6 @@ pub(super) enum Called {
     Named(String, Expression),
     /// Rows, and the names and values of their columns.
     Rows(Node, Vec<(String, Expression)>),
-}
-
-/// A routine that a call might mean, and the parameter that each of its arguments would go to.
-pub(super) struct Candidate {
-    /// What `anyelement` stands for.
-    element: Type,
-    pub routine: Arc<Routine>,
-    positions: Vec<usize>,
-    /// The variadic parameter, if the call gives its elements one by one.
-    spread: Option<usize>,
 }
 
 impl Binder<'_> {
@@ -173,12 +166,19 @@ impl Binder<'_> {
         if let Some(candidate) = self.choose_routine_for(call, &arguments)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
+            if candidate.types() != types
+                && !self.is_lenient()
+                && built_in.is_err()
+                && self.cast_named(call, &types).is_some()
+            {
+                unsupported!("choosing between the function {} and the cast", call.name);
+            }
             let name = || (candidate.types() != types).then(|| call.name.clone());
             self.trace(|trace| trace.inexact_calls.extend(name()));
             return self.routine_function(candidate, arguments);
         }
         if built_in.is_err()
-            && let Some(target) = self.enum_cast(call, &types)
+            && let Some(target) = self.cast_named(call, &types)
         {
             return self
                 .convert(arguments.remove(0), target, Coercion::Explicit)
@@ -192,13 +192,7 @@ impl Binder<'_> {
             _ => {}
         }
         if let Some(request) = LockRequest::named(name) {
-            let forms: [&[Type]; 3] = [&[], &[Type::Int8], &[Type::Int4, Type::Int4]];
-            let forms = if request.takes_key() { &forms[1..] } else { &forms[..1] };
-            let form = choose_overload(forms, &types)
-                .map_err(|why| no_routine("function", name, &types, why))?;
-            let arguments = self.convert_all(arguments, forms[form])?;
-            let task = Task::Builtin(Builtin::Lock(request));
-            return Ok(Called::Value(self.task(task, arguments, request.result())));
+            return self.advisory_lock(name, request, arguments).map(Called::Value);
         }
         if let Some(function) = crate::replication::FeedFunction::named(name) {
             return self.feed_function(name, function, arguments);
@@ -236,19 +230,47 @@ impl Binder<'_> {
         }))
     }
 
-    /// The name of an enum is a cast too.
-    fn enum_cast(
-        &self,
-        call: &FunctionCall,
-        types: &[Type],
-    ) -> Option<conclave_value::DeclaredType> {
-        let name =
-            conclave_syntax::ast::TypeName::Named { name: call.name.clone(), is_array: false };
-        let fits = matches!(types, [given] if given.is_string() || *given == Type::Unknown)
-            && call.named_arguments.is_empty()
-            && !conclave_value::is_built_in(unqualified(&call.name))
-            && !self.is_in_view;
-        self.catalog.declared(fits.then_some(&name)?).ok().filter(|it| it.base.labels().is_some())
+    fn advisory_lock(
+        &mut self,
+        name: &str,
+        request: LockRequest,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let types = types_of(&arguments);
+        let forms: [&[Type]; 3] = [&[], &[Type::Int8], &[Type::Int4, Type::Int4]];
+        let forms = if request.takes_key() { &forms[1..] } else { &forms[..1] };
+        let form = choose_overload(forms, &types)
+            .map_err(|why| no_routine("function", name, &types, why))?;
+        let arguments = self.convert_all(arguments, forms[form])?;
+        let task = Task::Builtin(Builtin::Lock(request));
+        Ok(self.task(task, arguments, request.result()))
+    }
+
+    /// The name of any type but a row's is also a cast, if the argument has one to that.
+    fn cast_named(&self, call: &FunctionCall, types: &[Type]) -> Option<DeclaredType> {
+        let (&[given], [], false) = (types, &call.named_arguments[..], call.variadic) else {
+            return None;
+        };
+        let target = match Type::from_internal_name(&call.name) {
+            Some(base) if base.is_pseudo() || base.is_reference() || base == Type::Xid8 => None,
+            Some(base) => Some(base.into()),
+            // Stored text has the schema of each of the user's types written in.
+            None if call.is_built_in || (self.is_in_view && schema_of(&call.name).is_none()) => {
+                None
+            }
+            None if conclave_value::is_built_in(&call.name) => None,
+            None => {
+                let name = TypeName::Named { name: call.name.clone(), is_array: false };
+                self.catalog.declared(&name).ok()
+            }
+        }?;
+        // A domain has no functions of its own, so only what needs none can come to it.
+        let is_cast = Cast::find(given, target.base, Coercion::Explicit).is_some_and(|it| {
+            let is_by_text =
+                [given, target.base].iter().any(|it| it.is_string() || *it == Type::Unknown);
+            target.domain().is_none() || it.is_noop() || is_by_text
+        });
+        (is_cast && !given.is_row() && !target.base.is_row()).then_some(target)
     }
 
     /// Whether a call that both fit means the user's routine, and not the built-in function.
@@ -382,6 +404,8 @@ impl Binder<'_> {
                     | Builtin::LastValue
                     | Builtin::CurrentSetting
                     | Builtin::CurrentUser
+                    | Builtin::StatementTime
+                    | Builtin::CurrentQuery
             )
         );
         if let Task::Builtin(Builtin::SetSetting) = task {
@@ -408,6 +432,7 @@ impl Binder<'_> {
             }
             Task::Builtin(Clock) => self.uses.reads_clock = true,
             Task::Builtin(Random | RandomUuid | CurrentSetting | CurrentUser) => {}
+            Task::Builtin(StatementTime | CurrentQuery) => {}
             Task::Builtin(_) => self.uses.acts = true,
             Task::Subquery(_)
             | Task::Routine { .. }
@@ -422,6 +447,7 @@ impl Binder<'_> {
 
     fn type_of(&self, call: &FunctionCall, value: &Expression) -> Result<Expression> {
         let (base, spell) = (value.base(), |key| self.catalog.spell(key));
+        self.admit_bigint_for_xid8(&[base])?;
         let is_made = matches!(&call.arguments[..], [Expr { kind: ExprKind::Row(_), .. }]);
         let name = match (self.catalog.domain_of(value.declared), base.user()) {
             (Some(domain), _) => spell(&domain.name),
@@ -460,97 +486,6 @@ impl Binder<'_> {
         let bounds = bounds.try_into().unwrap_or_else(|_| unreachable!("there are three"));
         let node = Node::Series(Box::new(Series { bounds, slot, successor }));
         Ok(Called::Rows(node, vec![("generate_series".to_owned(), value)]))
-    }
-
-    /// With the type of its parameter.
-    pub(super) fn choose_aggregate(
-        &self,
-        call: &FunctionCall,
-        given: Type,
-    ) -> Result<Option<(Arc<Routine>, Type)>> {
-        let chosen =
-            self.choose_routine(call, &[given])?.filter(|it| it.routine.aggregate.is_some());
-        Ok(chosen.map(|it| (it.routine.clone(), it.types()[0])))
-    }
-
-    /// A whole row counts as of its table's type, but goes to a polymorphic function as it is.
-    pub(super) fn choose_routine_for(
-        &self,
-        call: &FunctionCall,
-        arguments: &[Expression],
-    ) -> Result<Option<Candidate>> {
-        let types =
-            Vec::from_iter(arguments.iter().map(|it| self.named_type(it).unwrap_or(it.base())));
-        let mut chosen = self.choose_routine(call, &types)?;
-        // Another argument may be of the same table, and have forgotten that.
-        if chosen.is_none() && types != types_of(arguments) {
-            let unnamed = self.choose_routine(call, &types_of(arguments)).ok().flatten();
-            return Ok(unnamed.filter(|it| it.routine.is_polymorphic()));
-        }
-        if let Some(Candidate { element, .. }) = &mut chosen
-            && element.is_row()
-            && arguments.iter().all(|it| it.base().user() != element.user())
-        {
-            *element = Type::Record;
-        }
-        Ok(chosen)
-    }
-
-    pub(super) fn choose_routine(
-        &self,
-        call: &FunctionCall,
-        types: &[Type],
-    ) -> Result<Option<Candidate>> {
-        // Stored text has the schema of each of the user's functions that it meant written in.
-        if self.is_in_view && schema_of(&call.name).is_none() {
-            return Ok(None);
-        }
-        let named = self.catalog.visible_routines(&call.name).into_iter();
-        let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
-        let mut candidates: Vec<_> =
-            named.filter_map(|routine| Candidate::of(routine, call, types)).collect();
-        // Stored text may have been accepted with such a one.
-        if !(self.is_lenient() && candidates.len() == 1) {
-            candidates.retain(|it| it.has_one_element(types));
-        }
-        // Of two that take the same types, the one in the earlier schema is meant.
-        let homes =
-            Vec::from_iter(candidates.iter().map(|it| (it.declared_types(), it.routine.clone())));
-        candidates.retain(|it| {
-            let types = it.declared_types();
-            let first = homes.iter().find(|(other, _)| *other == types);
-            first.is_some_and(|(_, first)| first.name == it.routine.name)
-        });
-        // Within one schema, it is the one that needs no expanding.
-        let plain: Vec<_> = candidates
-            .iter()
-            .filter(|it| it.spread.is_none())
-            .map(Candidate::declared_types)
-            .collect();
-        candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.declared_types()));
-        let fits = |signature: &[Type]| choose_overload(&[signature], types).is_ok();
-        if !candidates.iter().any(|it| fits(&it.types())) {
-            // Stored text, and a column from before release 0.6, have `bigint` for `xid8`.
-            candidates.retain(|it| {
-                fits(&Vec::from_iter(it.types().into_iter().map(Type::with_bigint_for_xid8)))
-            });
-            return Ok(candidates.pop().filter(|_| candidates.is_empty()));
-        }
-        candidates.retain(|it| fits(&it.types()));
-        let choose = |signature: fn(&Candidate) -> Vec<Type>| {
-            let signatures = Vec::from_iter(candidates.iter().map(signature));
-            choose_overload(&Vec::from_iter(signatures.iter().map(Vec::as_slice)), types)
-        };
-        let chosen = match choose(Candidate::declared_types) {
-            // Text has been stored while a polymorphic parameter counted as a match.
-            Err(NoChoice::Ambiguous) if self.is_lenient() => choose(Candidate::types),
-            chosen => chosen,
-        };
-        match chosen {
-            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
-            Err(NoChoice::NoneFits) => Ok(None),
-            Err(why) => Err(no_routine(candidates[0].routine.kind(), &call.name, types, why)),
-        }
     }
 
     /// Puts the arguments in the order of the parameters, and fills in the defaults.
@@ -697,75 +632,6 @@ impl Binder<'_> {
     }
 }
 
-impl Candidate {
-    /// `types` are those of all the arguments, the named ones included.
-    fn of(routine: &Arc<Routine>, call: &FunctionCall, types: &[Type]) -> Option<Self> {
-        let unnamed = types.len().checked_sub(call.named_arguments.len())?;
-        let leading = routine.arguments().take(unnamed);
-        let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
-        let variadic = routine.parameters.iter().position(|parameter| parameter.is_variadic);
-        let spread = variadic.filter(|it| !call.variadic && positions.last() == Some(it));
-        if let Some(spread) = spread {
-            positions.resize(unnamed, spread);
-        }
-        if positions.len() < unnamed
-            || (variadic.is_some() && !call.variadic && !call.named_arguments.is_empty())
-        {
-            return None;
-        }
-        for (name, _) in &call.named_arguments {
-            let mut free =
-                routine.arguments().filter(|(position, _)| !positions.contains(position));
-            let (position, _) =
-                free.find(|(_, parameter)| parameter.name.as_ref() == Some(name))?;
-            positions.push(position);
-        }
-        let element_of = |(&at, &given): (&usize, &Type)| match routine.parameters[at].base {
-            Type::AnyElement => Some(given).filter(|it| *it != Type::Unknown),
-            Type::AnyArray => given.element(),
-            _ => None,
-        };
-        let element = if routine.is_polymorphic() {
-            positions.iter().zip(types).find_map(element_of)?
-        } else {
-            Type::Unknown
-        };
-        let mut parameters = routine.arguments();
-        parameters
-            .all(|(position, parameter)| {
-                positions.contains(&position) || parameter.default.is_some()
-            })
-            .then(|| Self {
-                routine: routine.clone(),
-                positions: positions.clone(),
-                spread,
-                element,
-            })
-    }
-
-    /// No argument is converted to what another has made of `anyelement`.
-    fn has_one_element(&self, given: &[Type]) -> bool {
-        !self.routine.is_polymorphic()
-            || self.positions.iter().zip(self.types()).zip(given).all(|((&at, own), given)| {
-                !self.routine.parameters[at].base.is_polymorphic()
-                    || [own, Type::Unknown].contains(given)
-            })
-    }
-
-    fn types(&self) -> Vec<Type> {
-        self.declared_types().into_iter().map(|it| it.instantiated(self.element)).collect()
-    }
-
-    /// A choice goes by these, so no argument counts as a match for a polymorphic parameter.
-    fn declared_types(&self) -> Vec<Type> {
-        let base = |&position: &usize| match self.routine.parameters[position].base {
-            array if self.spread == Some(position) => array.element().unwrap_or(array),
-            base => base,
-        };
-        self.positions.iter().map(base).collect()
-    }
-}
-
 fn series_form(types: &[Type]) -> Result<Vec<Type>> {
     use Type::{Int4, Int8, Numeric, Timestamp, TimestampTz};
     let steps = |base| match base {
@@ -787,7 +653,7 @@ fn other_form(name: &str, types: &[Type]) -> Option<Vec<Type>> {
     system.into_iter().chain(own).find(|it| choose_overload(&[it], types).is_ok()).map(Vec::from)
 }
 
-fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {
+pub(super) fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {
     let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
     match why {
         NoChoice::NoneFits => error!(UNDEFINED_FUNCTION, "{kind} {name}({types}) does not exist"),

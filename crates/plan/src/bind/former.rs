@@ -40,7 +40,7 @@ impl Construct {
                 "Write each row as ROW(...)::table.",
             ),
             Self::TransactionId => (
-                "an xid8 that is read from a text or made into JSON",
+                "an xid8 that is read from a text, made into JSON or told from a bigint",
                 "Use bigint and txid_current().",
             ),
         };
@@ -61,6 +61,15 @@ impl Binder<'_> {
     /// Must precede giving the construct its former meaning.
     pub(super) fn admit_former(&self, construct: Construct) -> Result<()> {
         if self.is_strict() { Err(construct.refusal()) } else { Ok(()) }
+    }
+
+    /// Must precede whatever would tell an `xid8` from a value of these types, which may be one.
+    pub(super) fn admit_bigint_for_xid8(&self, types: &[Type]) -> Result<()> {
+        let may_be_one = |it: &Type| it.element().unwrap_or(*it) == Type::Int8;
+        match self.trace.as_ref().is_some_and(|it| it.has_former_xid8) {
+            true if types.iter().any(may_be_one) => self.admit_former(Construct::TransactionId),
+            _ => Ok(()),
+        }
     }
 
     /// In stored text `xid8` is `bigint`, as it was everywhere before release 0.6.

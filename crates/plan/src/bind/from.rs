@@ -102,15 +102,8 @@ impl Binder<'_> {
         items: &[FromItem],
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
-        if locking.is_some_and(|locking| locking.wait == LockWait::SkipLocked) {
-            let is_table = |schema: &Option<String>, name: &str| {
-                self.catalog.table(&self.catalog.resolve(&written(schema.as_deref(), name))).is_ok()
-                    && (schema.is_some() || self.common_tables.iter().all(|it| it.name != name))
-            };
-            if !matches!(items, [FromItem::Table { schema, name, .. }] if is_table(schema, name)) {
-                unsupported!("SKIP LOCKED on anything but one table");
-            }
-        }
+        let skipping = locking.filter(|it| it.wait == LockWait::SkipLocked);
+        let skipped = skipping.map(|it| self.table_to_skip_in(items, it)).transpose()?;
         let mut joined: Option<(Node, Names)> = None;
         for item in items {
             joined = Some(match joined {
@@ -134,6 +127,9 @@ impl Binder<'_> {
             scan.early_lock = Some(crate::plan::RowLock::new(&scan.table, locking).mode);
         } else if locking.is_some() && matches!(items, [FromItem::Join(_)] | [_, _, ..]) {
             Self::lock_only_above(&mut node);
+        }
+        if skipped.flatten().and_then(|it| names.relation(it)).is_some_and(|it| it.is_optional) {
+            unsupported!("locking the nullable side of an outer join");
         }
         let mut locked = locking.iter().flat_map(|locking| &locking.tables);
         if let Some(name) = locked.find(|name| names.relation(name).is_none()) {
@@ -518,7 +514,7 @@ impl Binder<'_> {
             Definition::Table(table) => {
                 let columns = table.columns.iter().map(|it| (it.name.to_owned(), it.base.into()));
                 let Called::Rows(node, mut columns) =
-                    self.unnest(ListSource::System(table), columns.collect())
+                    self.unnest(ListSource::System(table, None), columns.collect())
                 else {
                     unreachable!("it gives rows")
                 };
@@ -718,7 +714,7 @@ fn shared_names(condition: &JoinCondition, left: &Names, right: &Names) -> Resul
     })
 }
 
-fn written(schema: Option<&str>, name: &str) -> String {
+pub(super) fn written(schema: Option<&str>, name: &str) -> String {
     schema.map_or_else(|| name.to_owned(), |schema| ast::qualified(schema, name))
 }
 

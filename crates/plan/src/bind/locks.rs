@@ -2,7 +2,7 @@
 //! since it began. As in PostgreSQL, that comes after its order and its values, and before its limit.
 //! The tables of a plain view or subquery in its `FROM` count as its own.
 
-use conclave_syntax::ast::{LockWait, Locking};
+use conclave_syntax::ast::{FromItem, LockWait, Locking};
 use conclave_transaction::{Intent, LockMode};
 use conclave_value::{Result, Type};
 
@@ -59,6 +59,44 @@ pub(super) fn combined(
 }
 
 impl Binder<'_> {
+    /// The alias of the one table among `items` whose locked rows are passed over, unless the clause names none of them.
+    pub(super) fn table_to_skip_in<'i>(
+        &self,
+        items: &'i [FromItem],
+        locking: &Locking,
+    ) -> Result<Option<&'i String>> {
+        let (mut pending, mut found) = (Vec::from_iter(items), None);
+        let is_meant = |alias| locking.tables.is_empty() || locking.tables.contains(alias);
+        while let Some(item) = pending.pop() {
+            let is_lockable = match item {
+                FromItem::Join(join) => {
+                    pending.extend([&join.left, &join.right]);
+                    true
+                }
+                FromItem::Table { schema, name, alias, .. } => {
+                    let alias = alias.as_ref().map_or(name, |it| &it.name);
+                    let key = super::from::written(schema.as_deref(), name);
+                    match schema.is_none() && self.common_tables.iter().any(|it| it.name == *name) {
+                        true => !locking.tables.contains(alias),
+                        false if !is_meant(alias) => true,
+                        false => {
+                            self.catalog.table(&self.catalog.resolve(&key)).is_ok()
+                                && found.replace(alias).is_none()
+                        }
+                    }
+                }
+                FromItem::Subquery { alias, .. } => !is_meant(&alias.name),
+                FromItem::Function { alias, .. } => {
+                    alias.as_ref().is_none_or(|it| !locking.tables.contains(&it.name))
+                }
+            };
+            if !is_lockable {
+                unsupported!("SKIP LOCKED of anything but one table");
+            }
+        }
+        Ok(found)
+    }
+
     /// Has a view or a subquery in `FROM` show the keys of the rows that it leaves to its reader to lock.
     pub(super) fn keys_to_lock(&mut self, node: &Node) -> Vec<(Slot, Expression)> {
         let (mut scans, mut assignments) = (std::mem::take(&mut self.locks.scans), Vec::new());

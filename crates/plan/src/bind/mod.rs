@@ -5,6 +5,7 @@
 
 mod call;
 mod comparison;
+mod convert;
 mod domains;
 mod feed;
 mod former;
@@ -15,6 +16,7 @@ mod inline;
 mod locks;
 mod modify;
 mod operands;
+mod overloads;
 mod parts;
 mod query;
 mod scalar;
@@ -22,6 +24,7 @@ mod scope;
 mod sources;
 mod spool;
 mod trace;
+mod xmax;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -103,6 +106,7 @@ pub struct Binder<'a> {
     is_for_new_table: bool,
     /// Its query gives the columns of a view.
     is_for_new_view: bool,
+    inserted: Option<xmax::Inserted>,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
     stored: StoredText,
@@ -282,6 +286,7 @@ impl<'a> Binder<'a> {
             is_returned: false,
             is_for_new_table: false,
             is_for_new_view: false,
+            inserted: None,
             view_owner: None,
             stored: StoredText::default(),
             read_at: None,
@@ -333,7 +338,8 @@ impl<'a> Binder<'a> {
         let mut plan = Plan::new(body, fields);
         plan.locked = self.locked;
         let results = plan.fields.iter().flatten().map(|it| it.declared.base);
-        plan.is_typed_anew = results.chain(self.parameters.iter().copied()).any(Type::has_xid8);
+        plan.is_typed_anew =
+            results.chain(self.parameters.iter().copied()).any(Type::is_of_level_6);
         plan.is_local = self.read_at.is_some_and(|it| it.date_order != Default::default());
         if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
             fail!(
@@ -631,6 +637,7 @@ fn analyzed(inner: Plan) -> Result<Plan> {
 fn fields_of(names: Vec<String>, sources: &Sources, outputs: &[Expression]) -> Vec<Field> {
     let field = |(at, (name, output)): (_, (_, &Expression))| Field {
         hides_domain: false,
+        is_spelt_out: output.is_spelt_out(),
         name,
         declared: output.kept_type(),
         source: sources.at(at),

@@ -12,6 +12,7 @@ use conclave_value::copy::CopyOptions;
 use conclave_value::{Coercion, DeclaredType, Result, Type, Value};
 
 use super::scope::{Names, Scope};
+use super::xmax::Inserted;
 use super::{Binder, fields_of};
 use crate::catalog::{Column, ColumnDefault, Formula, Object, Path, Table, spell_fully};
 use crate::plan::*;
@@ -162,7 +163,11 @@ impl Binder<'_> {
         }
         let (names, first_reference) =
             (Names::of_table(&table, alias, modify.new), self.references.len());
+        let (alias, depth, is_new) = (alias.clone(), self.scopes.len(), Self::is_new_row(&modify));
+        self.inserted =
+            table.find_column("xmax").is_none().then_some(Inserted { alias, depth, is_new });
         let fields = self.returning(&insert.returning, names, &mut modify)?;
+        self.inserted = None;
         self.note_reads(&table, first_reference, modify.new..modify.new + table.width());
         Ok((modify, fields))
     }

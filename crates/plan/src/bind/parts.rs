@@ -465,7 +465,7 @@ impl Binder<'_> {
             ListSource::Array(array) => {
                 Expression::collation_of(array.operands.iter().chain([array]))
             }
-            ListSource::System(_) | ListSource::Sequence(_) => Collation::Default,
+            ListSource::System(..) | ListSource::Sequence(_) => Collation::Default,
         };
         if let (ListSource::Array(array), 1) = (&source, columns.len()) {
             self.note_shape(slots.start, [array]);

@@ -9,6 +9,7 @@ mod database;
 mod domain;
 mod extension;
 mod identity;
+mod index;
 mod level;
 mod lookups;
 mod names;
@@ -35,6 +36,7 @@ pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
 pub use domain::Domain;
 pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL, STATEMENT_STATISTICS};
 pub use identity::Edit;
+pub use index::Index;
 pub use lookups::Change;
 pub use names::*;
 pub use objects::*;
@@ -109,6 +111,8 @@ struct Contents {
     dependents: Set<(String, ObjectKey)>,
     /// The name of each constraint, with its schema, and the table or domain that has it.
     constraints: Set<(String, Oid)>,
+    /// Each of an object's [`Object::bare_names`].
+    namesakes: Set<(String, ObjectKey)>,
     /// Whose each is.
     oids: HashMap<Oid, ObjectKey>,
     description: Arc<Description>,
@@ -198,6 +202,9 @@ impl Contents {
         for name in object.constraint_keys() {
             self.constraints.insert_mut((name, object.oid()));
         }
+        for name in object.bare_names() {
+            self.namesakes.insert_mut((name.to_owned(), object.key()));
+        }
         object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
         if let ObjectKey::Relation(name) = object.key() {
             self.edit(&name, |named| named.relation = Some(object.clone()));
@@ -250,6 +257,9 @@ impl Contents {
         }
         for name in object.constraint_keys() {
             self.constraints.remove_mut(&(name, object.oid()));
+        }
+        for name in object.bare_names() {
+            self.namesakes.remove_mut(&(name.to_owned(), object.key()));
         }
         for oid in object.oids() {
             if self.oids.get(&oid) == Some(&object.key()) {
@@ -322,7 +332,7 @@ impl Contents {
 
 impl Catalog {
     /// Below this, PostgreSQL's tools take an object for one of the system's.
-    const LAST_SYSTEM_OID: Oid = 1 << 14;
+    pub(crate) const LAST_SYSTEM_OID: Oid = 1 << 14;
 
     /// This catalog with one object replaced, added or removed.
     fn changed(&self, key: ObjectKey, object: Option<Object>) -> Self {
@@ -502,6 +512,20 @@ impl Catalog {
         let entries =
             self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
         entries.filter_map(|(_, dependent)| self.object(dependent))
+    }
+
+    /// The objects, in any schema, that have this name or a part with it. If it `is_prefix`, any that begins so will do.
+    pub(crate) fn namesakes<'a>(
+        &'a self,
+        name: &str,
+        is_prefix: bool,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Vec<&'a Object> {
+        self.note_listing();
+        let Contents { namesakes, objects, .. } = self.whole();
+        let entries = namesakes.range((name.to_owned(), ObjectKey::Relation(String::new()))..);
+        let entries = entries.take_while(|it| it.0 == name || is_prefix && it.0.starts_with(name));
+        entries.filter(|it| is_wanted(&it.0)).filter_map(|it| objects.get(&it.1)).collect()
     }
 
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.

@@ -322,6 +322,20 @@ impl Catalog {
         catalog
     }
 
+    /// An enum, a row's type, or an array of either.
+    pub fn type_with_oid(&self, oid: u32) -> Option<Type> {
+        let own = self.owner_of(oid)?.own_type()?;
+        [Some(own), own.array()].into_iter().flatten().find(|it| it.oid() == oid)
+    }
+
+    /// The version of a type that this catalog has, if it has one.
+    pub fn present_version(&self, base: Type) -> Type {
+        let Some(user) = base.user() else { return base };
+        let own = self.relation(&user.name).ok().and_then(Object::own_type);
+        let own = if base.element().is_some() { own.and_then(Type::array) } else { own };
+        own.filter(|it| *it == base).or_else(|| self.type_with_oid(base.oid())).unwrap_or(base)
+    }
+
     pub fn declared(&self, name: &TypeName) -> Result<DeclaredType> {
         let (name, is_array) = match name {
             TypeName::BuiltIn(declared) if self.hides_built_in(declared.base) => {
@@ -401,6 +415,12 @@ impl Catalog {
             Referent::Function => match self.resolve_routine(name) {
                 key if self.overloads(&key).iter().any(|it| self.is_hidden(it, name)) => None,
                 key if !self.overloads(&key).is_empty() => Some(spell(&key)),
+                _ if !conclave_value::is_built_in(name)
+                    && let Ok(cast @ (Object::Type(_) | Object::Domain(_))) =
+                        self.relation(&self.resolve(name)) =>
+                {
+                    Some(spell(cast.name()))
+                }
                 // PostgreSQL has these in extensions. They are built in here, and so are stored without a schema.
                 key => match unqualified(&key) {
                     "uuid_generate_v4" => Some("gen_random_uuid".to_owned()),

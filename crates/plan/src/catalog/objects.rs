@@ -151,6 +151,22 @@ impl Object {
         names
     }
 
+    /// Those of itself and its parts, without their schema.
+    pub(super) fn bare_names(&self) -> Vec<&str> {
+        let mut names = vec![conclave_syntax::ast::unqualified(self.name())];
+        match self {
+            Self::Table(table) => {
+                names.extend(table.paths().map(|it| table.name_of(it)));
+                names.extend(table.constraints().map(|it| it.0));
+                names.extend(table.triggers.iter().map(|it| &*it.name));
+            }
+            Self::Domain(domain) => names.extend(domain.checks.iter().map(|it| &*it.name)),
+            _ => {}
+        }
+        names.retain(|it| !it.is_empty());
+        names
+    }
+
     /// The names of its constraints, in its schema.
     pub(super) fn constraint_keys(&self) -> Vec<String> {
         let key = |name: &str| super::beside(self.name(), name).into_owned();

@@ -20,7 +20,6 @@ use std::sync::Arc;
 
 use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeId};
 use conclave_types::{Level, codec};
-use conclave_value::Type;
 
 use super::{
     Catalog, Contents, Edit, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention, SchemaVersion,
@@ -77,6 +76,8 @@ enum Extension {
     /// For each index.
     Included(Vec<Vec<usize>>),
     Vintage(Level),
+    /// For each index, from level 6 on.
+    EqualNulls(Vec<bool>),
 }
 
 fn encode_object(object: &Object) -> Vec<u8> {
@@ -84,11 +85,13 @@ fn encode_object(object: &Object) -> Vec<u8> {
         Object::Table(table) => {
             let publishing = Some(table.publishing.clone()).filter(|it| *it != Default::default());
             let included = Vec::from_iter(table.indexes.iter().map(|it| it.included.clone()));
+            let equal_nulls = Vec::from_iter(table.indexes.iter().map(|it| it.has_equal_nulls));
             vec![
                 table.retention.map(Extension::Retention),
                 publishing.map(Extension::Publishing),
                 table.has_row_security.then_some(Extension::RowSecurity),
                 included.iter().any(|it| !it.is_empty()).then_some(Extension::Included(included)),
+                equal_nulls.contains(&true).then_some(Extension::EqualNulls(equal_nulls)),
             ]
         }
         Object::Role(role) => vec![role.can_replicate.then_some(Extension::CanReplicate)],
@@ -124,6 +127,10 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
                 .iter_mut()
                 .zip(all)
                 .for_each(|(index, it)| index.included = it),
+            (Object::Table(table), Extension::EqualNulls(all)) => {
+                let indexes = Arc::make_mut(table).indexes.iter_mut();
+                indexes.zip(all).for_each(|(index, it)| index.has_equal_nulls = it)
+            }
             (Object::Table(table), Extension::RowSecurity) => {
                 Arc::make_mut(table).has_row_security = true
             }
@@ -298,12 +305,10 @@ pub async fn write_change(
         if let Object::Table(table) = object {
             catalog.settle_publishing(Arc::make_mut(table))?;
         }
-        if object.types().into_iter().any(Type::has_xid8) {
-            super::require_finalized(transaction.level(), "storing the type xid8")?;
-        }
         give_oids(catalog, object)?;
         object.store_vintage();
         prepare(object)?;
+        catalog.admit_at(transaction.level(), object)?;
     }
     catalog.admit(&edit)?;
     if let Edit::Put(Object::Table(table)) = &edit {
@@ -423,6 +428,11 @@ mod tests {
     #[test]
     fn golden_bytes_of_a_vintage() {
         assert_eq!(codec::encode(&Extension::Vintage(Level::V0_3)), b"\x06\x03");
+    }
+
+    #[test]
+    fn golden_bytes_of_equal_nulls() {
+        assert_eq!(codec::encode(&Extension::EqualNulls(vec![false, true])), b"\x07\x02\0\x01");
     }
 
     #[test]

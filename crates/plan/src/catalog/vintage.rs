@@ -35,9 +35,17 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
     const AT_4: &str = "digest has_column_privilege hashint4 hashint8 hashtext hashtextextended hmac \
         pg_get_publication_tables pg_get_replica_identity_index pg_last_wal_receive_lsn pg_last_wal_replay_lsn \
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
+    const AT_6: &str = "current_query get_bit set_bit pg_get_keywords pg_stat_statements_reset regexp_count regexp_like regexp_match \
+        regexp_matches regexp_split_to_array regexp_split_to_table regexp_substr similar_to_escape statement_timestamp";
     let is_at_4 = match name {
         "row like" => return Some(Level::V0_5),
-        "pg_stat_statements_reset" => return Some(Level::V0_6),
+        _ if AT_6.split_ascii_whitespace().any(|it| it == name) => return Some(Level::V0_6),
+        "regexp_replace" if arguments.get(3).is_some_and(|it| it.is_integer()) => {
+            return Some(Level::V0_6);
+        }
+        "substring" if matches!(arguments, [_, it, _] if it.is_string()) => {
+            return Some(Level::V0_6);
+        }
         "pg_size_pretty" => arguments != [Type::Int8],
         "pg_has_role" => arguments.len() == 3,
         _ => AT_4.split_ascii_whitespace().any(|it| it == name),
@@ -79,7 +87,13 @@ impl Object {
 }
 
 /// The relations of the catalog that releases 0.4 and 0.6 added. Nobody could give their names to another since.
-const ADDED_RELATIONS: [&str; 4] = [
+const ADDED_RELATIONS: [&str; 10] = [
+    "pg_authid",
+    "pg_available_extension_versions",
+    "pg_available_extensions",
+    "pg_group",
+    "pg_shadow",
+    "pg_subscription_rel",
     "pg_publication_tables",
     "pg_replication_slots",
     "pg_stat_statements",
@@ -187,7 +201,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [403, 101, 26],
+            [440, 102, 28],
             "`added_at` must have each new function and each new form"
         );
     }

@@ -30,6 +30,12 @@ pub(super) struct Merit {
 }
 
 impl Merit {
+    /// For a system table, by a value or else by a pattern.
+    pub(super) fn of_key(is_value: bool) -> Self {
+        let (equalities, bounds) = if is_value { (1, 0) } else { (0, 2) };
+        Self { is_whole_key: is_value, equalities, bounds, ..Self::default() }
+    }
+
     pub(crate) fn is_lookup(self) -> bool {
         self.equalities > 0
     }

@@ -257,7 +257,7 @@ impl Evaluator<'_> {
             | Operation::Check(_)
             | Operation::CheckElements(_)
             | Operation::CheckFields(_)
-            | Operation::DropFields
+            | Operation::ToVersion
             | Operation::Quantified(..) => self.compute_with_parts(expression)?,
             Operation::Fail(error) => return Err(error.clone().into()),
             Operation::Task(task) => {
@@ -296,8 +296,8 @@ impl Evaluator<'_> {
                     None => admit(value)?,
                 }
             }
-            (Operation::DropFields, [value]) => {
-                drop_fields(value, expression.operands[0].base(), expression.base())?
+            (Operation::ToVersion, [value]) => {
+                to_version(value, expression.operands[0].base(), expression.base())?
             }
             (Operation::Field(position), [row]) => field_of(row, *position),
             (Operation::Quantified(test, all), [left, array])
@@ -368,19 +368,22 @@ fn field_of(row: &Value, position: usize) -> Value {
     row.items().and_then(|fields| fields.get(position)).cloned().unwrap_or_default()
 }
 
-fn drop_fields(value: &Value, from: Type, to: Type) -> Result<Value, SqlError> {
+fn to_version(value: &Value, from: Type, to: Type) -> Result<Value, SqlError> {
+    if let (Value::Labeled(own), Some(labels)) = (value, to.labels()) {
+        let label = labels.iter().find(|it| it.number == own.number);
+        return Ok(Value::Labeled(label.unwrap_or(own).clone()));
+    }
     let Some(items) = value.items().filter(|_| !from.is_same_version(to)) else {
         return Ok(value.clone());
     };
     if let Some((from, to)) = from.element().zip(to.element()) {
-        let items = items.iter().map(|item| drop_fields(item, from, to));
-        return Value::array(items.collect::<Result<Vec<_>, _>>()?);
+        return value.map_items(|_, item| to_version(item, from, to));
     }
     let (mut names, mut values) = (Vec::new(), Vec::new());
     for ((name, old), item) in from.fields().unwrap_or_default().iter().zip(items) {
         if let Some((_, new)) = to.fields().unwrap_or_default().iter().find(|it| it.0 == *name) {
             names.push(name.clone());
-            values.push(drop_fields(item, old.base, new.base)?);
+            values.push(to_version(item, old.base, new.base)?);
         }
     }
     Value::record(names.into(), values)

@@ -54,8 +54,8 @@ pub enum Operation {
     CheckElements(Vec<Arc<Domain>>),
     /// The same for the fields at these positions of a row, or of each in an array of rows. It also rounds them.
     CheckFields(Vec<(usize, Arc<Domain>)>),
-    /// Its operand, as a value of a later version of its type that has fewer fields at some depth.
-    DropFields,
+    /// Its operand, as a value of a later version of its type that has fewer fields, or other labels, at some depth.
+    ToVersion,
     /// Whether the first operand compares so with any element of the second, or with all.
     Quantified(#[serde(serialize_with = "super::by_name")] &'static Function, bool),
     /// An error that counts only if evaluation gets here.
@@ -148,6 +148,8 @@ pub enum Builtin {
     Lock(crate::plan::LockRequest),
     Feed(crate::replication::FeedFunction),
     ResetStatistics,
+    StatementTime,
+    CurrentQuery,
 }
 
 pub struct Subquery {
@@ -343,6 +345,12 @@ impl Expression {
 
     pub(crate) fn as_constant(&self) -> Option<&Value> {
         if let Operation::Constant(value) = &self.operation { Some(value) } else { None }
+    }
+
+    /// Whether it is a constant, or a row that is written as one.
+    pub(crate) fn is_spelt_out(&self) -> bool {
+        self.as_constant().is_some()
+            || matches!(&self.operation, Operation::Row(it) if it.is_empty())
     }
 
     /// Whether `test` holds for any part of this.

@@ -26,11 +26,13 @@ mod prediction;
 mod pushdown;
 mod row_lock;
 mod sample;
+mod system_key;
 mod trim;
 mod walk;
 
 use std::sync::{Arc, OnceLock};
 
+pub use self::system_key::SystemKey;
 use arc_swap::ArcSwapOption;
 use conclave_syntax::ast;
 use conclave_types::Level;

@@ -63,6 +63,11 @@ impl Modify {
         )
     }
 
+    /// For an upsert, a slot that is null just if no row was in the way of the latest.
+    pub fn obstacle_witness(&self) -> Option<usize> {
+        self.table.key_positions().next().filter(|_| self.is_upsert()).map(|at| self.old + at)
+    }
+
     /// Whether another part of its statement changes the same table.
     pub fn shares_table(&self, plan: &Plan) -> bool {
         plan.modifications().filter(|it| it.table.storage_id() == self.table.storage_id()).count()

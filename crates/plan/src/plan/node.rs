@@ -195,7 +195,10 @@ pub struct List {
 pub enum ListSource {
     Array(Expression),
     Sequence(#[serde(serialize_with = "super::never_the_same")] Arc<crate::catalog::Sequence>),
-    System(#[serde(serialize_with = "super::never_the_same")] &'static crate::system::SystemTable),
+    System(
+        #[serde(serialize_with = "super::never_the_same")] &'static crate::system::SystemTable,
+        #[serde(skip)] Option<super::SystemKey>,
+    ),
 }
 
 /// The rows of the first term, and those of the second for each row that either has given.

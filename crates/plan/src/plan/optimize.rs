@@ -171,6 +171,10 @@ impl Planner<'_> {
                     [self.plain(first, Vec::new()), self.by_rules().plain(step, Vec::new())];
                 (Node::Recursion(recursion), false)
             }
+            Node::Unnest(mut unnest) => {
+                unnest.restrict(&conditions);
+                (Node::Unnest(unnest), false)
+            }
             source => (source, false),
         };
         let is_ordered = is_ordered || is_unordered || node.is_single();

@@ -45,6 +45,7 @@ impl Node {
     fn merit_within(&self, conditions: &[Expression]) -> Merit {
         match self {
             Self::Scan(scan) => scan.merit(conditions),
+            Self::Unnest(unnest) => unnest.merit(conditions),
             Self::Filter { input, conditions: own } => {
                 input.merit_within(&[own, conditions].concat())
             }
@@ -94,8 +95,16 @@ fn restate_condition(
     condition: &Expression,
     assignments: &[(Slot, Expression)],
 ) -> Option<Expression> {
+    // Such as `'t'::regclass`, which reads nothing but its operands.
+    let is_opaque = |it: &Expression| matches!(&it.operation, Operation::Task(task) if !matches!(**task, Task::System(_)));
+    let is_assigned = |slot| assignments.iter().any(|it| it.0 == slot);
+    if condition.has_task() && !condition.any(&is_opaque) && !condition.reads(is_assigned) {
+        return Some(condition.clone());
+    }
     let is_independent = condition.as_subquery().is_some_and(|it| !it.is_correlated);
-    if !(is_independent || condition.as_comparison().is_some()) || !is_movable(condition) {
+    let is_test =
+        condition.as_comparison().is_some() || matches!(condition.operation, Operation::In);
+    if !(is_independent || is_test) || !is_movable(condition) {
         return restate(condition, assignments);
     }
     let operands = condition.operands.iter().map(|it| restate_condition(it, assignments));

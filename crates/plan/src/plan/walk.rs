@@ -40,9 +40,10 @@ impl Node {
             }
             Self::Values { rows, .. } => rows.iter().flatten().collect(),
             Self::Unnest(unnest) => {
-                let arrays = unnest.lists.iter().filter_map(|list| match &list.source {
-                    ListSource::Array(array) => Some(array),
-                    ListSource::System(_) | ListSource::Sequence(_) => None,
+                let arrays = unnest.lists.iter().flat_map(|list| match &list.source {
+                    ListSource::Array(array) => std::slice::from_ref(array),
+                    ListSource::System(_, Some(key)) => &key.values,
+                    ListSource::System(_, None) | ListSource::Sequence(_) => &[],
                 });
                 arrays.collect()
             }
@@ -182,7 +183,11 @@ impl Node {
         !self.any(&|node| match node {
             Self::Routine { .. } | Self::Prelude { .. } | Self::CopyIn(_) => true,
             Self::Spooled { source, .. } => source.is_lazy,
-            Self::Unnest(unnest) if node.expressions().len() < unnest.lists.len() => true,
+            Self::Unnest(unnest)
+                if unnest.lists.iter().any(|it| !matches!(it.source, ListSource::Array(_))) =>
+            {
+                true
+            }
             Self::Scan(scan) if scan.intent != conclave_transaction::Intent::Read => true,
             _ => !node.expressions().into_iter().all(Expression::is_portable),
         })

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ExprKind, Statement, Variable, VariableType};
-use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Text, Type, Value, fuel};
+use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value, fuel};
 
 use super::control::Enclosure;
-use super::result::have_types;
-use super::variables::{Kind, Record, Scalar};
+use super::fill::{
+    converted, fill, fill_each, fill_record, fill_result, is_whole, wrong_structure,
+};
+use super::variables::{Kind, Scalar};
 use super::{
     Body, Dynamic, DynamicMode, Findings, Instruction, Program, Source, Target, Targets, Variables,
 };
@@ -245,6 +247,10 @@ impl Compiler<'_> {
         let ExprKind::Column { table: None, name } = &expr.kind else { return None };
         let width = row.declared.base.fields()?.len();
         let Kind::Record(_) = self.variables.find(None, name)? else { return None };
+        // One that holds a whole row may be null.
+        if self.variables.read(None, name)?.ok()?.base().fields().is_some() {
+            return None;
+        }
         let mut values = Vec::from_iter(self.variables.fields(name)?.into_iter().map(|it| it.0));
         (!values.is_empty()).then(|| {
             values.resize_with(width, Expression::default);
@@ -322,11 +328,18 @@ impl Compiler<'_> {
 
     fn declare_record(&mut self, declaration: &ast::Declaration, label: Option<&str>) {
         let record = self.variables.allocate_record();
-        self.variables.declare(&declaration.name, label, Kind::Record(record.clone()));
-        self.push_or_fail(match declaration.initial {
-            Some(_) => Err(SqlError::unsupported("a record with an initial value")),
-            None => Ok(Instruction::Assign(record.slot, record.shape())),
-        });
+        self.push(Instruction::Assign(record.slot, record.shape()));
+        let record = match &declaration.initial {
+            Some(_) if declaration.constant || declaration.not_null => {
+                self.push_or_fail(Err(SqlError::unsupported(
+                    "a record that is CONSTANT or NOT NULL",
+                )));
+                record
+            }
+            Some(initial) => self.assign_record(record, initial),
+            None => record,
+        };
+        self.variables.declare(&declaration.name, label, Kind::Record(record));
     }
 
     /// The row variable that `target` is a field of, if it is one, and the field's position.
@@ -345,7 +358,13 @@ impl Compiler<'_> {
     /// `target := value`, where the target may be a field of a row.
     pub(crate) fn assign_to(&mut self, target: &Variable, expr: &ast::Expr) -> Result<()> {
         let Some((row, position)) = self.row_with(target).transpose()? else {
-            return self.scalar_target(target).map(|scalar| self.assign(scalar, expr));
+            return match self.target(target)? {
+                Kind::Record(record) => {
+                    self.assign_record(record, expr);
+                    Ok(())
+                }
+                _ => self.scalar_target(target).map(|scalar| self.assign(scalar, expr)),
+            };
         };
         let fields = bind::fields(&row.value()).unwrap_or_default();
         let mut values: Vec<_> = fields.into_iter().map(|(_, value)| value).collect();
@@ -654,114 +673,6 @@ impl Compiler<'_> {
             self.push(Instruction::Emit(vec![Expression::constant(Value::text(""), Type::Void)]));
         }
     }
-}
-
-/// One column of a row, or a null if it has no such, as a value of this type.
-fn converted(
-    catalog: &Catalog,
-    fields: &[Field],
-    position: usize,
-    declared: DeclaredType,
-) -> Result<Expression> {
-    let value = fields.get(position).map(|field| Expression::slot(position, field.declared));
-    Binder::new(catalog, Vec::new()).convert(
-        value.unwrap_or_default(),
-        declared,
-        Coercion::Procedural,
-    )
-}
-
-/// The same for a field of a row. What has its domain already is not checked again, since it is null if no row is found.
-fn as_field(
-    catalog: &Catalog,
-    fields: &[Field],
-    position: usize,
-    declared: DeclaredType,
-) -> Result<Expression> {
-    match fields.get(position) {
-        Some(field)
-            if declared.domain().is_some() && field.declared.domain() == declared.domain() =>
-        {
-            Ok(Expression::slot(position, field.declared))
-        }
-        _ => converted(catalog, fields, position, declared),
-    }
-}
-
-/// The fields of the variable, if there is only one and it is a row.
-fn spread(scalars: &[Scalar]) -> Option<&'static [(Text, DeclaredType)]> {
-    if let [only] = scalars { only.declared.base.fields() } else { None }
-}
-
-/// Whether a result with `own` fields is the lone column itself, and does not have that as its field.
-fn is_whole(own: &[(Text, DeclaredType)], fields: &[Field]) -> bool {
-    let [Field { declared: column, .. }] = fields else { return false };
-    column.base.is_row() && !matches!(own, [(_, only)] if only.base == column.base)
-}
-
-fn wrong_structure() -> SqlError {
-    error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
-}
-
-/// For the variables of one row of a routine's result, which takes no other number of columns.
-pub fn fill_result(
-    catalog: &Catalog,
-    routine: &Routine,
-    row: &[Scalar],
-    fields: &[Field],
-) -> Result<Targets> {
-    let own = spread(row).filter(|own| !(routine.is_sql && is_whole(own, fields)));
-    let wanted = match own {
-        Some(own) => own.iter().map(|it| it.1).collect(),
-        None => routine.result_declarations(),
-    };
-    let given = Vec::from_iter(fields.iter().map(|it| it.declared));
-    // SQL converts a result as an assignment would, and PL/pgSQL not at all.
-    match if routine.is_sql {
-        Some(given.len() == wanted.len())
-    } else {
-        have_types(&given, &wanted)
-    } {
-        Some(true) if own.is_some() => fill(catalog, row, fields),
-        Some(true) => fill_each(catalog, row, fields),
-        // PostgreSQL compares them with the caller's list of columns.
-        Some(false) if matches!(wanted[..], [only] if only.base == Type::Record) => {
-            Err(SqlError::unsupported("a result whose columns are not declared"))
-        }
-        Some(false) => Err(wrong_structure()),
-        None => Err(SqlError::unsupported(
-            "returning a column that may lack the domain or the row type of the result's",
-        )
-        .with_hint("Cast the column to the type that the function declares.")),
-    }
-}
-
-/// Targets beyond the row's columns get nulls. A row variable takes a column for each field, even a lone row.
-pub fn fill(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
-    let Some(own) = spread(scalars) else { return fill_each(catalog, scalars, fields) };
-    let values = own.iter().enumerate().map(|(at, field)| as_field(catalog, fields, at, field.1));
-    let names = own.iter().map(|(name, _)| name.clone()).collect();
-    let values = values.collect::<Result<_>>()?;
-    let row = Expression::new(Operation::Row(names), values, scalars[0].declared.base);
-    Ok(vec![Target::whole(scalars[0].slot, row)])
-}
-
-pub(super) fn fill_record(catalog: &Catalog, record: Record) -> Result<Targets> {
-    let target = |(at, scalar): (usize, Scalar)| {
-        Ok(Target::whole(scalar.slot, as_field(catalog, &record.fields, at, scalar.declared)?))
-    };
-    let mut targets: Targets =
-        record.scalars()?.into_iter().enumerate().map(target).collect::<Result<_>>()?;
-    targets.push(Target::whole(record.slot, record.shape()));
-    Ok(targets)
-}
-
-fn fill_each(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
-    let target = |(position, &scalar): (usize, &Scalar)| {
-        let value = converted(catalog, fields, position, scalar.declared)?;
-        Ok(Target::whole(scalar.slot, checked(scalar, value)))
-    };
-    scalars.iter().enumerate().map(target).collect()
 }
 
 /// A position in a routine's body means nothing to the client that called it.

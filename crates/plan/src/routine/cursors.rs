@@ -5,8 +5,9 @@ use std::sync::Arc;
 use conclave_syntax::ast::{BoundCursor, CursorSource, Expr, Statement, Step, Variable};
 use conclave_value::{Result, Type};
 
-use super::compile::{Compiler, Reader, fill, fill_record};
+use super::compile::{Compiler, Reader};
 use super::control::LATER;
+use super::fill::{fill, fill_record};
 use super::variables::{Kind, Record, Scalar};
 use super::{DynamicMode, Instruction, Source, Targets};
 use crate::catalog::Catalog;

@@ -8,8 +8,10 @@
 pub mod compile;
 mod control;
 mod cursors;
+pub mod fill;
 mod readings;
 mod reads;
+mod records;
 mod result;
 mod trigger;
 pub mod variables;

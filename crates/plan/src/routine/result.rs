@@ -13,15 +13,16 @@ use crate::stop::error;
 ///
 /// That is not known if one only lacks a domain or the name of its row type. The binder loses those, as in a parameter
 /// of `EXECUTE`, and a handler must not catch an error that PostgreSQL may not have.
-pub(super) fn have_types(given: &[DeclaredType], wanted: &[DeclaredType]) -> Option<bool> {
-    let has_type = |(given, wanted): (&DeclaredType, &DeclaredType)| {
+/// Each that is `given` comes with whether it is spelt out, and so has lost nothing.
+pub(super) fn have_types(given: &[(DeclaredType, bool)], wanted: &[DeclaredType]) -> Option<bool> {
+    let has_type = |((given, is_spelt_out), wanted): (&(DeclaredType, bool), &DeclaredType)| {
         let [given, wanted] = [given, wanted].map(|it| it.without_collation());
         // A column or a result from before release 0.6 has `bigint` for `xid8`.
         let is_same = given.base.with_bigint_for_xid8() == wanted.base.with_bigint_for_xid8();
         let [own, its] = [given, wanted].map(|it| it.base.element().unwrap_or(it.base));
         let lacks_domain = is_same && given.domain().is_none() && wanted.domain().is_some();
         let lacks_name = own == Type::Record && its.fields().is_some();
-        (!lacks_domain && !lacks_name).then(|| {
+        (*is_spelt_out || !(lacks_domain || lacks_name)).then(|| {
             (is_same || wanted.base == Type::Record && given.base.is_row())
                 && given.domain() == wanted.domain()
                 && wanted.modifier.is_none_or(|it| given.modifier == Some(it))
@@ -37,16 +38,19 @@ pub(super) fn have_types(given: &[DeclaredType], wanted: &[DeclaredType]) -> Opt
 /// Says of each row that `value` may come to whether it has the fields of `result`, if that is known.
 fn judge(binder: &Binder, value: &Expression, result: Type, verdicts: &mut Vec<Option<bool>>) {
     let declared = |row: Type| Vec::from_iter(row.fields().into_iter().flatten().map(|it| it.1));
-    let fits = |given: &[DeclaredType]| have_types(given, &declared(result));
+    let fits = |given: &[(DeclaredType, bool)]| have_types(given, &declared(result));
     let own = binder.named_type(value).unwrap_or(value.base());
     let choices: Vec<_> = match &value.operation {
         Operation::Fail(_) | Operation::Constant(Value::Null) => return,
         _ if own == result => return verdicts.push(Some(true)),
         _ if own != Type::Record => {
-            return verdicts.push(if own.is_row() { fits(&declared(own)) } else { Some(false) });
+            let fields = Vec::from_iter(declared(own).into_iter().map(|it| (it, false)));
+            return verdicts.push(if own.is_row() { fits(&fields) } else { Some(false) });
         }
         Operation::Row(_) => {
-            let field = |it: &Expression| binder.named_type(it).map_or(it.declared, Into::into);
+            let field = |it: &Expression| {
+                (binder.named_type(it).map_or(it.declared, Into::into), it.is_spelt_out())
+            };
             return verdicts.push(fits(&Vec::from_iter(value.operands.iter().map(field))));
         }
         Operation::Case => value.operands.chunks(2).filter_map(<[_]>::last).collect(),

@@ -115,6 +115,28 @@ impl Scalar {
 }
 
 impl Record {
+    /// The name of the first field of one that was assigned a row as one value, which may be null. Only that field has a slot.
+    /// If the row's type has no name, the others describe its fields.
+    pub(super) const WHOLE: &str = "\0whole";
+
+    fn held_row(&self) -> Option<Expression> {
+        let first = self.fields.first().filter(|it| it.name == Self::WHOLE)?;
+        Some(Expression::slot(self.slot + 1, first.declared))
+    }
+
+    /// Each field's name and value.
+    fn values(&self) -> Result<Vec<(String, Expression)>> {
+        let names = self.fields.iter().map(|it| it.name.clone());
+        let Some(row) = self.held_row() else {
+            return Ok(names.zip(self.scalars()?.into_iter().map(Scalar::value)).collect());
+        };
+        let select = |(at, it): (usize, &Field)| {
+            (it.name.clone(), Expression::new(Operation::Field(at), vec![row.clone()], it.declared))
+        };
+        Ok(bind::fields(&row)
+            .unwrap_or_else(|| self.fields[1..].iter().enumerate().map(select).collect()))
+    }
+
     pub fn shape(&self) -> Expression {
         Expression::constant(Value::Int(self.shape), Type::Int8)
     }
@@ -131,8 +153,8 @@ impl Record {
 
     /// Whether it lacks the field shows only when it is read: another assignment may give it one.
     fn field(&self, record: &str, name: &str) -> Result<Expression> {
-        let value = match self.fields.iter().position(|field| field.name == name) {
-            Some(position) => self.scalars()?[position].value(),
+        let value = match self.values()?.into_iter().find(|field| field.0 == name) {
+            Some((_, value)) => value,
             None => Expression::failure(
                 error!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
                 Type::Unknown,
@@ -142,8 +164,11 @@ impl Record {
     }
 
     fn whole(&self, record: &str) -> Result<Expression> {
-        let names = self.fields.iter().map(|field| field.name.as_str().into()).collect();
-        let values = self.scalars()?.into_iter().map(Scalar::value).collect();
+        if let Some(row) = self.held_row().filter(|it| it.base() != Type::Record) {
+            return Ok(self.guarded(record, row));
+        }
+        let (names, values) =
+            self.values()?.into_iter().map(|(name, it)| (name.into(), it)).unzip();
         Ok(self.guarded(record, bind::row(values, names)))
     }
 
@@ -331,11 +356,7 @@ impl Variables {
                 );
             }
         };
-        let values = record
-            .scalars()
-            .ok()?
-            .into_iter()
-            .map(|field| self.noted(record.guarded(name, field.value())));
-        Some(values.zip(record.fields.iter().map(|field| field.name.clone())).collect())
+        let guard = |(field, value)| (self.noted(record.guarded(name, value)), field);
+        Some(record.values().ok()?.into_iter().map(guard).collect())
     }
 }

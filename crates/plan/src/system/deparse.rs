@@ -23,6 +23,10 @@ fn joined(parts: impl Iterator<Item = String>) -> String {
     parts.collect::<Vec<_>>().join(", ")
 }
 
+fn equal_nulls(table: &Table, path: Path) -> &'static str {
+    if table.index(path).is_some_and(|it| it.has_equal_nulls) { " NULLS NOT DISTINCT" } else { "" }
+}
+
 fn column_list(table: &Table, columns: &[usize]) -> String {
     joined(columns.iter().map(|&column| quote(&table.columns[column].name)))
 }
@@ -39,6 +43,7 @@ fn type_name(base: Type) -> String {
     match base.user() {
         Some(user) => spell_fully(&user.name) + brackets,
         None if base.element().unwrap_or(base) == Type::Char => format!("bpchar{brackets}"),
+        None if base.element().unwrap_or(base) == Type::Bit => format!("\"bit\"{brackets}"),
         None => base.to_string(),
     }
 }
@@ -241,17 +246,24 @@ impl Deparser<'_> {
         } else {
             "btree"
         };
+        let nulls = equal_nulls(table, path);
         let unique = if table.is_unique(path) { "UNIQUE " } else { "" };
         let (name, table, parts) =
             (quote(table.name_of(path)), self.table_name(table), parts.join(", "));
-        Ok(format!("CREATE {unique}INDEX {name} ON {table} USING {method} ({parts}){predicate}"))
+        Ok(format!(
+            "CREATE {unique}INDEX {name} ON {table} USING {method} ({parts}){nulls}{predicate}"
+        ))
     }
 
     pub fn constraint(&self, table: &Table, kind: Kind) -> Result<String> {
         let validity = |is_unproven| if is_unproven { " NOT VALID" } else { "" };
         Ok(match kind {
             Kind::Key(Path::Primary) => format!("PRIMARY KEY ({})", column_list(table, &table.key)),
-            Kind::Key(path) => format!("UNIQUE ({})", column_list(table, table.columns_of(path))),
+            Kind::Key(path) => format!(
+                "UNIQUE{} ({})",
+                equal_nulls(table, path),
+                column_list(table, table.columns_of(path))
+            ),
             Kind::Check(it) => {
                 format!(
                     "CHECK ({}){}",

@@ -7,8 +7,8 @@ use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
     Audience, Catalog, ColumnDefault, Defaults, Domain, EXTENSIONS, Grants, KnownExtension, Object,
-    Oid, PLPGSQL, Path, Routine, Sequence, Table, Trigger, View, is_temporary, names_in,
-    schema_name, spell_fully,
+    Oid, PLPGSQL, Path, Routine, STATEMENT_STATISTICS, Sequence, Table, Trigger, View,
+    is_temporary, names_in, schema_name, spell_fully,
 };
 use crate::configuration::Configuration;
 
@@ -94,6 +94,7 @@ fn category(base: Type) -> &'static str {
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
         Type::Interval => "T",
         Type::Inet => "I",
+        Type::Bit | Type::VarBit => "V",
         Type::Numeric | Type::Float4 | Type::Float8 | Type::Oid => "N",
         Type::Unknown => "X",
         Type::Record | Type::Void => "P",
@@ -146,11 +147,31 @@ impl Describer<'_> {
         self.catalog.objects().try_for_each(|object| self.object(object))
     }
 
+    /// For a table with keys, whose built-in rows are the same in every catalog.
+    pub(super) fn rows_of_built_in(mut self) -> Value {
+        self.built_in();
+        self.rows.into_value()
+    }
+
+    pub(super) fn rows_of(mut self, object: &Object) -> Result<Value> {
+        self.object(object).map(|()| self.rows.into_value())
+    }
+
     fn stored_settings(&mut self, defaults: &Defaults) {
         let Audience { role, is_in_database } = defaults.audience;
         let database = if is_in_database { super::DATABASE_OID } else { 0 };
         put!(self, pg_db_role_setting, setdatabase: database, setrole: role.unwrap_or(0),
             setconfig: assignments(defaults));
+    }
+
+    fn role(&mut self, role: &crate::catalog::Role) {
+        let (oid, key) = (role.oid, &role.name);
+        put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
+            rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolconfig: self.defaults(oid),
+            rolconnlimit: role.connection_limit.map_or(-1, i64::from));
+        put!(self, pg_authid, oid: oid, rolname: key, rolsuper: role.is_superuser,
+            rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolpassword: role.verifier.as_ref(),
+            rolconnlimit: role.connection_limit.map_or(-1, i64::from));
     }
 
     fn publication(&mut self, it: &crate::catalog::Publication) {
@@ -161,7 +182,11 @@ impl Describer<'_> {
     }
 
     fn extension(&mut self, it: &KnownExtension) {
-        let Some(schema) = self.catalog.schema_of_extension(it) else { return };
+        let (schema, is_language) = (self.catalog.schema_of_extension(it), it.name == PLPGSQL);
+        put!(self, pg_available_extension_versions, name: it.name, version: it.version, installed: schema.is_some(),
+            trusted: it.name != STATEMENT_STATISTICS, relocatable: !is_language, schema: is_language.then_some("pg_catalog"),
+            comment: it.description);
+        let Some(schema) = schema else { return };
         put!(self, pg_extension, oid: it.oid, extname: it.name, extversion: it.version,
             extnamespace: schema_oid(self.catalog, &schema), extrelocatable: it.name != PLPGSQL);
         put!(self, pg_description, objoid: it.oid, classoid: oid_of("pg_extension"), description: it.description);
@@ -181,6 +206,9 @@ impl Describer<'_> {
         let access = || vec![format!("{role}=UC/{role}"), format!("=U/{role}")];
         put!(self, pg_namespace, oid: PUBLIC_OID, nspname: "public", nspowner: owner, nspacl: access());
         put!(self, pg_roles, oid: owner, rolname: role, rolsuper: false, rolcanlogin: false, rolconnlimit: -1);
+        put!(self, pg_authid, oid: owner, rolname: role, rolsuper: false, rolcanlogin: false, rolconnlimit: -1);
+        put!(self, pg_authid, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
+            rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true, rolreplication: true);
         for (name, oid) in LANGUAGES {
             put!(self, pg_language, oid: oid, lanname: name, lanispl: name != "sql", lanpltrusted: true);
         }
@@ -194,7 +222,10 @@ impl Describer<'_> {
             put!(self, pg_opclass, oid: operator_class(base), opcname: format!("{name}_ops"), opcintype: base.oid());
         }
         put!(self, pg_tablespace, oid: 1663, spcname: "pg_default");
-        if matches!(self.rows.table.name, "pg_extension" | "pg_description") {
+        if matches!(
+            self.rows.table.name,
+            "pg_extension" | "pg_description" | "pg_available_extension_versions"
+        ) {
             EXTENSIONS.iter().for_each(|it| self.extension(it));
         }
         put!(self, pg_description, objoid: PUBLIC_OID, classoid: oid_of("pg_namespace"),
@@ -337,11 +368,7 @@ impl Describer<'_> {
                 put!(self, pg_namespace, oid: oid, nspname: key, nspowner: self.owner(&schema.grants),
                     nspacl: self.access("n", &schema.grants));
             }
-            Object::Role(role) if role.name != self.administrator => {
-                put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
-                    rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolconfig: self.defaults(oid),
-                    rolconnlimit: role.connection_limit.map_or(-1, i64::from));
-            }
+            Object::Role(role) if role.name != self.administrator => self.role(role),
             Object::Publication(it) => self.publication(it),
             Object::Defaults(defaults) => self.stored_settings(defaults),
             Object::Comment(it) => {
@@ -489,6 +516,7 @@ impl Describer<'_> {
         };
         put!(self, pg_index, indexrelid: oid, indrelid: table.oid, indnatts: parts.len(),
             indnkeyatts: parts.len(), indisunique: table.is_unique(path), indisprimary: index.is_none(),
+            indnullsnotdistinct: index.is_some_and(|it| it.has_equal_nulls),
             indkey: vector(Type::Int2Vector, parts.iter().map(|it| it.column.map_or(0, |at| at + 1)))?,
             indcollation: vector(Type::OidVector, parts.iter().map(|it| collation(it.base) as usize))?,
             indclass: vector(Type::OidVector, parts.iter().map(|it| operator_class(it.base) as usize))?,

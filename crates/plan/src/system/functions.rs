@@ -1,6 +1,7 @@
 //! The functions that look at the catalog or the session.
 
 use conclave_syntax::ast::Privilege;
+use conclave_value::keywords::{self, Reservation};
 use conclave_value::{
     DeclaredType, NoChoice, Result, Shape, SqlError, SqlState, Text, Type, UserType, Value,
     choose_overload, fuel,
@@ -72,6 +73,9 @@ static FUNCTIONS: &[SystemFunction] = {
         "getdatabaseencoding"() -> Name => |_, _| "UTF8";
         "pg_client_encoding"() -> Name => |it, _| it.context().encoding.name();
         "quote_ident"(Text) -> Text => |_, given| conclave_syntax::quote_identifier(text(given));
+        "pg_get_keywords"() -> Array(&Record),
+            yields [("word", Text), ("catcode", Letter), ("barelabel", Bool), ("catdesc", Text), ("baredesc", Text)] =>
+            |_, _| Vec::from_iter(keywords::all().into_iter().map(keyword));
 
         "regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given)?;
         "regtype"(Text) -> RegType => |it, given| refer(it, RegType, given)?;
@@ -336,6 +340,9 @@ fn format_type(session: &dyn SessionView, arguments: &[Value]) -> String {
         Some(DeclaredType { base: Type::Char, .. }) if modifier < 0 && !arguments[1].is_null() => {
             "bpchar".to_owned()
         }
+        Some(DeclaredType { base: Type::Bit, .. }) if modifier < 0 && !arguments[1].is_null() => {
+            "\"bit\"".to_owned()
+        }
         Some(DeclaredType { base, .. }) => {
             deparser(session, &[]).declared(DeclaredType::with_wire_modifier(base, modifier))
         }
@@ -380,6 +387,18 @@ fn view(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<String>
         Some(Object::View(view)) => deparser(session, arguments).view(view).map(Some),
         _ => Ok(None),
     }
+}
+
+fn keyword((word, reservation): (&str, Reservation)) -> Vec<Value> {
+    let (code, description) = match reservation {
+        Reservation::Free => ("U", "unreserved"),
+        Reservation::ColumnName => ("C", "unreserved (cannot be function or type name)"),
+        Reservation::FunctionName => ("T", "reserved (can be function or type name)"),
+        Reservation::Reserved => ("R", "reserved"),
+    };
+    let is_bare = !keywords::needs_as(word);
+    let label = if is_bare { "can be bare label" } else { "requires AS" };
+    vec![word.value(), code.value(), is_bare.value(), description.value(), label.value()]
 }
 
 fn size(bytes: i64) -> String {

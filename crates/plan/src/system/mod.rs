@@ -1,18 +1,19 @@
 //! `pg_catalog` and `information_schema`: relations and functions that describe the catalog.
 //!
 //! Nothing here is stored. The relations are declared in `relations.txt`. A table's rows are made
-//! from the catalog when it is first read in a schema version; a view is a query of those tables.
+//! from the catalog when they are first read in a schema version, all at once or by [`keys`]; a view is a query of those tables.
 
 mod conclave;
 mod deparse;
 mod describe;
 mod functions;
+mod keys;
 mod lookup;
 mod parts;
 mod sizes;
 
 use std::collections::BTreeMap;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex, OnceLock};
 
 use conclave_syntax::ast;
 use conclave_value::{Context, DeclaredType, Modifier, Type, Value};
@@ -23,11 +24,12 @@ use self::describe::Describer;
 #[cfg(test)]
 pub(crate) use self::functions::function_count;
 pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
+pub use self::keys::{KeyKind, Sought};
 pub use self::parts::constraints;
 pub use self::sizes::Size;
-use crate::catalog::{Catalog, MAINTENANCE_DATABASE, Oid, Rights};
+use crate::catalog::{Catalog, MAINTENANCE_DATABASE, ObjectKey, Oid, Rights};
 use crate::configuration::Configuration;
-use crate::stop::Flow;
+use crate::stop::{Flow, fail};
 
 pub const PUBLIC_OID: Oid = 2200;
 pub const ADMINISTRATOR_OID: Oid = 10;
@@ -63,7 +65,28 @@ pub fn identify(
 
 /// The rows of the system tables that have been read, for one catalog.
 #[derive(Default)]
-pub struct Description(Mutex<BTreeMap<&'static str, Value>>);
+pub struct Description(Mutex<BTreeMap<Described, Value>>);
+
+/// A table's name, and an object if it is only that one's rows.
+type Described = (&'static str, Option<ObjectKey>);
+
+impl Description {
+    fn rows(
+        &self,
+        key: Described,
+        make: impl FnOnce() -> conclave_value::Result<Value>,
+    ) -> Flow<Value> {
+        let made = || self.0.lock().expect("nothing panics while it is held");
+        if let Some(rows) = made().get(&key) {
+            return Ok(rows.clone());
+        }
+        let rows = make()?;
+        // What was stopped must not be kept.
+        conclave_value::fuel::burn(0)?;
+        made().insert(key, rows.clone());
+        Ok(rows)
+    }
+}
 
 pub struct SystemRelation {
     pub schema: &'static str,
@@ -108,6 +131,8 @@ pub enum Definition {
 pub struct SystemTable {
     pub name: &'static str,
     pub columns: Vec<SystemColumn>,
+    /// Its rows that are of no object in the catalog, if it has keys.
+    built_in: OnceLock<Value>,
 }
 
 pub struct SystemColumn {
@@ -115,6 +140,7 @@ pub struct SystemColumn {
     pub base: Type,
     /// Its value in a row that gives it none.
     usual: Value,
+    pub key: Option<KeyKind>,
 }
 
 static RELATIONS: LazyLock<Vec<SystemRelation>> = LazyLock::new(|| {
@@ -133,13 +159,13 @@ fn declare(entry: &'static str) -> Option<SystemRelation> {
         };
         Definition::View(query)
     } else {
-        let columns = body.split(',').map(declare_column).collect::<Option<_>>()?;
-        Definition::Table(SystemTable { name, columns })
+        let columns = body.split(',').map(|it| declare_column(name, it)).collect::<Option<_>>()?;
+        Definition::Table(SystemTable { name, columns, built_in: OnceLock::new() })
     };
     Some(SystemRelation { schema, name, oid: oid.parse().ok()?, definition })
 }
 
-fn declare_column(text: &'static str) -> Option<SystemColumn> {
+fn declare_column(table: &str, text: &'static str) -> Option<SystemColumn> {
     let (name, rest) = text.trim().split_once(' ')?;
     let (base, usual) = rest.split_once('=').map_or((rest, None), |(base, it)| (base, Some(it)));
     let base = match base.strip_suffix("[]") {
@@ -151,7 +177,7 @@ fn declare_column(text: &'static str) -> Option<SystemColumn> {
         Some("-") if base.is_reference() => Value::labeled(0, "-"),
         Some(text) => Value::from_text(base, text, &Context::default()).ok()?,
     };
-    Some(SystemColumn { name, base, usual })
+    Some(SystemColumn { name, base, usual, key: keys::kind_of(table, name) })
 }
 
 /// `pg_catalog` is searched before any other schema.
@@ -193,6 +219,9 @@ impl SystemTable {
                     add!(rows, name: name, setting: setting);
                 }
             }
+            "pg_authid" if session.rights().are_limited() => {
+                fail!(INSUFFICIENT_PRIVILEGE, "permission denied for table pg_authid")
+            }
             _ => return self.describe(session, earlier.unwrap_or(session.catalog()), rows),
         }
         Ok(rows.into_value())
@@ -201,26 +230,25 @@ impl SystemTable {
     /// Whether its rows are the same whatever relations and types there are. A new table can add a row to `pg_extension`, but
     /// only for functions that could be called before, so no migration that has asked need mind.
     fn ignores_relations(&self) -> bool {
-        const NAMES: &str = "pg_am pg_auth_members pg_cast pg_collation pg_db_role_setting pg_extension \
-            pg_language pg_opclass pg_proc pg_range pg_roles pg_shdescription pg_tablespace";
+        const NAMES: &str = "pg_am pg_auth_members pg_authid pg_available_extension_versions pg_cast pg_collation \
+            pg_db_role_setting pg_extension pg_language pg_opclass pg_proc pg_range pg_roles pg_shdescription pg_tablespace";
         NAMES.split(' ').any(|name| name == self.name)
     }
 
-    fn describe(&self, session: &dyn SessionView, catalog: &Catalog, rows: Rows) -> Flow<Value> {
+    fn note_reading(&self, session: &dyn SessionView) {
         if !self.ignores_relations() {
             session.catalog().note_all_absent();
         }
-        let made = || catalog.description().0.lock().expect("nothing panics while it is held");
-        if let Some(rows) = made().get(self.name) {
-            return Ok(rows.clone());
-        }
-        let administrator = session.administrator();
-        let mut describer =
-            Describer { catalog: &catalog.ignoring_absences(), administrator, rows };
-        describer.walk()?;
-        let rows = Value::list(describer.rows.rows);
-        made().insert(self.name, rows.clone());
-        Ok(rows)
+    }
+
+    fn describe(&self, session: &dyn SessionView, catalog: &Catalog, rows: Rows) -> Flow<Value> {
+        self.note_reading(session);
+        catalog.description().rows((self.name, None), || {
+            let administrator = session.administrator();
+            let mut describer =
+                Describer { catalog: &catalog.ignoring_absences(), administrator, rows };
+            describer.walk().map(|()| describer.rows.into_value())
+        })
     }
 }
 

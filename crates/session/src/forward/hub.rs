@@ -336,6 +336,7 @@ fn receive(
         (work.locks, work.request.is_interactive) = (locks, is_interactive);
         Box::new(Script::forwarded(work, steps, request.answered))
     };
+    script.work.request.arrived = request.given.map(|_| crate::present(engine));
     (script.work.request.is_interactive, script.work.request.patience) =
         (is_interactive, Duration::from_millis(request.patience.into()));
     let locks = &mut script.work.locks;

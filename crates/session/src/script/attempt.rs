@@ -11,7 +11,7 @@ use conclave_plan::stop::{Abort, Decline, Detour, Flow, Stop};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
-use conclave_value::{SqlError, SqlState};
+use conclave_value::SqlError;
 
 use super::route::{is_given_up, wait_limits};
 use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
@@ -70,13 +70,13 @@ impl Script {
                 self.patience = Patience::of(&executor.work.attempt.configuration);
             }
             executor.make_room_for_step().await?;
-            executor.replay_patience = (!is_new).then_some(self.patience);
+            executor.begin_step((!is_new).then_some(self.patience), start > 0);
             mark = executor.work.answers.mark();
             let standing = (is_new, self.has_savepoints);
             match take_step(&mut self.block, step, standing, &mut executor).await {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
-                    doubt_catalog(&error, is_new && start > 0, &mut executor).await?;
+                    executor.doubt_catalog_for(&error).await?;
                     answer_with(error, &mut executor)?;
                     self.block.fail(executor.work);
                     failed = position.checked_sub(self.first);
@@ -207,25 +207,6 @@ impl Script {
     }
 }
 
-/// For the `error` of a step, which may go by the catalog of an earlier request if it `goes_on` from one.
-async fn doubt_catalog(error: &SqlError, goes_on: bool, executor: &mut Executor<'_>) -> Flow<()> {
-    match goes_on && is_of_unknown_name(error) {
-        true => Box::pin(executor.work.doubt_catalog(executor.engine)).await,
-        false => Ok(()),
-    }
-}
-
-fn is_of_unknown_name(error: &SqlError) -> bool {
-    [
-        SqlState::UNDEFINED_TABLE,
-        SqlState::UNDEFINED_COLUMN,
-        SqlState::UNDEFINED_FUNCTION,
-        SqlState::UNDEFINED_OBJECT,
-        SqlState::INVALID_SCHEMA_NAME,
-    ]
-    .contains(&error.state)
-}
-
 fn only_roll_back(steps: &[Step]) -> bool {
     steps.iter().all(|it| {
         matches!(it, Step::Close | Step::Drop { .. } | Step::Require(_))
@@ -275,7 +256,7 @@ async fn take_step(
         false => is_new && block.has_savepoints(),
     };
     let undo = is_guarded.then(|| executor.work.before_step());
-    executor.is_in_step = true;
+    (executor.is_in_step, executor.running) = (true, step.running());
     let is_limited = is_guarded && !step.is_framing() && step.control().is_none();
     if is_limited {
         let timeout = executor.work.attempt.configuration.statement_timeout;

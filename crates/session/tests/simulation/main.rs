@@ -13,6 +13,7 @@ mod cursors;
 mod identities;
 mod intents;
 mod interruptions;
+mod later_requests;
 mod ledger;
 mod limits;
 mod loads;

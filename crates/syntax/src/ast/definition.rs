@@ -89,7 +89,7 @@ pub struct Deferral {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ConstraintKind {
     PrimaryKey(Vec<String>),
-    Unique(Vec<String>),
+    Unique { columns: Vec<String>, has_equal_nulls: bool },
     Check(Sourced<Expr>),
     ForeignKey(ForeignKey),
 }
@@ -210,6 +210,7 @@ pub struct CreateIndex {
     pub name: Option<String>,
     pub if_not_exists: bool,
     pub unique: bool,
+    pub has_equal_nulls: bool,
     pub table: String,
     pub columns: Vec<IndexColumn>,
     /// `INCLUDE`, which only saves PostgreSQL a look at the row.
@@ -441,4 +442,25 @@ pub struct CreateTrigger {
     pub condition: Option<Sourced<Expr>>,
     pub function: String,
     pub arguments: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum RoutineAttribute {
+    SecurityDefiner(bool),
+    SearchPath(Option<String>),
+    /// `SET search_path FROM CURRENT`.
+    CurrentPath,
+    Volatility {
+        volatile: bool,
+        immutable: bool,
+    },
+    Strict(bool),
+    /// One for PostgreSQL's planner, such as `COST`.
+    Hint,
+}
+
+impl RoutineAttribute {
+    pub fn is_for_functions(&self) -> bool {
+        matches!(self, Self::Volatility { .. } | Self::Strict(_) | Self::Hint)
+    }
 }

@@ -120,6 +120,22 @@ pub enum Statement {
         object: ObjectName,
         owner: String,
     },
+    AlterRoutine {
+        kind: ObjectKind,
+        object: ObjectName,
+        attributes: Vec<RoutineAttribute>,
+    },
+    RenameRoutine {
+        kind: ObjectKind,
+        object: ObjectName,
+        to: String,
+    },
+    SetSchema {
+        kind: ObjectKind,
+        object: ObjectName,
+        schema: String,
+        if_exists: bool,
+    },
     /// Of an index, a sequence, a view or a type.
     Rename {
         kind: ObjectKind,

@@ -302,14 +302,14 @@ impl Parser<'_> {
     /// A constraint on the `column` that it follows, or else on those that it lists.
     fn constraint(&mut self, name: Option<String>, column: Option<&str>) -> Result<Constraint> {
         let columns = |parser: &mut Self| {
-            parser.refuse(&["using index", "nulls not distinct"])?;
-            parser.eat("nulls distinct");
+            parser.refuse(&["using index"])?;
             column.map_or_else(|| parser.name_list(), |column| Ok(vec![column.to_owned()]))
         };
         let mut kind = if self.eat("primary key") {
             ConstraintKind::PrimaryKey(columns(self)?)
         } else if self.eat("unique") {
-            ConstraintKind::Unique(columns(self)?)
+            let has_equal_nulls = self.has_equal_nulls();
+            ConstraintKind::Unique { columns: columns(self)?, has_equal_nulls }
         } else if self.eat("check") {
             ConstraintKind::Check(self.parenthesized(|parser| parser.sourced(Self::expression))?)
         } else {
@@ -333,6 +333,10 @@ impl Parser<'_> {
         }
         self.refuse(&["no inherit", "using index"])?;
         Ok(Constraint { name, kind, is_unproven })
+    }
+
+    fn has_equal_nulls(&mut self) -> bool {
+        !self.eat("nulls distinct") && self.eat("nulls not distinct")
     }
 
     pub(super) fn deferral(&mut self) -> Result<Deferral> {
@@ -406,11 +410,11 @@ impl Parser<'_> {
         let is_inverted = method.as_deref() == Some("gin");
         let columns = self.parenthesized(|parser| parser.list(Self::index_column))?;
         let included = self.after("include", Self::name_list)?.unwrap_or_default();
-        self.refuse(&["nulls not distinct"])?;
-        self.eat("nulls distinct");
+        let has_equal_nulls = self.has_equal_nulls();
         self.storage_parameters()?;
         let predicate = self.after("where", |parser| parser.sourced(Self::expression))?;
         Ok(Statement::CreateIndex(Box::new(CreateIndex {
+            has_equal_nulls,
             name,
             if_not_exists,
             unique,
@@ -523,6 +527,7 @@ impl Parser<'_> {
         } else if self.eat("publication") {
             return self.alter_publication();
         }
+        let is_aggregate = self.at("aggregate");
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("ALTER"))?;
         let if_exists = self.eat("if exists");
         self.eat("only");
@@ -530,6 +535,13 @@ impl Parser<'_> {
         _ = kind == ObjectKind::Table && self.eat("*");
         if let Some(owner) = self.after("owner to", Self::label)? {
             return Ok(Statement::SetOwner { kind, object, owner });
+        } else if is_aggregate {
+            return Err(self.unsupported("this form of ALTER AGGREGATE"));
+        } else if kind != ObjectKind::Index && self.eat("set schema") {
+            return Ok(Statement::SetSchema { kind, object, schema: self.name()?, if_exists });
+        } else if matches!(kind, ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine)
+        {
+            return self.alter_routine(kind, object);
         }
         let name = object.name;
         match kind {

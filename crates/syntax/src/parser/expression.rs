@@ -3,6 +3,7 @@
 use conclave_value::{Collation, Result, Type, Value};
 
 use super::Parser;
+use crate::Referent;
 use crate::ast::{Expr, ExprKind, FunctionCall, Sourced, TypeName};
 use crate::lexer::{Kind, syntax_error};
 
@@ -403,6 +404,18 @@ impl Parser<'_> {
         Ok(negated_if(negated, kind, left.position))
     }
 
+    fn similar(&mut self, left: Left, negated: bool) -> Result<ExprKind> {
+        let operand = |parser: &mut Self| parser.expression_above(Precedence::Membership);
+        let (pattern, escape) = (operand(self)?, self.after("escape", operand)?);
+        let position = pattern.position;
+        let kind = call("similar_to_escape", [pattern].into_iter().chain(escape).collect());
+        Ok(ExprKind::Operator {
+            symbol: if negated { "!~" } else { "~" }.into(),
+            left: Some(Box::new(left.expr)),
+            right: Box::new(Expr { kind, position }),
+        })
+    }
+
     fn membership(&mut self, left: Left) -> Result<ExprKind> {
         let negated = self.eat("not");
         let position = left.position;
@@ -411,6 +424,10 @@ impl Parser<'_> {
         }
         if self.eat("in") {
             return Ok(negated_if(negated, self.in_set(left)?, position));
+        }
+        if self.eat("similar to") {
+            self.note(Referent::Feature, self.next - 2, "SIMILAR");
+            return self.similar(left, negated);
         }
         let symbol = self.expect_one_of(&[("like", "!~~"), ("ilike", "!~~*")])?;
         self.right_operand(left, &symbol[usize::from(!negated)..], Precedence::Membership)

@@ -58,6 +58,12 @@ impl Parser<'_> {
                 self.allow_copies(expansion(&text), 1).map(|()| ExprKind::Literal(value, base))
             }
             Kind::String => Ok(self.string()),
+            Kind::Bits => {
+                let (first, text) = (self.next, self.advance().text);
+                self.note(Referent::Feature, first, "bit");
+                let value = Value::from_text(Type::Bit, &text, &Default::default())?;
+                Ok(ExprKind::Literal(value, Type::Bit))
+            }
             Kind::Parameter => self.parameter(),
             Kind::Punctuation if self.at("(") => self.parenthesized_operand(),
             Kind::Word | Kind::QuotedName => match self.keyword_operand()? {
@@ -265,7 +271,11 @@ impl Parser<'_> {
 
     fn substring(&mut self) -> Result<ExprKind> {
         let mut arguments = self.expressions()?;
-        if arguments.len() == 1 {
+        if arguments.len() == 1 && self.symbol_at(1) != "to" && self.eat("similar") {
+            self.note(Referent::Feature, self.next - 1, "SIMILAR");
+            arguments.push(self.expression()?);
+            arguments.push(self.expect("escape").and_then(|()| self.expression())?);
+        } else if arguments.len() == 1 {
             let first = Expr {
                 kind: ExprKind::Literal(Value::Int(1), Type::Int4),
                 position: self.peek().position,
@@ -310,10 +320,10 @@ impl Parser<'_> {
             return Ok(None);
         }
         let first = self.next;
-        let is_unlimited_char = self.at_any("char character") && self.ahead(1).kind == Kind::String;
+        let is_unlimited = self.at_any("bit char character") && self.ahead(1).kind == Kind::String;
         let mut declared = self.type_name()?;
-        if is_unlimited_char {
-            declared = TypeName::BuiltIn(Type::Char.into());
+        if let (TypeName::BuiltIn(own), true) = (&mut declared, is_unlimited) {
+            own.modifier = None;
         }
         let position = self.peek().position;
         let mut text = self.expect_token(Kind::String)?;
@@ -342,11 +352,11 @@ impl Parser<'_> {
 
     fn at_typed_literal(&self) -> bool {
         match (self.symbol(), self.symbol_at(1)) {
-            ("double", "precision") | ("character" | "char", "varying") => true,
+            ("double", "precision") | ("bit" | "character" | "char", "varying") => true,
             ("timestamp" | "time", "with" | "without") => self.symbol_at(2) == "time",
             (
                 "timestamp" | "time" | "interval" | "numeric" | "decimal" | "dec" | "float"
-                | "varchar" | "char" | "character",
+                | "varchar" | "char" | "character" | "bit",
                 "(",
             ) => true,
             _ => self.ahead(1).kind == Kind::String && self.at_name(),
@@ -407,9 +417,7 @@ impl Parser<'_> {
             Some(name) if matches!(&*word, "pg_catalog" | "information_schema") => (name, true),
             Some(name) => (super::in_schema(&word, name)?, false),
         };
-        if !is_built_in {
-            self.note(Referent::Function, first, &name);
-        }
+        self.note(if is_built_in { Referent::BuiltIn } else { Referent::Function }, first, &name);
         let mut call = FunctionCall { name, is_built_in, ..FunctionCall::default() };
         call.star = self.eat("( * )");
         if !call.star && !self.eat("( )") {

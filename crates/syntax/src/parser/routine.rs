@@ -52,7 +52,7 @@ impl Parser<'_> {
                     self.after("as", |parser| parser.expect_token(Kind::String))?,
                 )
                 .is_some(),
-                _ => self.routine_attribute(&mut routine).map(|()| false)?,
+                _ => self.add_attribute(&mut routine).map(|()| false)?,
             };
             if is_repeated {
                 return Err(self.invalid("conflicting or redundant options"));
@@ -165,46 +165,79 @@ impl Parser<'_> {
         Ok(())
     }
 
-    fn routine_attribute(&mut self, routine: &mut CreateRoutine) -> Result<()> {
-        self.eat("external");
-        if let Some(definer) =
-            self.eat_one_of(&[("security definer", true), ("security invoker", false)])
-        {
-            routine.security_definer = definer;
-            return Ok(());
-        }
-        if self.eat("set search_path from current") {
-            routine.keeps_current_path = true;
-            return Ok(());
-        } else if self.eat("set search_path to") || self.eat("set search_path =") {
-            if self.eat("default") {
-                routine.search_path = None;
-                return Ok(());
-            }
-            return self.search_path().map(|path| routine.search_path = Some(path));
-        }
-        self.refuse(&["set", "begin atomic", "return", "window"])?;
-        routine.immutable |= self.at("immutable");
-        if let Some(volatile) =
-            self.eat_one_of(&[("volatile", true), ("stable", false), ("immutable", false)])
-        {
-            routine.volatile = volatile;
-        } else if let Some(strict) = self.eat_one_of(&[
+    fn routine_attribute(&mut self) -> Result<RoutineAttribute> {
+        use RoutineAttribute::*;
+        const STRICTNESS: &[(&str, bool)] = &[
             ("strict", true),
             ("returns null on null input", true),
             ("called on null input", false),
-        ]) {
-            routine.strict = strict;
-        } else if self.eat_any("cost rows parallel") {
-            self.option_value()?;
-        } else {
-            self.expect_one_of(&[("leakproof", ()), ("not leakproof", ())])?;
+        ];
+        self.eat("external");
+        Ok(
+            if let Some(is) =
+                self.eat_one_of(&[("security definer", true), ("security invoker", false)])
+            {
+                SecurityDefiner(is)
+            } else if self.eat("set search_path from current") {
+                CurrentPath
+            } else if self.eat("set search_path to") || self.eat("set search_path =") {
+                SearchPath(if self.eat("default") { None } else { Some(self.search_path()?) })
+            } else if self.eat("reset search_path") || self.eat("reset all") {
+                SearchPath(None)
+            } else if self.at_any("volatile stable immutable") {
+                let word = self.label()?;
+                Volatility { volatile: word == "volatile", immutable: word == "immutable" }
+            } else if let Some(is) = self.eat_one_of(STRICTNESS) {
+                Strict(is)
+            } else if self.eat_any("cost rows parallel") {
+                self.option_value().map(|_| Hint)?
+            } else {
+                self.refuse(&[
+                    "set",
+                    "reset",
+                    "begin atomic",
+                    "return",
+                    "window",
+                    "depends",
+                    "no depends",
+                ])?;
+                self.expect_one_of(&[("leakproof", ()), ("not leakproof", ())]).map(|()| Hint)?
+            },
+        )
+    }
+
+    fn add_attribute(&mut self, routine: &mut CreateRoutine) -> Result<()> {
+        use RoutineAttribute::*;
+        match self.routine_attribute()? {
+            it if routine.is_procedure && it.is_for_functions() => {
+                return Err(invalid_definition("invalid attribute in procedure definition"));
+            }
+            SecurityDefiner(is) => routine.security_definer = is,
+            CurrentPath => routine.keeps_current_path = true,
+            SearchPath(path) => (routine.search_path, routine.keeps_current_path) = (path, false),
+            Volatility { volatile, immutable } => {
+                (routine.volatile, routine.immutable) = (volatile, immutable)
+            }
+            Strict(is) => routine.strict = is,
+            Hint => {}
         }
-        if routine.is_procedure {
-            Err(invalid_definition("invalid attribute in procedure definition"))
-        } else {
-            Ok(())
+        Ok(())
+    }
+
+    /// What follows the name in `ALTER FUNCTION` and its relatives.
+    pub(super) fn alter_routine(
+        &mut self,
+        kind: ObjectKind,
+        object: ObjectName,
+    ) -> Result<Statement> {
+        if let Some(to) = self.after("rename to", Self::name)? {
+            return Ok(Statement::RenameRoutine { kind, object, to });
         }
+        let mut attributes = vec![self.routine_attribute()?];
+        while !self.at_statement_end() && !self.eat("restrict") {
+            attributes.push(self.routine_attribute()?);
+        }
+        Ok(Statement::AlterRoutine { kind, object, attributes })
     }
 
     pub(super) fn create_role(&mut self) -> Result<Statement> {

@@ -27,15 +27,16 @@ const STANDARD_NAMES: &[(&str, Type)] = &[
     ("char varying", Type::Varchar),
     ("character", Type::Char),
     ("char", Type::Char),
+    ("bit varying", Type::VarBit),
 ];
 
 const MISSING_TYPES: &str = "aclitem any anyarray anycompatible anycompatiblearray anycompatiblemultirange \
-    anycompatiblenonarray anycompatiblerange anyelement anyenum anymultirange anynonarray anyrange bit box cid cidr \
+    anycompatiblenonarray anycompatiblerange anyelement anyenum anymultirange anynonarray anyrange box cid cidr \
     circle cstring datemultirange daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange \
     int4range int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money national \
     nchar nummultirange numrange path point polygon refcursor regcollation regconfig regdictionary regoper \
     regoperator table_am_handler tid timetz tsm_handler tsmultirange tsquery tsrange tstzmultirange tstzrange \
-    tsvector txid_snapshot unknown varbit xid xml";
+    tsvector txid_snapshot unknown xid xml";
 
 impl Parser<'_> {
     pub fn type_name(&mut self) -> Result<TypeName> {
@@ -78,7 +79,9 @@ impl Parser<'_> {
     /// A type, up to any brackets.
     fn element_type(&mut self) -> Result<DeclaredType> {
         let position = self.peek().position;
-        let has_default_length = self.at_any("char character") && self.symbol_at(1) != "varying";
+        let has_default_length =
+            self.at_any("bit char character") && self.symbol_at(1) != "varying";
+        let first = self.next;
         let mut base = self
             .eat_one_of(STANDARD_NAMES)
             .map_or_else(|| self.type_by_name(), Ok)
@@ -98,6 +101,9 @@ impl Parser<'_> {
         }
         if base == Type::Interval && self.at_any("year month day hour minute second") {
             return Err(self.unsupported("restricting the fields of an interval"));
+        }
+        if base.has_bits() {
+            self.note(Referent::Feature, first, "bit");
         }
         Ok(DeclaredType { base, modifier })
     }
@@ -131,7 +137,9 @@ fn modifier(base: Type, numbers: &[i64]) -> Result<Option<Modifier>> {
         scale: scale as i16,
     };
     Ok(Some(match (base, numbers) {
-        (Type::Varchar | Type::Char, &[length @ 1..=LENGTH_MAX]) => Modifier::Length(length as u32),
+        (Type::Varchar | Type::Char | Type::Bit | Type::VarBit, &[length @ 1..=LENGTH_MAX]) => {
+            Modifier::Length(length as u32)
+        }
         (Type::Numeric, &[precision @ 1..=PRECISION_MAX]) => numeric(precision, 0),
         (Type::Numeric, &[precision @ 1..=PRECISION_MAX, scale])
             if scale.unsigned_abs() <= PRECISION_MAX as u64 =>
@@ -148,6 +156,8 @@ fn modifier(base: Type, numbers: &[i64]) -> Result<Option<Modifier>> {
         (
             Type::Varchar
             | Type::Char
+            | Type::Bit
+            | Type::VarBit
             | Type::Numeric
             | Type::Timestamp
             | Type::TimestampTz

@@ -54,6 +54,8 @@ kinds! {
     Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());
     AnyArray: Array(array) => &crate::Array = array, crate::Array => array.checked();
     Text: Text(text) => &str = text, impl IntoText => checked_size(text.as_ref().len()).map(|_| Value::Text(text.into_text()));
+    Bit: Text(bits) => &str = bits, String => Text::pack(bits);
+    VarBit: Text(bits) => &str = bits, String => Text::pack(bits);
     Bytea: Bytes(bytes) => &[u8] = bytes, impl AsRef<[u8]> => checked_size(bytes.as_ref().len()).map(|_| Value::Bytes(Blob::from(bytes.as_ref())));
     Date: Date(date) => i32 = *date, i32 => Ok(Value::Date(date));
     Timestamp: Timestamp(at) => i64 = *at, i64 => Ok(Value::Timestamp(at));

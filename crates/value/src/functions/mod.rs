@@ -33,7 +33,7 @@ macro_rules! or_null {
 }
 
 mod array;
-mod automaton;
+mod bits;
 mod digest;
 mod json;
 mod kind;
@@ -272,6 +272,7 @@ static COMPARISONS: [Function; 6] = [
 fn all() -> impl Iterator<Item = &'static Function> {
     [
         array::TABLES,
+        bits::TABLES,
         digest::TABLES,
         json::TABLES,
         number::TABLES,
@@ -446,6 +447,7 @@ mod tests {
             Type::Json | Type::Jsonb => {
                 r#"null|1e1000|"a"|[]|{}|[1,{"a":[null]}]|{"a":{"0":1},"a":[2]}"#
             }
+            Type::Bit | Type::VarBit => "|1|x8000000000000000|xffffffffffffffffff",
             Type::Time => "00:00|24:00",
             Type::Xid8 => "0|18446744073709551615",
             Type::Lsn => "0/0|FFFFFFFF/FFFFFFFF",

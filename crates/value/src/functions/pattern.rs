@@ -101,15 +101,19 @@ fn end_of_prefix(prefix: &str) -> String {
     }
 }
 
-/// Rewrites a pattern that has another escape character, or none.
-fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+pub(super) fn escape_character(escape: &str) -> Result<Option<char>> {
     let mut characters = escape.chars();
     let escape = characters.next();
     if characters.next().is_some() {
         return Err(invalid_escape("invalid escape string")
             .with_hint("Escape string must be empty or one character."));
     }
-    let mut rewritten = String::new();
+    Ok(escape)
+}
+
+/// Rewrites a pattern that has another escape character, or none.
+fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+    let (escape, mut rewritten) = (escape_character(escape)?, String::new());
     let mut escaped = false;
     for next in pattern.chars() {
         let escapes = !escaped && Some(next) == escape;

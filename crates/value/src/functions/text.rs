@@ -180,7 +180,6 @@ static OTHERS: &[Function] = &[
         text += &hex(&md5::Md5::digest(&bytes)[..8]);
         kind::Text::pack(text)
     }),
-    Function::missing(&["substring"], &[Type::Text, Type::Text, Type::Text]),
     Function::missing(&["btrim", "ltrim", "rtrim"], &[Type::Bytea, Type::Bytea]),
     Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4]),
     Function::missing(&["overlay"], &[Type::Bytea, Type::Bytea, Type::Int4, Type::Int4]),
@@ -189,7 +188,7 @@ static OTHERS: &[Function] = &[
 
 fn byte_index(bytes: &[u8], index: i64) -> Result<usize> {
     usize::try_from(index).ok().filter(|index| *index < bytes.len()).ok_or_else(|| {
-        let state = SqlState::parse("2202E").expect("it is a code");
+        let state = SqlState::ARRAY_SUBSCRIPT_ERROR;
         SqlError::new(state, format!("index {index} out of valid range"))
     })
 }

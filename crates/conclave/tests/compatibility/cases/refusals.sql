@@ -3,7 +3,7 @@ create table t (a int, b int); insert into t values (1, 2); create type pair as 
 refused: select '0/1'::pg_lsn + 1
 refused: select max('0/1'::pg_lsn)
 refused: select min(inet '10.0.0.1')
-refused: select inet('10.0.0.1'::text)
+select inet('10.0.0.1'::text)
 refused: select time '1:00' at time zone 'UTC'
 refused: select interval '2 days - 12:34:56'
 refused: set time zone 'CST7CDT,M4.1.0,M10.5.0'

@@ -38,15 +38,13 @@ begin; create function f() returns table (n int, r t) language plpgsql as $$ beg
 rollback
 begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, wide from wide; end $$; select * from f()
 rollback
-begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, row(1, 1.005); end $$
-refused: select * from f()
+begin; create function f() returns table (n int, r t) language plpgsql as $$ begin return query select 1, row(1, 1.005); end $$; select * from f()
 rollback
 begin; create function f() returns table (n int, r t[]) language plpgsql as $$ begin return query select 1, array_agg(t) from t; end $$; select * from f()
 rollback
 begin; create function f() returns setof pos language plpgsql as $$ begin return query select p from d; end $$; select * from f()
 rollback
-begin; create function f() returns setof pos language plpgsql as $$ begin return query select 1.005; end $$
-refused: select * from f()
+begin; create function f() returns setof pos language plpgsql as $$ begin return query select 1.005; end $$; select * from f()
 rollback
 begin; create function f() returns setof numeric language plpgsql as $$ begin return query select p from d; end $$; select * from f()
 rollback
@@ -175,3 +173,6 @@ create function lagged() returns setof d language plpgsql as 'declare r record; 
 refused: select * from lagged()
 create function undeclared() returns setof record language plpgsql as 'begin return query table t; exception when others then return; end'
 refused: select * from undeclared() as u (id int, amount numeric(6, 2))
+-- A literal has lost no type.
+create function spelt() returns setof pos language plpgsql as 'begin return query select 1.005; exception when datatype_mismatch then return next 7; end'
+select * from spelt()

@@ -71,8 +71,8 @@ select '{}'::jsonb
 select 1::real
 select '1:00'::time
 refused: select current_time
-refused: select B'01'
-refused: select 'a' similar to 'a'
+select B'01'
+select 'a' similar to 'a'
 select 'a' collate "C"
 select 'Infinity'::numeric
 refused: select 'aa' ~ '(a)\1'

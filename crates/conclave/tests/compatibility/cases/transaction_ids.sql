@@ -26,3 +26,9 @@ create view pending as select id, payload, payload -> 'a' as a from events where
 create function is_late(x xid8, n numeric) returns boolean language sql as $$ select x > '9' $$
 create view late as select is_late('5'::xid8, 1::bigint), is_late(pg_current_xact_id(), 1) as own; table late
 create table stamped (is_late boolean default is_late(pg_current_xact_id(), 1)); insert into stamped default values returning *
+-- Stored text would take the form for a bigint.
+create function form(xid8) returns text language sql as $$ select 'xid8' $$; create function form(bigint) returns text language sql as $$ select 'bigint' $$
+refused: create view formed as select form('5'::xid8)
+refused: create table formed (s text default form(pg_current_xact_id()))
+refused: create view typed as select pg_typeof('5'::xid8)::text
+create view formed as select form(id), form(5::bigint) as other from events; table formed

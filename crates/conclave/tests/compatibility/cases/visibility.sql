@@ -46,4 +46,4 @@ select id from t limit id
 select id from t offset (select t.id)
 select (select id from t limit v) from t
 select id, (select count(*) from (select from log limit id) s) from t
-refused: insert into t values (1) on conflict (id) do update set v = 0 returning xmax = 0
+insert into t values (1) on conflict (id) do update set v = 0 returning xmax = 0

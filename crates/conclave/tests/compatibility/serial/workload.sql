@@ -16,6 +16,7 @@ CREATE TABLE archive (id int PRIMARY KEY, amount int, scan text)
 CREATE TABLE closings (day int, total bigint)
 CREATE TABLE ledger (line int PRIMARY KEY, running bigint)
 CREATE TABLE ledger_head (lines int, total bigint)
+CREATE TABLE pockets (bank int, label int, amount int, UNIQUE NULLS NOT DISTINCT (bank, label))
 INSERT INTO banks SELECT i, 0 FROM generate_series(0, 3) i
 INSERT INTO accounts SELECT i, i % 4, 150, i * 2, repeat('m', 120) FROM generate_series(0, :rows) i WHERE i % 5 < 4
 INSERT INTO cards SELECT id + 1, id, id % 11 FROM accounts WHERE id % 3 = 0
@@ -94,6 +95,8 @@ DELETE FROM accounts WHERE id = :key AND balance < :amount RETURNING alias
 INSERT INTO accounts VALUES (:key, :bank, :amount, :other)
 INSERT INTO accounts VALUES (:key, :bank, 200, :other) ON CONFLICT DO NOTHING
 INSERT INTO accounts AS a VALUES (:key, :bank, :amount) ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance WHERE a.balance < 300 RETURNING balance
+INSERT INTO pockets AS p VALUES (:bank, nullif(:amount % 2, 0), :amount) ON CONFLICT (bank, label) DO UPDATE SET amount = p.amount + 1 RETURNING amount, xmax = 0
+DELETE FROM pockets WHERE bank = :bank AND label IS NULL RETURNING amount
 INSERT INTO cards VALUES (:other, :key, :amount) ON CONFLICT (id) DO UPDATE SET account = excluded.account, credit = excluded.credit RETURNING credit
 INSERT INTO cards SELECT id, id, :amount FROM accounts a WHERE id BETWEEN :key AND :high AND NOT EXISTS (SELECT FROM cards WHERE id = a.id)
 UPDATE cards SET credit = a.balance % 50 FROM accounts a WHERE a.id = account AND cards.id BETWEEN :key AND :high
@@ -139,6 +142,7 @@ TABLE cards
 TABLE postings
 TABLE orders
 TABLE notes
+TABLE pockets
 SELECT id, amount FROM archive
 TABLE closings
 TABLE ledger

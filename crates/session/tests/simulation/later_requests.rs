@@ -1,0 +1,84 @@
+//! What a statement finds that comes in a later request than its transaction's first.
+
+use std::time::Duration;
+
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+
+use crate::pair;
+
+#[test]
+fn no_handler_and_no_look_up_misses_a_table_that_was_made_meanwhile() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other
+            .run(
+                "CREATE TABLE old (n int); CREATE FUNCTION rate() RETURNS int LANGUAGE plpgsql AS $$
+                BEGIN RETURN (SELECT n FROM new); EXCEPTION WHEN undefined_table THEN RETURN 0; END $$",
+            )
+            .await;
+        for first in ["SELECT", "INSERT INTO old VALUES (1)"] {
+            for look in ["SELECT rate()", "SELECT count(to_regclass('new'))"] {
+                client.run(&format!("BEGIN; {first}")).await;
+                other.run("CREATE TABLE new AS SELECT 1 AS n").await;
+                assert_eq!(client.run(look).await, "1", "{first}; {look}");
+                client.run("ROLLBACK; DROP TABLE new").await;
+            }
+        }
+    });
+}
+
+/// Another's change of a row that it has read, but not shown, has the transaction run again before it commits.
+async fn note_times_and_run_again(world: World) {
+    let (_cluster, mut client, mut other) = pair(&world).await;
+    other
+        .run(
+            "CREATE TABLE t (id int PRIMARY KEY, n int, unread int); INSERT INTO t VALUES (1, 0, 0);
+            CREATE TABLE notes (at timestamptz, what text)",
+        )
+        .await;
+    let note = |n| {
+        format!("INSERT INTO notes VALUES (statement_timestamp(), current_query()) RETURNING {n}")
+    };
+    client.run(&format!("BEGIN; SELECT n FROM t WHERE id = 1; {}", note(0))).await;
+    for n in 1..3 {
+        world.sleep(Duration::from_secs(1)).await;
+        client.run(&note(n)).await;
+    }
+    other.run("UPDATE t SET unread = 1").await;
+    world.sleep(Duration::from_secs(1)).await;
+    client.run("COMMIT").await;
+    let gaps = "SELECT string_agg(right(what, 1) || ':' || floor(extract(epoch FROM at - (SELECT min(at) FROM notes))), ' ' ORDER BY at) FROM notes";
+    assert_eq!(other.run(gaps).await, "0:0 1:1 2:2");
+}
+
+#[test]
+fn a_statement_keeps_its_time_and_its_text_when_it_is_run_again() {
+    simulate(0..4, note_times_and_run_again);
+    catch_bug(Bug("ReplayHasLatestArrival"), 0..4, note_times_and_run_again);
+}
+
+#[test]
+fn a_join_passes_over_locked_rows_and_locks_only_those_that_it_gives() {
+    simulate(0..4, |world| async move {
+        let (_cluster, mut first, mut second) = pair(&world).await;
+        first
+            .run(
+                "CREATE TABLE job (id int PRIMARY KEY, payer int);
+                INSERT INTO job VALUES (1, 7), (2, 7), (3, 8), (4, 9), (5, 9)",
+            )
+            .await;
+        let take = |count| {
+            format!(
+                "BEGIN; WITH head AS (SELECT min(id) AS id FROM job GROUP BY payer)
+                SELECT string_agg(id::text, ' ') FROM (SELECT j.id FROM job j JOIN head USING (id)
+                ORDER BY j.id LIMIT {count} FOR UPDATE OF j SKIP LOCKED) taken"
+            )
+        };
+        assert_eq!(first.run(&take(1)).await, "1");
+        assert_eq!(second.run(&take(5)).await, "3 4");
+        let rest = "SELECT string_agg(id::text, ' ') FROM (SELECT id FROM job ORDER BY id FOR UPDATE SKIP LOCKED) free";
+        assert_eq!(second.run(rest).await, "2 3 4 5");
+        first.run("DELETE FROM job WHERE id = 1; COMMIT").await;
+    });
+}
