@@ -8,6 +8,7 @@ use conclave_plan::plan::Plan;
 use conclave_plan::replication::{FeedFunction, Preparing, Slots, require_plugin};
 use conclave_plan::stop::{Flow, RetryCause, Stop, error, fail, not_serving};
 use conclave_plan::system::{Rows, add};
+use conclave_runtime::Bug;
 use conclave_value::{Lsn, Result, SqlError, Value};
 
 use crate::Engine;
@@ -110,21 +111,25 @@ pub(crate) async fn call(
             executor.identity()?;
             executor.work.transaction.confirm_midway().await?;
             executor.work.tape.feed_calls.position_asked_in.get_or_insert(statement);
+            // Any place that a replay has taken in the feed is later than the first run's answer.
+            if let Some(position) = executor.work.repeated_sight() {
+                return Ok(position);
+            }
+            executor.work.give_up_place_in_feed();
             let position = match is_beginning_a_copy(executor) {
                 true => engine.slots()?.begin_copy(),
                 false => engine.slots()?.current_lsn(),
             };
             // A bulk transaction that holds the feed moves up what has been committed, and may take a position below the answer.
-            // Bulk transactions do not wait, or they might wait for themselves.
-            let waits = !executor.work.is_bulk_transaction();
+            let is_hasty = engine.runtime().planted(Bug("LargeWorkOutwaitsNoHold"))
+                && executor.work.is_bulk_transaction();
             let settled = async {
-                if waits {
-                    outwait_feed_holds(engine).await?;
+                if is_hasty {
+                    return Ok(position.await?);
                 }
+                outwait_feed_holds(engine).await?;
                 let position = position.await?;
-                if waits {
-                    outwait_feed_holds(engine).await?;
-                }
+                outwait_feed_holds(engine).await?;
                 Flow::Ok(position)
             };
             let position = executor.await_workers(Box::pin(settled)).await??;

@@ -73,6 +73,14 @@ impl Work {
         order.release();
     }
 
+    /// For one that asks for the feed's position, and so must come after that. It has to catch up, as if its hold had expired.
+    /// No holder thus ever waits for a hold.
+    pub(crate) fn give_up_place_in_feed(&mut self) {
+        if let Some(order) = self.bulk_transaction.as_deref_mut().map(|it| &mut it.feed_order) {
+            order.lost += u32::from(order.table_lock.take().is_some());
+        }
+    }
+
     /// Whether the bulk transaction needs a table lock on the feed, if its place is to be before its commit.
     pub(crate) fn must_hold_feed(&self, engine: &Engine) -> bool {
         self.can_hold_feed(engine) && self.writes_published_tables()
@@ -119,7 +127,7 @@ impl Holding<'_, '_> {
             (1, Some(_)) => EXTENSION_FOR_ROLES,
             (1, None) => EXTENSION_FOR_ADMINISTRATORS,
             _ => {
-                let detail = "It reads tables that keep changing, and has held back the feed for too long. LOCK them, or write to a table that is not published.";
+                let detail = "It reads tables that keep changing, and has asked for the position of the feed or held that back for too long. LOCK them, or write to a table that is not published.";
                 return Err(Stop::Abort(Abort::Lost(not_serializable(detail))));
             }
         };

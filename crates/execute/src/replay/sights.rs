@@ -48,12 +48,14 @@ impl Sights {
 impl Work {
     /// Returns what is to be shown in place of what is seen `now`.
     pub(crate) fn sight(&mut self, now: Value) -> Value {
-        let sights = &mut self.tape.sights;
-        if self.answers.is_replaying() {
-            return sights.repeat(self.attempt.statement).unwrap_or(now);
-        } else if self.request.is_interactive {
-            sights.record(self.attempt.statement, &now);
+        if self.request.is_interactive && !self.answers.is_replaying() {
+            self.tape.sights.record(self.attempt.statement, &now);
         }
-        now
+        self.repeated_sight().unwrap_or(now)
+    }
+
+    /// In a replay, what the first run was given next.
+    pub(crate) fn repeated_sight(&mut self) -> Option<Value> {
+        self.answers.is_replaying().then(|| self.tape.sights.repeat(self.attempt.statement))?
     }
 }

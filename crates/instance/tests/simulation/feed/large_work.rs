@@ -252,8 +252,13 @@ fn large_work_follows_a_commit_that_it_has_read_although_that_was_logged_late() 
 
 /// Leaves the connection in a transaction that precedes the payments of the last half second.
 async fn open_a_gap(cluster: &SimulatedCluster) -> crate::connection::Connection {
+    open_a_gap_with(cluster, "").await
+}
+
+async fn open_a_gap_with(cluster: &SimulatedCluster, more: &str) -> crate::connection::Connection {
     let mut connection = connect(cluster, 1).await.unwrap();
-    let work = statement("BEGIN; INSERT INTO totals# SELECT SEEN; CALL nap(0.2)", 1);
+    let work =
+        statement(&format!("BEGIN; INSERT INTO totals# SELECT SEEN; {more} CALL nap(0.2)"), 1);
     // A second scan finds the changes, and so the transaction runs again with its table held.
     let work = format!("{work}; {}", statement("SELECT SEEN", 1));
     beside_payments(cluster, async {
@@ -338,6 +343,45 @@ fn the_current_position_is_past_the_payments_that_large_work_has_moved_up() {
         let given = watched(&follower).len();
         compare(&cluster, &mut follower).await;
         assert_eq!((assert_serial(&follower), watched(&follower).len()), (1, given));
+    });
+}
+
+async fn large_work_asks_in_a_gap(world: World) {
+    let (cluster, mut follower) = start(&world, |_| {}).await;
+    let more = "INSERT INTO uploads1 SELECT NULL, repeat('x', 900) FROM generate_series(1, 20);";
+    let mut open = open_a_gap_with(&cluster, more).await;
+    let commit = async {
+        world.sleep(6 * SECOND).await;
+        assert_eq!(ask(&mut open, "COMMIT").await.error, None);
+    };
+    let work = "BEGIN; INSERT INTO totals2 SELECT SEEN; SELECT (pg_current_wal_lsn() - '0/0')::bigint; ROLLBACK";
+    let (end, ()) = join(switchovers::query(&cluster, 2, &statement(work, 2)), commit).await;
+    world.within(PATIENCE, follower.follow(2, end[0] as u64)).await.unwrap();
+    let given = watched(&follower).len();
+    compare(&cluster, &mut follower).await;
+    assert_eq!(watched(&follower).len(), given, "payments come after the position");
+}
+
+#[test]
+fn large_work_is_given_the_same_position() {
+    simulate(0..2, large_work_asks_in_a_gap);
+    catch_bug_by(Bug("LargeWorkOutwaitsNoHold"), &["come after"], 0..2, large_work_asks_in_a_gap);
+}
+
+/// Its own commit must come after that position, so it cannot keep an earlier place.
+#[test]
+fn large_work_that_asks_for_the_position_commits_beyond_it_or_not_at_all() {
+    simulate(0..2, async |world: World| {
+        let (cluster, mut follower) = start(&world, |_| {}).await;
+        let work = "INSERT INTO totals1 SELECT SEEN; CALL nap(0.5); SELECT (pg_current_wal_lsn() - '0/0')::bigint";
+        let (work, mut client) = (statement(work, 1), connect(&cluster, 1).await.unwrap());
+        let asking = world.within(10 * SECOND, ask(&mut client, &work));
+        let reply = beside_payments(&cluster, asking).await;
+        assert_eq!(code(&reply), Some("40001"), "it has committed below the position");
+        let end = switchovers::query(&cluster, 1, &work).await[0] as u64;
+        world.within(PATIENCE, follower.follow(2, end)).await.unwrap();
+        compare(&cluster, &mut follower).await;
+        assert_eq!(assert_serial(&follower), 1);
     });
 }
 
