@@ -22,3 +22,4 @@ A machine whose clock is being slewed, and which most disks agree with, is gone 
 
 **What is left.** Nothing tells at which instant of a tick a slew began or ended, so that tick is off by up to a quarter of what the slew gains in it: 4 ms at 8%.
 Steps below 10 ms have always been dated as loosely. Only the last option would end both. At the start of a slew SQL's time also lags until the next tick or comparison.
+[Both were ended later](../decisions/970-doubt-rather-than-guess-the-time.md), in another way.

@@ -21,3 +21,10 @@
 - The three that are marked weaker, the bound after switchovers and the deleted tests of bands lose only what the amended promise gives up. Identifiers across a promotion with right clocks, and across disks that were put back, are still tested.
 - The test of threads and the deleted test of level 4 lose only code that is gone.
 - The new test of restores while clocks are slewed was too loose to see [a bug](../bugs/a-slewed-machine-misdates-a-restore.md). A strict one now stands beside it.
+
+## With [decision 970](../decisions/970-doubt-rather-than-guess-the-time.md)
+
+| test | change | why it is as strict |
+|---|---|---|
+| `known_issue_a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins` | It is a plain test. | Its body is the same. |
+| `only_the_first_tick_of_a_fast_slew_is_a_step` | Now `only_the_first_two_ticks_of_a_fast_slew_are_steps`: the second tick is refused too. | It demanded a wrong answer: its first three ticks look just like a slew that lasts from the middle of one tick to the middle of the next (`a_short_slew_does_not_pass_for_a_steady_one`). It still fixes each period exactly. **One more tick is refused.** |

@@ -6,6 +6,7 @@
 //! perhaps earlier than the last one ended, and the moments between them belong to neither.
 //!
 //! A slew of most clocks changes the lead steadily, and is no step. Each commit then gets the lead of its own instant.
+//! But nobody knows either at which instant a slew has begun, ended or changed its pace, so that does end a period.
 //!
 //! The logs' times never fall from a commit to one that rests on it, unless the first one's member has died
 //! between them. So each new generation begins no earlier than the dead have ended. Times are also kept within
@@ -55,8 +56,14 @@ impl std::str::FromStr for Time {
     }
 }
 
-/// A smaller change of the lead is taken for drift.
+/// A smaller change of the lead is taken for drift, if that is no faster than [`DRIFT_MAX`], or no tick has seen it come about.
 const STEP_MIN: Duration = Duration::from_millis(10);
+
+/// Oscillators keep pace to within one in so many.
+const DRIFT_MAX: u64 = 2000;
+
+/// The time of day is known no better.
+const PRECISION: Duration = Duration::from_millis(1);
 
 /// Clocks that are closer than this agree.
 pub(crate) const SKEW_MAX: Duration = Duration::from_secs(1);
@@ -81,6 +88,8 @@ struct Slew {
     ended: u64,
     length: u64,
     change: i64,
+    /// It was under way in the tick before, and so shows its whole pace.
+    is_established: bool,
 }
 
 impl Slew {
@@ -88,7 +97,13 @@ impl Slew {
     fn followed_by(self, change: i64, ended: u64) -> Self {
         let length = if self.ended == 0 { 0 } else { ended.saturating_sub(self.ended) };
         let change = if change.unsigned_abs() <= length / SLEW_MAX { change } else { 0 };
-        Self { ended, length, change }
+        Self { ended, length, change, is_established: !self.is_within_error(self.change, 0) }
+    }
+
+    /// Whether drift and the error of measuring can account for the difference between two changes in this tick.
+    fn is_within_error(self, one: i64, other: i64) -> bool {
+        let error = PRECISION + Duration::from_micros(self.length / DRIFT_MAX);
+        distance(one, other) < if self.length == 0 { STEP_MIN } else { error.min(STEP_MIN) }
     }
 
     fn change_in(self, length: u64) -> i64 {
@@ -97,9 +112,10 @@ impl Slew {
 
     /// Whether `next` has about the same pace.
     fn goes_on_as(self, next: Self) -> bool {
-        next.change != 0
+        self.is_established
+            && next.change != 0
             && Duration::from_micros(next.length) <= FORECAST_MAX
-            && distance(self.change_in(next.length), next.change) < STEP_MIN
+            && next.is_within_error(self.change_in(next.length), next.change)
     }
 
     /// The time of day at a `steady` time, given the `lead` at the end. It never falls as that time rises.
@@ -164,7 +180,7 @@ impl Dating {
         let (is_unproven, _, lead) = rank(middle[0]).min(rank(middle[1]));
         let lead = if distance(lead, 0) < LEAD_MIN { 0 } else { lead };
         let slew = self.slew.followed_by(lead.saturating_sub(before), clocks.ended);
-        let is_steady = distance(lead, before) < STEP_MIN || self.slew.goes_on_as(slew);
+        let is_steady = slew.is_within_error(lead, before) || self.slew.goes_on_as(slew);
         self.slew = slew;
         let [began, ended] = [clocks.began, clocks.ended].map(|time| slew.time_at(time, lead));
         self.tick = (began, ended);
@@ -273,14 +289,14 @@ mod tests {
     }
 
     #[test]
-    fn only_the_first_tick_of_a_fast_slew_is_a_step() {
+    fn only_the_first_two_ticks_of_a_fast_slew_are_steps() {
         let mut dating = Dating::default();
         for (tick, lead, since) in [
             (1, 0, 0),
             (2, -16_000, 416_000),
-            (3, -32_000, 416_000),
-            (4, -48_000, 416_000),
-            (5, -48_000, 416_000),
+            (3, -32_000, 632_000),
+            (4, -48_000, 632_000),
+            (5, -48_000, 632_000),
             (6, -64_000, 1_264_000),
         ] {
             let now = tick * 200_000;
@@ -295,14 +311,23 @@ mod tests {
 
     /// The clocks gain 8% from the middle of the second tick on.
     #[test]
-    #[should_panic(expected = "it is misdated")]
-    fn known_issue_a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins() {
+    fn a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins() {
         let mut dating = Dating::default();
         for (now, lead) in [(200_000, 0), (400_000, -8000)] {
             dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
         }
         let is_exact = dating.slew.time_at(300_000, dating.period.lead) == Time(300_000);
         assert!(is_exact || dating.period.since > Time(300_000), "it is misdated");
+    }
+
+    /// It lasts from the middle of one tick to the middle of the next, so both gain as much.
+    #[test]
+    fn a_short_slew_does_not_pass_for_a_steady_one() {
+        let mut dating = Dating::default();
+        for (now, lead) in [(200_000, 0), (400_000, -8000), (600_000, -16_000)] {
+            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+        }
+        assert_eq!(dating.period.since, Time(616_000));
     }
 
     #[test]

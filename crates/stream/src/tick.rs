@@ -64,7 +64,7 @@ pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
         Round::OutwaitWriters => pages.outwait_writers().await,
         Round::End => pages.durable(pages.log_end()).await.map_err(for_now)?,
     }
-    if clock.day().needs_comparison() {
+    if clock.day().is_in_doubt() {
         clock.day().compare().await;
     }
     let reading = clock.fresh_reading();

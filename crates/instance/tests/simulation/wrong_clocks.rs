@@ -467,6 +467,82 @@ fn a_restore_has_just_the_commits_up_to_its_goal_while_all_clocks_are_slewed_ali
     });
 }
 
+/// Short and long slews, which begin and end anywhere in a tick.
+#[test]
+fn a_restore_is_exact_or_refused_where_a_slew_begins_or_ends() {
+    simulate(0..4, async |world: World| {
+        let cluster = &start(&world, 2, |it| it.stream.tick_period = 200 * MILLISECOND).await;
+        let (archive, mut times) = (Archive::begin(cluster).await, Vec::new());
+        let all = [cluster.nodes(), cluster.disks()].concat();
+        let mut client = crate::drains::connect(cluster, 1).await.unwrap();
+        let (mut edges, sign) = (Vec::new(), [1, -1][world.seed() as usize % 2]);
+        for rate in [0, 40_000, 0, 83_333, 0] {
+            all.iter().for_each(|it| it.slew_clocks(sign * rate));
+            edges.push(times.len());
+            let end = world.elapsed() + MILLISECOND * world.random_in(150..900) as u32;
+            while world.elapsed() < end {
+                assert_eq!(crate::drains::ask(&mut client, &increment(1)).await.error, None);
+                world.sleep(MILLISECOND / 2).await;
+                times.push(Time::from(cluster.disk(1).runtime().wall_clock()));
+                world.sleep(MILLISECOND / 2).await;
+            }
+        }
+        world.sleep(SECOND).await;
+        let last = Goal::At(cluster.disk(1).runtime().wall_clock().into());
+        world.sleep(SECOND).await;
+        archive.catch_up().await;
+        for &index in &edges[1..] {
+            let goal = Goal::At(times[index]);
+            if Route::plan(&*archive.files, None, goal).await.is_ok() {
+                let count = answer_at(&world, &archive, goal, SUM).await;
+                assert_eq!(count, [index as i64 + 1], "the restore has other commits");
+            }
+        }
+        assert_eq!(answer_at(&world, &archive, last, SUM).await, [times.len() as i64]);
+    });
+}
+
+/// Its clock keeps passing through the right time, and each comparison waits for one far disk.
+#[test]
+fn a_machine_that_is_slewed_alone_shows_the_right_time_between_slow_comparisons() {
+    simulate(0..4, async |world: World| {
+        let cluster = &start(&world, 1, |_| {}).await;
+        let (node, far) = (cluster.node(1), cluster.disk(vote_disks(cluster)[0].0));
+        let delay = 400 * MILLISECOND..401 * MILLISECOND;
+        world.set_link_quality(&far, &node, conclave_simulator::LinkQuality { delay, loss: 0.0 });
+        let mut client = crate::drains::connect(cluster, 1).await.unwrap();
+        let truth = || Time::from(world.runtime().wall_clock()).0 as i64;
+        let sql =
+            format!("SELECT {} UNION ALL SELECT {CLOCK}", CLOCK.replace("clock_timestamp", "now"));
+        for rate in [83_333, -83_333].repeat(4) {
+            for (rate, length) in
+                [(rate, 200), (0, 1000), (-rate, 200), (0, world.random_in(0..900))]
+            {
+                node.slew_clocks(rate);
+                let end = world.elapsed() + MILLISECOND * length as u32;
+                let reading = async {
+                    while world.elapsed() < end {
+                        let (asked, reply) = (truth(), crate::drains::ask(&mut client, &sql).await);
+                        let (right, shown) =
+                            (asked - 2000..truth() + 2000, reply.results[0].concat());
+                        assert!(
+                            shown.iter().all(|it| right.contains(it)),
+                            "{shown:?} for {right:?}"
+                        );
+                        assert!(truth() - asked < 100_000, "it has waited for the far disk");
+                        world.sleep(10 * MILLISECOND).await;
+                    }
+                };
+                let ending = async {
+                    world.sleep(MILLISECOND * length as u32).await;
+                    node.slew_clocks(0);
+                };
+                tokio::join!(biased; reading, ending);
+            }
+        }
+    });
+}
+
 #[test]
 fn a_clock_that_is_a_day_ahead_dates_no_rows_but_its_own() {
     simulate_at_both_levels(0..2, async |world: World, level| {

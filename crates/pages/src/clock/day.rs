@@ -1,10 +1,9 @@
 //! The time of day by which a member goes: that of most vote disks' clocks, which need not be its own.
 //!
 //! The change stream's timekeeper compares the clocks, and says where the raw clock's zero lies in that time. So a
-//! step or a slew of this machine's time of day changes nothing by itself. But a suspend looks just like a step, and after one the
-//! raw clock is behind. After a step, whoever needs the time therefore waits for the next comparison.
-//!
-//! If NTP slews most clocks alike, as on one machine, it is the raw clock that is off. Then the machine's is gone by between comparisons.
+//! step or a slew of this machine's time of day changes nothing by itself. But it may be the raw clock that is off: a suspend looks just
+//! like a step, and NTP may slew most clocks alike, as on one machine. Nothing but a comparison tells. So once the two clocks
+//! have parted, the time is *in doubt*, and whoever needs it waits for the next.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -15,8 +14,6 @@ use super::{micros_of, origin_of_day, slewed_uptime, time_of_day, uptime};
 
 /// Fewer microseconds are the error of reading two clocks.
 const STEP_MIN: u64 = 1000;
-/// By how many microseconds a machine that is slewed like most disks may part from the last comparison, and still be gone by.
-const SLEW_MAX: u64 = 20_000;
 
 /// An *origin* is the time of day, in microseconds, at which the raw clock showed zero.
 #[repr(align(64))] // Seldom written, unlike the rest of the clock.
@@ -25,10 +22,8 @@ pub struct Day {
     agreed_origin: AtomicU64,
     /// The machine's at the last comparison, but of the monotonic clock, so that no slew changes it. Zero if nobody compares.
     compared_origin: AtomicU64,
-    /// The last comparison found the machine's clock right,
+    /// The last comparison found the machine's clock right.
     was_right: AtomicBool,
-    /// and it was being slewed.
-    was_slewed_rightly: AtomicBool,
     comparisons: Watched<Comparisons>,
     runtime: Runtime,
 }
@@ -43,15 +38,9 @@ struct Comparisons {
 
 impl Day {
     pub(super) fn new(runtime: &Runtime) -> Self {
-        let (agreed_origin, compared_origin, was_right, was_slewed_rightly, comparisons) =
-            Default::default();
+        let (agreed_origin, compared_origin, was_right, comparisons) = Default::default();
         let runtime = runtime.clone();
-        Self { agreed_origin, compared_origin, was_right, was_slewed_rightly, comparisons, runtime }
-    }
-
-    /// Whether the machine's clock is gone by, if it is so many microseconds from the agreed time.
-    fn tolerates(&self, error: u64) -> bool {
-        error < STEP_MIN || (error < SLEW_MAX && self.was_slewed_rightly.load(Ordering::SeqCst))
+        Self { agreed_origin, compared_origin, was_right, comparisons, runtime }
     }
 
     pub fn now(&self) -> SystemTime {
@@ -60,7 +49,7 @@ impl Day {
             return own;
         }
         let agreed = origin + uptime(&self.runtime);
-        match self.tolerates(agreed.abs_diff(micros_of(own))) {
+        match agreed.abs_diff(micros_of(own)) < STEP_MIN {
             true => own,
             false => UNIX_EPOCH + Duration::from_micros(agreed),
         }
@@ -69,7 +58,7 @@ impl Day {
     /// That of [`Self::now`].
     pub(super) fn origin(&self) -> u64 {
         let (own, agreed) = (self.own_origin(), self.agreed_origin.load(Ordering::SeqCst));
-        if agreed == 0 || self.tolerates(agreed.abs_diff(own)) { own } else { agreed }
+        if agreed == 0 || agreed.abs_diff(own) < STEP_MIN { own } else { agreed }
     }
 
     /// That of this machine's clock.
@@ -87,22 +76,34 @@ impl Day {
         uptime(&self.runtime)
     }
 
-    /// Whether the machine's two clocks have moved against each other since the last comparison.
-    #[inline]
-    pub fn is_in_doubt(&self) -> bool {
-        let (runtime, compared) = (&self.runtime, self.compared_origin.load(Ordering::SeqCst));
-        let differs = |origin: u64| origin.abs_diff(compared) >= STEP_MIN;
-        compared != 0
-            && differs(time_of_day(runtime).saturating_sub(slewed_uptime(runtime)))
-            && differs(origin_of_day(runtime, slewed_uptime))
+    /// Whether the last comparison found the machine's clock right.
+    pub fn was_right(&self) -> bool {
+        self.was_right.load(Ordering::SeqCst)
     }
 
-    /// Whether the time is in doubt, or a slew has taken a right clock away from it. Only a comparison tells whether most clocks have gone along.
-    pub fn needs_comparison(&self) -> bool {
-        let has_parted = |agreed: u64| !self.tolerates(agreed.abs_diff(self.own_origin()));
-        self.is_in_doubt()
-            || (self.was_right.load(Ordering::SeqCst)
-                && self.agreed_origin().is_some_and(has_parted))
+    /// Whether the time of day has stepped since the last comparison, or the machine has been suspended.
+    #[inline]
+    pub fn has_stepped(&self) -> bool {
+        self.has_left(&self.compared_origin, slewed_uptime)
+    }
+
+    /// Whether it has stepped, or a slew has taken a right clock away from the raw one.
+    #[inline]
+    pub fn is_in_doubt(&self) -> bool {
+        match self.was_right() {
+            true => self.has_left(&self.agreed_origin, uptime),
+            false => self.has_stepped(),
+        }
+    }
+
+    /// Whether the zero of `clock` no longer lies at `origin` in the machine's time of day.
+    #[inline]
+    fn has_left(&self, origin: &AtomicU64, clock: fn(&Runtime) -> u64) -> bool {
+        let (runtime, origin) = (&self.runtime, origin.load(Ordering::SeqCst));
+        let differs = |now: u64| now.abs_diff(origin) >= STEP_MIN;
+        origin != 0
+            && differs(time_of_day(runtime).saturating_sub(clock(runtime)))
+            && differs(origin_of_day(runtime, clock))
     }
 
     /// Asks for a comparison that begins after the call. The future ends with that, and need not be awaited.
@@ -112,7 +113,7 @@ impl Day {
             it.wanted
         });
         self.comparisons
-            .wait_for(move |it| (it.ended >= number || !self.needs_comparison()).then_some(()))
+            .wait_for(move |it| (it.ended >= number || !self.is_in_doubt()).then_some(()))
     }
 
     /// For the timekeeper, which must go on comparing from here on. Until it has, the time is in doubt.
@@ -123,6 +124,7 @@ impl Day {
     /// Sessions outlive an incarnation's timekeeper, and must not wait for it.
     pub fn expect_no_more_comparisons(&self) {
         self.compared_origin.store(0, Ordering::SeqCst);
+        self.was_right.store(false, Ordering::SeqCst);
         self.comparisons.update(|it| it.ended = u64::MAX);
     }
 
@@ -131,18 +133,13 @@ impl Day {
     }
 
     /// Goes by the origin that `comparison` finds, or else by the machine's clock. It is given the origin of that.
-    pub async fn follow<F: Future<Output = Option<u64>>>(
-        &self,
-        is_slewed: bool,
-        comparison: impl FnOnce(u64) -> F,
-    ) {
+    pub async fn follow<F: Future<Output = Option<u64>>>(&self, comparison: impl FnOnce(u64) -> F) {
         self.comparisons.update(|it| it.begun += 1);
         let (compared, own) = (origin_of_day(&self.runtime, slewed_uptime), self.own_origin());
         let agreed = comparison(own).await;
         let is_right = agreed.is_some_and(|it| it.abs_diff(own) < STEP_MIN);
         self.agreed_origin.store(agreed.unwrap_or(0), Ordering::SeqCst);
         self.was_right.store(is_right, Ordering::SeqCst);
-        self.was_slewed_rightly.store(is_right && is_slewed, Ordering::SeqCst);
         self.compared_origin.store(compared.max(1), Ordering::SeqCst);
         self.comparisons.update(|it| it.ended = it.begun);
     }

@@ -133,7 +133,7 @@ impl Clock {
     /// Whether a suspend may have stopped the steady time, while the change stream goes by it. See [`Day::compare`].
     #[inline]
     pub fn may_be_behind(&self) -> bool {
-        self.orders_stream.load(Ordering::Relaxed) && self.day.is_in_doubt()
+        self.orders_stream.load(Ordering::Relaxed) && self.day.has_stepped()
     }
 
     fn leap_to(&self, time: u64) {

@@ -330,7 +330,7 @@ impl Collector {
                 tracing::warn!("the clocks disagree; no moment can be restored until most agree")
             }
             _ => {
-                tracing::warn!(%since, "the clocks have stepped; the moments just before cannot be restored")
+                tracing::warn!(%since, "the clocks have stepped, or changed their pace; the moments just before cannot be restored")
             }
         }
         // Or a reader that has stopped would not seem to lag.

@@ -82,7 +82,7 @@ impl MemberVote {
 
     pub async fn compare(&self, view: &View, own: u64) -> Option<u64> {
         let (last, me) = (self.last.get(), self.pages.membership().me());
-        let call = codec::encode(&Call::TellTime { has_stepped: self.day().is_in_doubt() });
+        let call = codec::encode(&Call::TellTime { has_stepped: self.day().has_stepped() });
         let others = view.members.iter().filter(|&&member| member != me);
         let asking = Vec::from_iter(others.map(|&member| self.ask(member, &call, own)));
         let mut clocks = Vec::from_iter(join_all(asking).await.into_iter().flatten());
@@ -95,13 +95,13 @@ impl MemberVote {
         let chosen = chosen.or(last.filter(|it| clocks.len() > 1 && is_borne_out(it)));
         chosen.inspect(|_| self.proven_at.set(now));
         // Those who are silent, or have just left, may be the ones that it has gone by.
-        let is_recent = now < self.proven_at.get() + MEMORY && !self.day().is_in_doubt();
+        let is_recent = now < self.proven_at.get() + MEMORY && !self.day().has_stepped();
         let kept = last.filter(|it| clocks.len() < view.members.len() || it.is_proven && is_recent);
         let mut choice = chosen.or(kept).unwrap_or(Choice { origin: own, is_proven: false });
         let error = Duration::from_micros(choice.origin.abs_diff(own));
         if micros(error) < ERROR_MIN {
             choice.origin = own;
-        } else if error >= SKEW_MAX && self.day().is_in_doubt() {
+        } else if error >= SKEW_MAX && self.day().has_stepped() {
             tracing::warn!(?error, "this machine's clock is off; the instance goes by the others'");
         }
         self.last.set(Some(choice));

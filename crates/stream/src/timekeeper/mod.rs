@@ -37,6 +37,9 @@ const PERIOD_OF_MEMBER_VOTES: Duration = Duration::from_secs(2);
 /// While NTP slews this machine's clock it may be slewing most, and the raw clock soon parts from those.
 const PERIOD_WHILE_SLEWED: Duration = Duration::from_millis(50);
 
+/// The same if that clock is right, so that even the fastest slew does not bring the time into doubt, for which work would wait.
+const PERIOD_WHILE_SLEWED_AND_RIGHT: Duration = Duration::from_millis(4);
+
 /// A clock counts as slewed if it parts from the raw clock by one in so many.
 const SLEW_MIN: u64 = 500;
 
@@ -129,7 +132,7 @@ impl Timekeeper {
     }
 
     pub fn agreed_time(&self) -> AgreedTime {
-        let origin = self.day().agreed_origin().filter(|_| !self.day().is_in_doubt());
+        let origin = self.day().agreed_origin().filter(|_| !self.day().has_stepped());
         let now = origin.map(|origin| origin + self.day().uptime());
         AgreedTime { reading: self.pages.clock().fresh_reading(), now }
     }
@@ -143,13 +146,18 @@ impl Timekeeper {
             let is_slewed = origin.abs_diff(last_origin) > (uptime - last_uptime) / SLEW_MIN + 10;
             (last_origin, last_uptime) = (origin, uptime);
             let period = if view.level >= Level::V0_6 {
-                day.follow(is_slewed, |own| self.compare(&view, &mut disks, own)).await;
+                let is_urgent = day.is_in_doubt() || (is_slewed && day.was_right());
+                day.follow(|own| self.compare(&view, &mut disks, own, is_urgent)).await;
                 PERIOD
             } else {
-                day.follow(is_slewed, |own| self.member_vote.compare(&view, own)).await;
+                day.follow(|own| self.member_vote.compare(&view, own)).await;
                 PERIOD_OF_MEMBER_VOTES
             };
-            let period = if is_slewed { PERIOD_WHILE_SLEWED } else { period };
+            let period = match (is_slewed, day.was_right()) {
+                (true, true) => PERIOD_WHILE_SLEWED_AND_RIGHT,
+                (true, false) => PERIOD_WHILE_SLEWED,
+                (false, _) => period,
+            };
             tokio::select! {
                 biased;
                 () = day.comparison_is_wanted() => {}
@@ -160,14 +168,19 @@ impl Timekeeper {
     }
 
     /// Returns the origin to go by, given that of this machine's clock. See [`Day`].
-    async fn compare(&self, view: &View, disks: &mut DiskClocks, own: u64) -> Option<u64> {
-        let (me, is_in_doubt) = (self.pages.membership().me(), self.day().is_in_doubt());
-        let is_awaited = self.day().needs_comparison();
-        // A newcomer has no time yet, and a suspend may have stopped that of any other member in doubt.
-        let asked = view.members.iter().filter(|&&member| is_in_doubt && member != me);
+    async fn compare(
+        &self,
+        view: &View,
+        disks: &mut DiskClocks,
+        own: u64,
+        is_urgent: bool,
+    ) -> Option<u64> {
+        let (me, has_stepped) = (self.pages.membership().me(), self.day().has_stepped());
+        // A newcomer has no time yet, and a suspend may have stopped that of any other member whose clock has stepped.
+        let asked = view.members.iter().filter(|&&member| has_stepped && member != me);
         let asking = join_all(Vec::from_iter(asked.map(|&member| self.ask_member(member))));
         let (members, answers) =
-            tokio::join!(biased; asking, self.ask_disks(view, disks, is_awaited));
+            tokio::join!(biased; asking, self.ask_disks(view, disks, is_urgent));
         let members = Vec::from_iter(members.into_iter().flatten());
         let so_far = self.day().agreed_origin().unwrap_or(own);
         let so_far = Bounds::of_median(&members, members.len()).nearest_to(so_far);
@@ -195,7 +208,7 @@ impl Timekeeper {
         &self,
         view: &View,
         disks: &mut DiskClocks,
-        is_awaited: bool,
+        mut is_urgent: bool,
     ) -> BTreeMap<DiskId, Bounds> {
         let (asked, mut answers) = (self.day().uptime(), BTreeMap::new());
         let questions = disks.ask(self.pages.membership(), view);
@@ -203,10 +216,16 @@ impl Timekeeper {
         let mut questions: FuturesUnordered<_> =
             questions.into_iter().map(|(disk, time)| async move { (disk, time.await) }).collect();
         let listening = async {
-            while let Some((disk, time)) = questions.next().await {
-                answers.extend(time.map(|time| (disk, self.bounds_of(time, asked))));
+            while !questions.is_empty() {
+                tokio::select! {
+                    biased;
+                    Some((disk, time)) = questions.next() => {
+                        answers.extend(time.map(|time| (disk, self.bounds_of(time, asked))));
+                    }
+                    () = self.day().comparison_is_wanted(), if !is_urgent => is_urgent = true,
+                }
                 let median = Bounds::of_median(&Vec::from_iter(answers.values().copied()), voters);
-                if is_awaited && median.width() < micros(PRECISE_ENOUGH) {
+                if is_urgent && median.width() < micros(PRECISE_ENOUGH) {
                     return;
                 }
             }
