@@ -130,6 +130,10 @@ test-tools:
 	@scripts/require.sh python3-psycopg /usr/bin/python3 -c 'import psycopg'
 	@scripts/require.sh default-jdk-headless javac -version
 	@scripts/require.sh libpostgresql-jdbc-java test -e /usr/share/java/postgresql.jar
+	@scripts/require.sh libhikaricp-java test -e /usr/share/java/HikariCP.jar
+	@scripts/require.sh haproxy /usr/sbin/haproxy -v
+	@scripts/require.sh pgbouncer /usr/sbin/pgbouncer --version
+	@scripts/require.sh iproute2 ip -V
 	@scripts/require.sh npm npm --version
 	@test -e target/node/node_modules/typeorm || npm install --silent --prefix target/node pg@8 knex@3 sequelize@6 typeorm@1
 	@scripts/require.sh ruby-activerecord ruby -e 'require "active_record"'

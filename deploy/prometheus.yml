@@ -10,5 +10,5 @@ rule_files:
 scrape_configs:
   - job_name: conclave
     static_configs:
-      - targets: [db1:6033, db2:6034, db3:6035]
+      - targets: [db1:6033, db2:6033, db3:6033]
       - targets: [san1:6133, san2:6134, san3:6135, san1:6136, san2:6137, san3:6138]

@@ -1029,6 +1029,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [962. A statement's time and text](decisions/962-a-statements-time-and-text.md)
 - [Tests that changed when refusals were lifted](checks/changed-tests-0.6.0-blockers.md)
 - [970. Where a slew leaves the time open, wait or refuse](decisions/970-doubt-rather-than-guess-the-time.md)
+- [971. A port that leads to the hub](decisions/971-a-port-that-leads-to-the-hub.md)
+- [972. One address, and clients that notice a loss of power](decisions/972-one-address.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)

@@ -14,6 +14,7 @@ install -D -m 644 -t "$root/lib/systemd/system" "$source"/deploy/conclave-*@.ser
 sed -i 's|/usr/local/bin/|/usr/bin/|' "$root"/lib/systemd/system/*
 install -D -m 644 -t "$root/usr/share/conclave" \
     "$source/workload/schema.sql" "$source/deploy/alerts.yml" "$source/deploy/prometheus.yml"
+install -D -m 644 -t "$root/usr/share/conclave/clients" "$source"/deploy/clients/*
 install -t "$root/usr/share/conclave" "$source/deploy/configure.sh"
 install -D -m 644 -t "$root/usr/share/doc/conclave" "$source/README.md" "$source/CHANGELOG.md"
 install -D -m 644 -t "$root/usr/share/doc/conclave/docs" "$source"/docs/*.md

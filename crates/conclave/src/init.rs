@@ -3,7 +3,7 @@
 use anyhow::Result;
 use conclave_cluster::{Refusal, check_vote_groups};
 use conclave_instance::Directory;
-use conclave_instance::config::{ByteSize, Config, Layout, Tolerance};
+use conclave_instance::config::{ByteSize, Clients, Config, Host, Layout, Network, Tolerance};
 use conclave_runtime::Runtime;
 use conclave_types::ClusterId;
 
@@ -27,7 +27,7 @@ pub struct Shape {
     /// together, and at most 1280MiB each.
     #[arg(long, value_name = "SIZE")]
     redo: Option<ByteSize>,
-    /// The first instance's SQL port. All other ports lie within the next 1,000.
+    /// The SQL port of each machine's first instance. All other ports lie within the next 1,000.
     #[arg(long, default_value_t = Layout::default().port)]
     port: u16,
     /// Dealt out to the instances in turn.
@@ -40,6 +40,12 @@ pub struct Shape {
     /// The name by which clients open the database.
     #[arg(long, value_name = "NAME", default_value_t = Layout::default().database)]
     database: String,
+    /// More names for the certificate that clients see, such as a load balancer's.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    names: Vec<Host>,
+    /// The addresses, or ranges, of load balancers that speak the PROXY protocol. They must then use it.
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    proxies: Vec<Network>,
     /// Each gets one more disk, a small one that holds only a vote, the logs and the metadata. Use
     /// them to bring the disks' hosts up to five.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
@@ -80,6 +86,7 @@ impl Shape {
             redo: self.redo,
             port: self.port,
             database: self.database.clone(),
+            clients: Clients { names: self.names.clone(), proxies: self.proxies.clone() },
             instance_hosts: self.instance_hosts.clone(),
             disk_hosts: self.disk_hosts.clone(),
             vote_hosts: self.vote_hosts.clone(),

@@ -126,7 +126,7 @@ impl Cluster<'_> {
         let host = newcomer.host.as_ref().unwrap_or(&model.sql.host);
         let mut instance = match model.id == id && *host == model.sql.host {
             true => model.clone(),
-            false => model.sibling(id, host).map_err(WrongUsage)?,
+            false => config.sibling_of(model, id, host).map_err(WrongUsage)?,
         };
         instance.cache = newcomer.cache.unwrap_or(instance.cache);
         instance.redo = newcomer.redo.unwrap_or(instance.redo);

@@ -16,7 +16,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub enum Command {
     /// Make new keys and certificates for the cluster's processes and for SQL clients.
     ///
-    /// The same authority signs them, so clients need nothing new. It needs `authority.key`.
+    /// The same authority signs them, so clients need nothing new. It needs `authority.key`. That for
+    /// SQL clients is good for the instances' hosts, and the `names` under `[clients]` in cluster.toml.
     Renew,
     /// Add a second cluster key. Processes talk to each other if they have any key in common.
     AddKey,

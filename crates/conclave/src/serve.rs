@@ -22,6 +22,9 @@ use crate::log::Log;
 use crate::service::{as_wrong_usage_if_lasting, report_ready, survive_hangups};
 use crate::{no_such, secrets};
 
+/// It would warn whenever a Java client closes a connection.
+const QUIET: &str = "rustls::common_state=error";
+
 #[derive(clap::Args)]
 pub struct DiskArguments {
     /// The process that has started this one, and with which it ends.
@@ -85,7 +88,7 @@ impl Common {
         }
         let (writer, guard) = Log::start(io::stderr());
         let log = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::new(&self.log))
+            .with_env_filter(EnvFilter::new(format!("{QUIET},{}", self.log)))
             .with_writer(writer);
         match self.log_json {
             true => log.json().init(),

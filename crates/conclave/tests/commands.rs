@@ -63,7 +63,7 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
     }
     let password = fs::read_to_string(directory.join("secrets/password")).unwrap();
     let expected = format!(
-        "export PGHOST=db2.invalid PGPORT=7001 PGUSER=conclave PGPASSWORD={} PGDATABASE=conclave \
+        "export PGHOST=db2.invalid PGPORT=7000 PGUSER=conclave PGPASSWORD={} PGDATABASE=conclave \
          PGSSLMODE=verify-full PGSSLROOTCERT={}/secrets/authority.pem\n",
         password.trim(),
         directory.display()

@@ -17,6 +17,8 @@ struct State {
     is_dismissed: AtomicBool,
     termination: OnceLock<SqlError>,
     signal: Notify,
+    /// What a client's cancel request must quote.
+    secret: OnceLock<u32>,
     /// Wakes the connection, if it is idle.
     connection: OnceLock<Arc<Notify>>,
 }
@@ -25,6 +27,14 @@ impl Canceller {
     pub fn cancel(&self) {
         self.0.is_cancelled.store(true, Ordering::Release);
         self.0.signal.notify_one();
+    }
+
+    pub fn set_secret(&self, secret: u32) {
+        self.0.secret.get_or_init(|| secret);
+    }
+
+    pub(crate) fn has_secret(&self, secret: u32) -> bool {
+        self.0.secret.get() == Some(&secret)
     }
 
     /// Cancels because the instance is stopping. The client did not ask for it, so it is told to

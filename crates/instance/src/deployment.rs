@@ -35,8 +35,11 @@ impl Deployment {
             conclave_cluster::observe(runtime, &self.cluster_config(&Default::default())).await;
         let newcomers = seen.into_iter().flat_map(|it| it.addresses).filter_map(|(id, at)| {
             let mesh = crate::config::Address::try_from(at.mesh).ok()?;
-            let mut siblings =
-                self.config.instances.iter().flat_map(|it| it.sibling(id, &mesh.host));
+            let mut siblings = self
+                .config
+                .instances
+                .iter()
+                .flat_map(|it| self.config.sibling_of(it, id, &mesh.host));
             siblings.find(|it| it.mesh == mesh && self.config.instance(id).is_none())
         });
         let mut whole = self.clone();

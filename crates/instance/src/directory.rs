@@ -395,7 +395,9 @@ fn authority_of(runtime: &Runtime, config: &Config) -> Result<CertificateParams,
 }
 
 fn server_of(runtime: &Runtime, config: &Config) -> Result<CertificateParams, rcgen::Error> {
-    let hosts: BTreeSet<String> = config.instances.iter().map(|it| it.sql.host.clone()).collect();
+    let addresses = config.instances.iter().flat_map(|it| it.hub_sql.iter().chain([&it.sql]));
+    let names = config.clients.names.iter().map(|it| &it.0);
+    let hosts: BTreeSet<String> = addresses.map(|it| &it.host).chain(names).cloned().collect();
     named("Conclave", hosts.into_iter().collect(), (runtime, CERTIFICATE_YEARS))
 }
 

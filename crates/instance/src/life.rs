@@ -56,10 +56,14 @@ impl Instance {
             password: deployment.password.clone(),
             salt_key: deployment.credentials.derive(SALTS),
             tls: deployment.server_tls()?,
+            proxies: deployment.config.clients.proxies.iter().map(|it| it.0).collect(),
             settings: settings.wire.clone(),
         };
         let sql =
             conclave_wire::Server::start(runtime, sql).with_context(|| cannot_listen(&own.sql))?;
+        if let Some(address) = &own.hub_sql {
+            sql.listen_as_hub(&address.to_string()).with_context(|| cannot_listen(address))?;
+        }
         let admin =
             runtime.listen(&own.admin.to_string()).with_context(|| cannot_listen(&own.admin))?;
         let (phase, stop) = (Watched::new(Phase::Joining), Watched::default());
@@ -201,7 +205,10 @@ impl Instance {
         self.enter(Phase::Serving(stack.clone()));
         let (membership, mut had_contact) = (&stack.membership, true);
         let period = self.settings.cluster.beat_period;
+        let is_hub = || stack.router.owners().first() == Some(&membership.me());
+        self.sql.set_hub(is_hub());
         while self.runtime.timeout(period, membership.evicted()).await.is_err() {
+            self.sql.set_hub(is_hub());
             if membership.view().has_passed_over(membership.me()) {
                 tracing::info!("joining anew, as a member of a standby");
                 return membership.leave().await;
@@ -216,6 +223,7 @@ impl Instance {
     }
 
     fn enter(&self, phase: Phase) {
+        self.sql.set_hub(false);
         self.sql.set_engine(match &phase {
             Phase::Serving(stack) | Phase::Draining(stack) => Some(stack.engine.clone()),
             _ => None,

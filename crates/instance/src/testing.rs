@@ -108,9 +108,7 @@ impl SimulatedCluster {
         }
         for it in &mut config.instances {
             (it.monitor, it.redo.0) = (None, settings.pages.redo.capacity_bytes);
-            for address in [&mut it.sql, &mut it.mesh, &mut it.heartbeat, &mut it.admin] {
-                address.host = format!("{prefix}node{}", it.id);
-            }
+            it.move_to(&format!("{prefix}node{}", it.id));
         }
         let credentials = Credentials::new(config.id, [7; 32]);
         let deployment = Deployment {
@@ -179,12 +177,10 @@ impl SimulatedCluster {
 
     /// Starts an instance that only it knows of: the others keep the configuration that they have.
     pub fn add_instance(&mut self, id: u16) {
-        let instances = &mut self.deployment.config.instances;
-        instances.push(
-            instances[0]
-                .sibling(NodeId(id), &format!("{}node{id}", self.prefix))
-                .expect("a valid id"),
-        );
+        let (config, host) = (&mut self.deployment.config, format!("{}node{id}", self.prefix));
+        config
+            .instances
+            .push(config.sibling_of(&config.instances[0], NodeId(id), &host).expect("a valid id"));
         self.start_instance(NodeId(id));
     }
 

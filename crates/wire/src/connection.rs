@@ -29,6 +29,11 @@ pub(crate) async fn serve(
     peer: String,
 ) {
     let shared = registration.shared.clone();
+    let Some((stream, peer)) =
+        Box::pin(crate::proxy::find_client(&runtime, &shared, stream, peer)).await
+    else {
+        return;
+    };
     // Boxed, or every connection would keep the room that a TLS handshake needs.
     let login = Box::pin(shared.lobby.with_permit(&peer, |permit| async {
         let login = pin!(log_in(&runtime, &mut registration, stream, (&peer, permit)));

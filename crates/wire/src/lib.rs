@@ -26,6 +26,9 @@
 //!    is closed as in a drain.
 //! 9. Only a role with the right `REPLICATION` is sent the feed, and for at most a second after it has lost that. (`replication`)
 //! 10. No message leaves out of turn. One that would is a bug, and closes its connection with 08007. (`turns`)
+//! 11. The port by which a client has come decides only whether it may log in, and where it is sent changes only speed:
+//!     a cancel request works at any port of any instance.
+//! 12. Only a listed proxy is believed about its client's address. (`proxy`)
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.
 
@@ -36,6 +39,7 @@ mod decode;
 mod encode;
 mod guesses;
 mod login;
+mod proxy;
 mod replication;
 mod scram;
 mod server;

@@ -9,7 +9,7 @@ use conclave_value::{SqlError, SqlState, client_text};
 use crate::decode::{Body, violation};
 use crate::encode;
 use crate::scram::{self, Exchange, Verifier};
-use crate::server::{Registration, Shared, Welcome};
+use crate::server::{Port, Registration, Shared, Welcome};
 use crate::socket::{End, Socket};
 
 /// Until the client is known, its messages are kept small.
@@ -58,7 +58,7 @@ pub(crate) async fn log_in(
                 socket.output.push(b'N');
                 socket.write_out().await?;
             }
-            (CANCEL_REQUEST, _) => break cancel(&shared, body).and(Err(End::Closed)),
+            (CANCEL_REQUEST, _) => break cancel(&shared, body).await.and(Err(End::Closed)),
             (_, Some(_)) if !is_encrypted => {
                 let error = SqlError::new(
                     SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
@@ -85,8 +85,8 @@ async fn first_message(socket: &mut Socket) -> Result<(u32, Body), End> {
     Ok((body.u32()?, body))
 }
 
-fn cancel(shared: &Shared, mut body: Body) -> Result<(), End> {
-    shared.cancel((body.u32()?, body.u32()?));
+async fn cancel(shared: &Shared, mut body: Body) -> Result<(), End> {
+    shared.cancel((body.u32()?, body.u32()?)).await;
     Ok(())
 }
 
@@ -122,6 +122,12 @@ async fn start_session(
     let database = take("database").unwrap_or_else(|| name.clone());
     let replication = take("replication");
 
+    if registration.port == Port::Hub && !registration.shared.is_hub() {
+        let error = SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this instance is not the hub");
+        return Err(error
+            .with_hint("List this port of every instance, and then their usual ones.")
+            .into());
+    }
     permit.advance().map_err(|_| End::Closed)?;
     let is_administrator = name == registration.shared.administrator;
     let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;

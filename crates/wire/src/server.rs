@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
-use conclave_session::{Canceller, Engine, Login, Session};
+use conclave_session::{Canceller, Engine, Login, Pid, Session};
 use conclave_transport::{Lobby, Secret};
 use conclave_value::{SqlError, SqlState};
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
@@ -45,6 +46,12 @@ pub(crate) enum Welcome {
     Nobody,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Port {
+    Common,
+    Hub,
+}
+
 pub struct Config {
     /// `host:port`.
     pub listen: String,
@@ -55,6 +62,8 @@ pub struct Config {
     pub salt_key: Secret,
     /// If given, clients must use TLS.
     pub tls: Option<Tls>,
+    /// Connections from these begin with a header of the PROXY protocol.
+    pub proxies: Vec<IpNet>,
     pub settings: Settings,
 }
 
@@ -68,6 +77,7 @@ pub struct Server {
 pub(crate) struct Shared {
     pub settings: Settings,
     pub administrator: String,
+    pub proxies: Vec<IpNet>,
     secrets: Mutex<Arc<Secrets>>,
     /// In bytes: the administrator's, and those of all roles that are being parsed.
     pub large_messages: Arc<Semaphore>,
@@ -132,6 +142,7 @@ impl Failure {
 struct State {
     engine: Option<Engine>,
     welcome: Welcome,
+    is_hub: bool,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
     /// How many sessions each role, or the administrator, has, and the throttle that they share.
     shares: BTreeMap<Option<u32>, (usize, Arc<Throttle>)>,
@@ -143,7 +154,7 @@ pub(crate) type CancelKey = (u32, u32);
 impl Server {
     /// Starts without an engine.
     pub fn start(runtime: &Runtime, config: Config) -> io::Result<Self> {
-        let Config { listen, administrator, password, salt_key, tls, settings } = config;
+        let Config { listen, administrator, password, salt_key, tls, proxies, settings } = config;
         let verifier = Verifier::new(&administrator, &password, &salt_key);
         assert!(settings.message_bytes_max <= settings.large_messages_bytes_max);
         let scope = runtime.scope();
@@ -164,9 +175,24 @@ impl Server {
             errors: Mutex::default(),
             settings,
             administrator,
+            proxies,
         });
-        runtime.spawn(accept(runtime.clone(), listener, shared.clone()));
+        runtime.spawn(accept(runtime.clone(), listener, shared.clone(), Port::Common));
         Ok(Self { shared, address, scope })
+    }
+
+    /// Also listens at `address`, but takes logins there only while this instance is the hub. It is never closed, since
+    /// the cancel requests of those who have come by it arrive there.
+    pub fn listen_as_hub(&self, address: &str) -> io::Result<()> {
+        let runtime = self.scope.runtime();
+        let listener = runtime.listen(address)?;
+        runtime.spawn(accept(runtime.clone(), listener, self.shared.clone(), Port::Hub));
+        Ok(())
+    }
+
+    /// Those who are logged in stay so.
+    pub fn set_hub(&self, is_hub: bool) {
+        self.shared.state.lock().is_hub = is_hub;
     }
 
     pub fn address(&self) -> &str {
@@ -227,6 +253,10 @@ impl Gauges {
         self.0.state.lock().engine.is_some()
     }
 
+    pub fn is_hub(&self) -> bool {
+        self.0.is_hub()
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.0.state.lock().welcome == Welcome::Shed
     }
@@ -246,12 +276,12 @@ impl Gauges {
     }
 }
 
-async fn accept(runtime: Runtime, listener: Listener, shared: Arc<Shared>) {
+async fn accept(runtime: Runtime, listener: Listener, shared: Arc<Shared>, port: Port) {
     loop {
         match listener.accept().await {
             Ok((stream, peer)) => runtime.spawn(connection::serve(
                 runtime.clone(),
-                Registration::new(shared.clone()),
+                Registration::new(shared.clone(), port),
                 stream,
                 peer,
             )),
@@ -291,16 +321,26 @@ impl Shared {
         *self.errors.lock().entry(Failure::of(error.state)).or_default() += 1;
     }
 
-    pub fn cancel(&self, key: CancelKey) {
+    pub fn is_hub(&self) -> bool {
+        self.state.lock().is_hub
+    }
+
+    /// A load balancer may have sent the request to another instance than its session.
+    pub async fn cancel(&self, key: CancelKey) {
         let canceller =
             self.state.lock().sessions.get(&key).map(|(_, canceller)| canceller.clone());
-        canceller.inspect(|canceller| canceller.cancel());
+        if let Some(canceller) = canceller {
+            canceller.cancel();
+        } else if let Some(engine) = self.standing().0 {
+            engine.pass_on_cancel(Pid(key.0.cast_signed()), key.1).await;
+        }
     }
 }
 
 /// One connection's entry in the server's lists, for as long as it lasts.
 pub(crate) struct Registration {
     pub shared: Arc<Shared>,
+    pub port: Port,
     /// Says that the engine or the welcome has changed, or that the session has been terminated.
     /// Each connection has its own, so that no transaction touches anything that others write.
     pub signal: Arc<Notify>,
@@ -311,8 +351,8 @@ pub(crate) struct Registration {
 }
 
 impl Registration {
-    fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, signal: Arc::default(), role: None, session: None }
+    fn new(shared: Arc<Shared>, port: Port) -> Self {
+        Self { shared, port, signal: Arc::default(), role: None, session: None }
     }
 
     /// Turns a login into a session. The administrator has no `login`.
@@ -342,6 +382,7 @@ impl Registration {
         }
         let pid = session.list_in(state.engine.as_ref().ok_or_else(crate::login::not_serving)?);
         let key = (pid.0.cast_unsigned(), runtime.random() as u32);
+        session.canceller().set_secret(key.1);
         session.canceller().tell(self.signal.clone());
         state.sessions.insert(key, (self.signal.clone(), session.canceller().clone()));
         let (gate, settings) = (&self.shared.gate, &self.shared.settings);
@@ -384,6 +425,7 @@ mod tests {
                 password: "secret".into(),
                 salt_key: [7; 32],
                 tls: None,
+                proxies: Vec::new(),
                 settings: Settings::default(),
             };
             let cluster = conclave_transaction::testing::start(

@@ -73,6 +73,7 @@ async fn start_changed(
         password: "secret".into(),
         salt_key: [7; 32],
         tls: None,
+        proxies: Vec::new(),
         settings,
     };
     let server = Server::start(&life.runtime, config).unwrap();

@@ -210,6 +210,10 @@ impl Testbed {
         with_runtime(|runtime| {
             let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");
             config.instances.iter_mut().for_each(|instance| instance.threads = options.threads);
+            if options.successor.is_some() {
+                // The first program may be of a release that does not know it.
+                config.instances.iter_mut().for_each(|instance| instance.hub_sql = None);
+            }
             for disk in &mut config.disks {
                 disk.failure_group = disk.failure_group.min(options.failure_groups);
             }

@@ -52,6 +52,10 @@ impl Pid {
     pub(crate) fn of(number: u32) -> Self {
         Self(number.cast_signed())
     }
+
+    fn is_of(self, node: NodeId) -> bool {
+        u64::from(self.0.cast_unsigned()) / PIDS_PER_NODE == u64::from(node.0) % NODES_TOLD_APART
+    }
 }
 
 /// What a session waits for, beyond the work of its own request.

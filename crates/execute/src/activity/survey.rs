@@ -11,8 +11,9 @@ use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::memory::Payer;
 use conclave_plan::stop::{Flow, fail};
+use conclave_runtime::Bug;
 use conclave_transaction::LockKind;
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -63,9 +64,11 @@ enum Question {
     Notice(Notice),
     /// Of the notice with this number.
     Withdrawal(u64),
-    /// This and the next may be asked from level 6 on.
+    /// This and those that follow may be asked from level 6 on.
     Counts,
     ResetCounts,
+    /// A client's cancel request, with its secret.
+    Cancel(Pid, u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +123,13 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         engine.statistics().clear(engine.runtime().wall_clock());
         return Answer::Noted;
     }
+    if let Question::Cancel(pid, secret) = *question {
+        let is_careless = engine.runtime().planted(Bug("CancelNeedsNoSecret"));
+        let target =
+            engine.sessions().find(pid).filter(|it| it.canceller.has_secret(secret) || is_careless);
+        target.inspect(|it| it.canceller.cancel());
+        return Answer::Noted;
+    }
     if let Question::Locks = question {
         return Answer::Locks(engine.locks().list());
     }
@@ -145,6 +155,18 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         (_, Some(Signal::Terminate)) => target.canceller.terminate(),
     }
     Answer::Signalled
+}
+
+impl Engine {
+    /// Brings a client's cancel request to the instance of its session. As in PostgreSQL, nobody hears whether it had an effect.
+    pub async fn pass_on_cancel(&self, pid: Pid, secret: u32) {
+        let view = self.database().membership().view();
+        let member = view.members.iter().find(|it| pid.is_of(it.node));
+        if let Some(&member) = member.filter(|_| view.level >= Level::V0_6) {
+            let question = Question::Cancel(pid, secret);
+            _ = self.runtime().timeout(PATIENCE, ask_member(self, member, &question)).await;
+        }
+    }
 }
 
 /// Sessions ask the members one at a time, so that no crowd can fill the links or the memory with the answers.
@@ -422,6 +444,11 @@ mod tests {
     fn messages_about_counts_keep_their_bytes() {
         assert_eq!(codec::encode(&[Question::Counts, Question::ResetCounts]), [9, 10]);
         assert_eq!(codec::encode(&Answer::Counts(Counts::default())), [10, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_cancel_request_keeps_its_bytes() {
+        assert_eq!(codec::encode(&Question::Cancel(Pid(3), 300)), [11, 6, 0xac, 2]);
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use conclave_types::{ClusterId, DiskId, NodeId};
 
 use super::{
-    Address, ByteSize, Config, DISKS_MAX, DiskConfig, INSTANCES_MAX, InstanceConfig, REDO_MIN,
-    Tuning, VERSION,
+    Address, ByteSize, Clients, Config, DISKS_MAX, DiskConfig, INSTANCES_MAX, InstanceConfig,
+    REDO_MIN, Tuning, VERSION,
 };
 
 // Where each kind of port starts, counting from the first SQL port.
@@ -14,6 +14,7 @@ const HEARTBEAT_PORTS: u16 = 400;
 const ADMIN_PORTS: u16 = 500;
 const INSTANCE_MONITOR_PORTS: u16 = 600;
 const DISK_MONITOR_PORTS: u16 = 700;
+const HUB_PORTS: u16 = 900;
 const ALL_PORTS: u16 = 1000;
 
 const VOTES_MAX: usize = 5;
@@ -30,9 +31,10 @@ pub struct Layout {
     pub cache: ByteSize,
     /// For each instance. The default depends on the size of the disks.
     pub redo: Option<ByteSize>,
-    /// The first instance's SQL port.
+    /// The SQL port of each machine's first instance.
     pub port: u16,
     pub database: String,
+    pub clients: Clients,
     pub instance_hosts: Vec<String>,
     pub disk_hosts: Vec<String>,
     /// Each gets one more disk, which holds only a vote.
@@ -56,6 +58,7 @@ impl Default for Layout {
             redo: None,
             port: 5433,
             database: "conclave".into(),
+            clients: Clients::default(),
             instance_hosts: vec!["127.0.0.1".into()],
             disk_hosts: vec!["127.0.0.1".into()],
             vote_hosts: Vec::new(),
@@ -96,6 +99,7 @@ impl Layout {
             tls: self.tls.unwrap_or_else(|| !addresses.all(Address::is_loopback)),
             user: "conclave".into(),
             database: self.database.clone(),
+            clients: self.clients.clone(),
             tuning: Tuning::default(),
             instances,
             disks,
@@ -144,13 +148,20 @@ impl Layout {
 
     fn instance(&self, index: u16) -> InstanceConfig {
         let address = |ports| self.address(&self.instance_hosts, ports, index);
+        // Some clients take only one port for all their hosts.
+        let is_neighbour = |&other: &u16| {
+            self.address(&self.instance_hosts, 0, other).shares_a_machine_with(&address(0))
+        };
+        let rank = (0..index).filter(is_neighbour).count() as u16;
+        let for_clients = |ports| Address { port: self.port + ports + rank, ..address(0) };
         InstanceConfig {
             id: NodeId(index + 1),
-            sql: address(0),
+            sql: for_clients(0),
+            hub_sql: Some(for_clients(HUB_PORTS)),
             mesh: address(MESH_PORTS),
             heartbeat: address(HEARTBEAT_PORTS),
             admin: address(ADMIN_PORTS),
-            monitor: Some(address(INSTANCE_MONITOR_PORTS)),
+            monitor: Some(for_clients(INSTANCE_MONITOR_PORTS)),
             cache: self.cache,
             redo: self.redo.unwrap_or_else(|| self.default_redo()),
             threads: None,
@@ -227,6 +238,26 @@ mod tests {
         let layout = Layout { disks: 4, ..Layout::default() };
         assert_eq!(groups_and_votes(&layout), [(1, true), (2, true), (3, true), (4, false)]);
         assert!(!layout.plan(ClusterId(1)).unwrap().tls);
+    }
+
+    #[test]
+    fn clients_find_the_same_ports_on_every_host() {
+        let instance_hosts = vec!["a".into(), "b".into()];
+        let mut config = Layout { instances: 4, instance_hosts, ..Layout::default() }
+            .plan(ClusterId(1))
+            .unwrap();
+        config.instances.remove(1);
+        for (id, host) in [(5, "c"), (6, "c"), (2, "a")] {
+            config
+                .instances
+                .push(config.sibling_of(&config.instances[0], NodeId(id), host).unwrap());
+        }
+        let ports = |it: &InstanceConfig| {
+            [Some(&it.sql), it.monitor.as_ref(), it.hub_sql.as_ref()].map(|it| it.unwrap().port)
+        };
+        let expected = [0, 1, 1, 0, 5, 2].map(|rank| [5433 + rank, 6033 + rank, 6333 + rank]);
+        assert_eq!(Vec::from_iter(config.instances.iter().map(ports)), expected);
+        assert!(config.validate().is_ok());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! `cluster.toml`: which processes a cluster has, and where they are.
 
 mod address;
+mod clients;
 mod disks;
 mod edit;
 mod layout;
@@ -16,6 +17,7 @@ use conclave_types::{ClusterId, DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub use self::address::Address;
+pub use self::clients::{Clients, Host, Network};
 pub use self::edit::ConfigEdit;
 pub(crate) use self::edit::edit_text;
 pub use self::layout::Layout;
@@ -50,6 +52,8 @@ pub struct Config {
     pub user: String,
     /// The name that a new database takes, and that commands connect to.
     pub database: String,
+    #[serde(default, skip_serializing_if = "Clients::is_empty")]
+    pub clients: Clients,
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     pub tuning: Tuning,
     #[serde(rename = "instance")]
@@ -110,10 +114,12 @@ impl Tuning {
 pub struct InstanceConfig {
     pub id: NodeId,
     pub sql: Address,
+    /// A second address for SQL, which takes logins only while this instance is the hub.
+    pub hub_sql: Option<Address>,
     pub mesh: Address,
     pub heartbeat: Address,
     pub admin: Address,
-    /// Where it answers HTTP requests for `/metrics` and `/ready`, if it does.
+    /// Where it answers HTTP requests for `/metrics`, `/ready` and `/hub`, if it does.
     pub monitor: Option<Address>,
     pub cache: ByteSize,
     /// The size of its redo log, which is fixed when it first starts.
@@ -174,28 +180,48 @@ impl Config {
             self.instances.iter().filter(|it| it.sql.shares_a_machine_with(&instance.sql));
         instance.threads.unwrap_or_else(|| (4 * cores / neighbours.count()).min(cores).max(2))
     }
-}
 
-impl InstanceConfig {
-    /// An instance like this one, but for its id and host. Its ports are as far from these as its
-    /// id is, as in a new cluster.
-    pub fn sibling(&self, id: NodeId, host: &str) -> Result<Self, String> {
+    /// An instance like `model`, but for its id and host. The ports that the cluster itself uses are as far from the
+    /// model's as its id is. So are those for clients, but on a machine of its own it has the model's.
+    pub fn sibling_of(
+        &self,
+        model: &InstanceConfig,
+        id: NodeId,
+        host: &str,
+    ) -> Result<InstanceConfig, String> {
         if !Address::is_host(host) {
             return Err(format!("`{host}` is not a host name or an IP address"));
         }
         check_id(id.0, INSTANCES_MAX, &mut BTreeSet::new())?;
-        let mut sibling = Self { id, site: None, ..self.clone() };
-        for address in sibling.addresses_mut() {
-            let port = i32::from(address.port) + i32::from(id.0) - i32::from(self.id.0);
-            let port = u16::try_from(port).map_err(|_| format!("there is no port {port}"))?;
-            *address = Address { host: host.to_owned(), port };
+        let mut sibling = InstanceConfig { id, site: None, ..model.clone() };
+        sibling.move_to(host);
+        let is_neighbour =
+            |it: &&InstanceConfig| it.id != id && it.sql.shares_a_machine_with(&sibling.sql);
+        let taken = Vec::from_iter(
+            self.instances.iter().filter(is_neighbour).map(|it| i32::from(it.sql.port)),
+        );
+        let by_id = i32::from(id.0) - i32::from(model.id.0);
+        let for_clients = (if taken.is_empty() { 0 } else { by_id }..)
+            .find(|offset| !taken.contains(&(i32::from(model.sql.port) + offset)))
+            .expect("few ports are taken");
+        for (offset, address) in sibling.addresses_mut([by_id, for_clients]) {
+            let port = i32::from(address.port) + offset;
+            address.port = u16::try_from(port).map_err(|_| format!("there is no port {port}"))?;
         }
         Ok(sibling)
     }
+}
 
-    fn addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
-        [&mut self.sql, &mut self.mesh, &mut self.heartbeat, &mut self.admin]
-            .into_iter()
-            .chain(&mut self.monitor)
+impl InstanceConfig {
+    pub fn move_to(&mut self, host: &str) {
+        self.addresses_mut([(); 2]).for_each(|((), address)| address.host = host.to_owned());
+    }
+
+    /// Each comes with the first of `tags` if the cluster itself uses it, and with the second if clients or their balancers do.
+    fn addresses_mut<T: Copy>(&mut self, tags: [T; 2]) -> impl Iterator<Item = (T, &mut Address)> {
+        let own = [&mut self.mesh, &mut self.heartbeat, &mut self.admin];
+        let for_clients =
+            [&mut self.sql].into_iter().chain(&mut self.hub_sql).chain(&mut self.monitor);
+        own.into_iter().map(move |it| (tags[0], it)).chain(for_clients.map(move |it| (tags[1], it)))
     }
 }

@@ -114,6 +114,7 @@ impl InstanceConfig {
     ) -> Result<(), Mistake> {
         check_id(self.id.0, INSTANCES_MAX, ids).map_err(|why| ("id", why))?;
         check_address("sql", &self.sql, taken)?;
+        self.hub_sql.iter().try_for_each(|address| check_address("hub_sql", address, taken))?;
         check_address("mesh", &self.mesh, taken)?;
         check_address("heartbeat", &self.heartbeat, taken)?;
         check_address("admin", &self.admin, taken)?;

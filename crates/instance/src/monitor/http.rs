@@ -27,6 +27,10 @@ pub(super) trait Subject: Send + Sync + 'static {
     /// The reason if it is not.
     fn is_ready(&self) -> Result<(), String>;
 
+    fn is_hub(&self) -> bool {
+        false
+    }
+
     fn metrics(&self) -> impl Future<Output = String> + Send;
 }
 
@@ -90,11 +94,14 @@ impl<S: Subject> Server<S> {
     async fn answer(&self, path: &str) -> (&'static str, Arc<str>) {
         match path {
             "/metrics" => ("200 OK", self.recent_metrics().await),
-            "/ready" => match self.subject.is_ready() {
+            "/ready" | "/hub" => match self.subject.is_ready() {
+                Ok(()) if path == "/hub" && !self.subject.is_hub() => {
+                    ("503 Service Unavailable", "not the hub\n".into())
+                }
                 Ok(()) => ("200 OK", "ready\n".into()),
                 Err(why) => ("503 Service Unavailable", format!("{why}\n").into()),
             },
-            _ => ("404 Not Found", "There are /metrics and /ready.\n".into()),
+            _ => ("404 Not Found", "There are /metrics, /ready and /hub.\n".into()),
         }
     }
 

@@ -31,6 +31,10 @@ impl Subject for Vitals {
         }
     }
 
+    fn is_hub(&self) -> bool {
+        self.clients.is_hub()
+    }
+
     async fn metrics(&self) -> String {
         let mut page = Exposition::new(&self.runtime, &self.credentials, "instance", self.node.0);
         clients(&mut page, self);

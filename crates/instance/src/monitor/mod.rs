@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `/metrics` | Prometheus's text format |
 //! | `/ready` | 200 if the process takes work, and otherwise 503 with the reason |
+//! | `/hub` | the same, but 200 only from the hub |
 //!
 //! Nobody is authenticated here, so the answers hold only numbers: no key, row, statement or name
 //! from the database. They are made on a thread of their own, so that neither a busy instance nor a

@@ -67,6 +67,8 @@ pub struct Connection {
     /// How long to wait after each piece of it.
     pub copy_pause: Option<(Runtime, Duration)>,
     pub in_transaction: bool,
+    /// What a cancel request quotes.
+    pub cancel_key: Vec<u8>,
 }
 
 impl Connection {
@@ -76,16 +78,26 @@ impl Connection {
         instance: u16,
         statement_timeout_millis: u32,
     ) -> io::Result<Self> {
-        const VERSION_3_0: u32 = 3 << 16;
         let address = deployment.config.instances[usize::from(instance) - 1].sql.to_string();
+        Self::open_at(runtime, deployment, &address, statement_timeout_millis).await
+    }
+
+    pub async fn open_at(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        address: &str,
+        statement_timeout_millis: u32,
+    ) -> io::Result<Self> {
+        const VERSION_3_0: u32 = 3 << 16;
         let mut connection = Self {
-            stream: runtime.connect(&address).await?,
+            stream: runtime.connect(address).await?,
             input: BytesMut::new(),
             output: Vec::new(),
             prepared: Vec::new(),
             copy_data: String::new(),
             copy_pause: None,
             in_transaction: false,
+            cancel_key: Vec::new(),
         };
         let options = format!(
             "user\0{}\0database\0{}\0statement_timeout\0{statement_timeout_millis}\0\0",
@@ -217,6 +229,7 @@ impl Connection {
                     return Ok(Reply { error: Some(error_of(&body)), ..reply });
                 }
                 (b'E', body) => reply.error = Some(error_of(&body)),
+                (b'K', key) => self.cancel_key = key.into(),
                 (b'G', _) => {
                     let data = std::mem::take(&mut self.copy_data);
                     for chunk in data.as_bytes().chunks(5000) {

@@ -23,6 +23,7 @@ mod bounds;
 mod calm;
 mod clearing;
 mod client;
+mod connecting;
 mod connection;
 mod coverage;
 mod disk_waits;

@@ -68,9 +68,7 @@ fn marks_can_be_trusted_although_no_instance_starts_without_them() {
         }
         let (settings, mut deployment) = (settings.unwrap(), cluster.deployment.clone());
         let own = &mut deployment.config.instances[0];
-        for address in [&mut own.sql, &mut own.mesh, &mut own.heartbeat, &mut own.admin] {
-            address.host = "spare".into();
-        }
+        own.move_to("spare");
         own.monitor = None;
         if world.seed() % 2 == 1 {
             let runtime = world.process("spare").restart();
