@@ -4,8 +4,10 @@
 //! slot, solved so that every key's pattern selects an even number of ones. Any other key does so by
 //! chance, so each plane halves the false positives, for 1.125 bits a key. Building never fails.
 
-/// With all of them, one absent key in 256 costs a read.
-pub(crate) const PLANES: usize = 8;
+/// With all of them, one absent key in about 4,000 costs a read.
+pub(crate) const PLANES: usize = 12;
+/// Every filter has so many, and those from before level 6 no more.
+pub(crate) const PLANES_MIN: usize = 8;
 
 const WINDOW: usize = u64::BITS as usize;
 
@@ -38,8 +40,8 @@ pub(crate) fn plane_bytes(keys: usize) -> usize {
     ((keys + keys / 8).div_ceil(WINDOW) + 1).max(2) * size_of::<u64>()
 }
 
-/// Appends all the planes for `hashes`, one after another.
-pub(crate) fn build(hashes: &[KeyHash], output: &mut Vec<u8>) {
+/// Appends the first `count` planes for `hashes`, one after another.
+pub(crate) fn build(hashes: &[KeyHash], count: usize, output: &mut Vec<u8>) {
     let words = plane_bytes(hashes.len()) / size_of::<u64>();
     let band = eliminate(hashes, words);
     let mut planes = vec![[0u64; PLANES]; words];
@@ -56,7 +58,7 @@ pub(crate) fn build(hashes: &[KeyHash], output: &mut Vec<u8>) {
             planes[slot / WINDOW] = windows;
         }
     }
-    for plane in 0..PLANES {
+    for plane in 0..count {
         output.extend(planes.iter().flat_map(|word| word[plane].to_le_bytes()));
     }
 }
@@ -91,7 +93,7 @@ pub(crate) fn may_contain(plane: &[u8], hash: KeyHash) -> bool {
 
 /// The same for all the planes of one filter.
 #[inline]
-pub(crate) fn all_may_contain(planes: [&[u8]; PLANES], hash: KeyHash) -> bool {
+pub(crate) fn all_may_contain(planes: &[&[u8]], hash: KeyHash) -> bool {
     let equation = hash.equation(planes[0].len() / size_of::<u64>());
     planes.iter().all(|plane| satisfies(plane, equation))
 }
@@ -112,15 +114,17 @@ mod tests {
         let hash = |number: usize| KeyHash::of(&number.to_be_bytes());
         for keys in [1, 50, 1000, 70_000] {
             let (hashes, mut bytes) = (Vec::from_iter((0..keys).map(hash)), Vec::new());
-            build(&hashes, &mut bytes);
+            build(&hashes, PLANES, &mut bytes);
             let planes = Vec::from_iter(bytes.chunks(plane_bytes(keys)));
             let passes =
                 |count: usize, hash| planes[..count].iter().all(|it| may_contain(it, hash));
             assert!(hashes.iter().all(|&hash| passes(PLANES, hash)));
-            for count in [1, 4, PLANES] {
+            for count in [1, 4, PLANES_MIN] {
                 let passed = (keys..keys + 100_000).filter(|&it| passes(count, hash(it))).count();
                 assert!(passed < 125_000 >> count, "{passed} passed {count} planes of {keys}");
             }
+            let passed = (keys..keys + 1_000_000).filter(|&it| passes(PLANES, hash(it))).count();
+            assert!(passed < 1_500_000 >> PLANES, "{passed} passed all planes of {keys}");
         }
     }
 }

@@ -7,7 +7,8 @@
 //!
 //! The directory lists the segments, and the run's [`RunMeta`] says where the directory is. The block
 //! index has, for each block but the first, a short key that parts it from the block before.
-//! After the segments the directory lists their [`Seal`]s, unless the run is from before those.
+//! After the segments the directory lists their [`Seal`]s, unless the run is from before those. From level 6 on, the
+//! checksums of each segment's further planes follow.
 
 use std::fmt;
 use std::ops::{AddAssign, Range};
@@ -17,8 +18,8 @@ use conclave_types::{Incarnation, KeyRange, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::file::PAYLOAD_SIZE;
-use crate::filter::{self, KeyHash};
-use crate::seal::Seal;
+use crate::filter::{self, KeyHash, PLANES, PLANES_MIN};
+use crate::seal::{FurtherPlanes, Seal};
 
 /// The version of every layout in this crate.
 pub const FORMAT: u32 = 1;
@@ -151,6 +152,10 @@ impl Segment {
         filter::plane_bytes(self.entries as usize)
     }
 
+    pub fn plane_count(&self) -> usize {
+        self.seal.and_then(|seal| seal.further_planes).map_or(PLANES_MIN, |_| PLANES)
+    }
+
     pub fn planes(&self, planes: Range<usize>) -> Section {
         let before = self.ends().followed_by((planes.start * self.plane_bytes()) as u64);
         before.followed_by((planes.len() * self.plane_bytes()) as u64)
@@ -158,13 +163,26 @@ impl Segment {
 }
 
 pub(crate) fn encode_directory(segments: &[Segment]) -> Vec<u8> {
-    codec::encode(&(segments, Vec::from_iter(segments.iter().map(|it| it.seal))))
+    let mut bytes = codec::encode(&(segments, Vec::from_iter(segments.iter().map(|it| it.seal))));
+    if let Some(further) =
+        Option::<Vec<_>>::from_iter(segments.iter().map(|it| it.seal?.further_planes))
+    {
+        codec::encode_into(&further, &mut bytes);
+    }
+    bytes
 }
 
 pub(crate) fn decode_directory(bytes: &[u8]) -> Option<Vec<Segment>> {
     let (mut segments, rest): (Vec<Segment>, _) = codec::decode_prefix(bytes).ok()?;
     if !rest.is_empty() {
-        let seals: Vec<Option<Seal>> = codec::decode(rest).ok()?;
+        let (mut seals, rest): (Vec<Option<Seal>>, _) = codec::decode_prefix(rest).ok()?;
+        if !rest.is_empty() {
+            let further: Vec<FurtherPlanes> = codec::decode(rest).ok()?;
+            (further.len() == seals.len()).then_some(())?;
+            for (seal, further) in seals.iter_mut().zip(further) {
+                seal.as_mut()?.further_planes = Some(further);
+            }
+        }
         (seals.len() == segments.len()).then_some(())?;
         segments.iter_mut().zip(seals).for_each(|(segment, seal)| segment.seal = seal);
     }

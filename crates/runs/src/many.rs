@@ -10,7 +10,7 @@ use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
 use futures::future::{try_join, try_join_all};
 
-use crate::filter::{self, KeyHash, PLANES};
+use crate::filter::{self, KeyHash};
 use crate::layout::Segment;
 use crate::list::List;
 use crate::residency::Demand;
@@ -121,7 +121,7 @@ impl<'a> InSegment<'a> {
 
     /// The keys that pass the planes that are not in memory too, if those are worth reading.
     async fn filtered(&self) -> Result<Vec<Sought<'a>>> {
-        let missing = self.run.resident.load().planes.len()..PLANES;
+        let missing = self.run.resident.load().planes.len()..self.segment.plane_count();
         let length = missing.len() * self.segment.plane_bytes();
         let mut keys = self.keys.clone();
         if length > 0 && keys.len() > 1 + length / BLOCK_SIZE {

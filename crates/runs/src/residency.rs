@@ -14,9 +14,10 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::ends::Ends;
-use crate::filter::PLANES;
+use crate::filter::{PLANES, PLANES_MIN};
 use crate::layout::Segment;
 use crate::run::Resident;
+use crate::share::WEIGHT_OF_FOREIGN_KEYS;
 use crate::{Levels, Result, Run, Store};
 
 /// How much of a demand is remembered from one decision to the next.
@@ -204,8 +205,12 @@ impl Demand {
         let segments: u64 = runs.iter().map(|run| run.segment_count()).sum();
         let candidate = |part, demand: f64, share: f64| {
             let bytes: u64 = runs.iter().map(|run| run.bytes_of(part)).sum();
-            let (saving, worth) =
-                (demand * share, demand.max(IDLE_DEMAND) * share * weight / bytes as f64);
+            // The further planes get only memory that is spare, so their lack never makes it short.
+            let (saving, weight) = match part {
+                Part::Plane(PLANES_MIN..) => (0.0, weight.min(WEIGHT_OF_FOREIGN_KEYS)),
+                _ => (demand * share, weight),
+            };
+            let worth = demand.max(IDLE_DEMAND) * share * weight / bytes as f64;
             let is_in_demand = saving * REPAYMENT_WINDOWS >= segments as f64 && demand >= 1.0;
             let new = Candidate { part, is_resident: false, saving, worth, is_in_demand, layer };
             (bytes > 0)
@@ -277,6 +282,9 @@ impl Decision {
     fn about(run: &Arc<Run>) -> Self {
         let mut has = Allowance::of(&run.resident.load());
         has.ends |= run.meta().ends_bytes == 0;
+        if has.planes == run.plane_count() {
+            has.planes = PLANES;
+        }
         Self { run: run.clone(), has, allowance: Allowance::default(), urgency: 0.0 }
     }
 }
@@ -366,6 +374,7 @@ impl Run {
             // The index has 8 bytes for 32 ends, which take 4 or more each.
             Part::Ends => self.meta().ends_bytes + self.meta().ends_bytes / 16,
             Part::Indexes => self.index_bytes(),
+            Part::Plane(number) if number >= self.plane_count() => 0,
             Part::Plane(_) => self.meta().plane_bytes(),
         };
         bytes + bytes / 8
@@ -405,7 +414,7 @@ impl Run {
             let indexes = read_parts(segments, read).await?;
             resident.indexes = Some(indexes.into_iter().map(Into::into).collect());
         }
-        let missing = resident.planes.len()..allowance.planes;
+        let missing = resident.planes.len()..allowance.planes.min(self.plane_count());
         if !missing.is_empty() {
             let read =
                 |it| self.read_planes((directory, it), missing.clone(), Priority::Background);

@@ -133,6 +133,11 @@ impl Run {
         self.directory.get().map_or(self.meta.blocks * INDEX_BYTES_PER_BLOCK, |it| it.index_bytes)
     }
 
+    /// The most that it may have, until the directory has been read.
+    pub(crate) fn plane_count(&self) -> usize {
+        self.directory.get().and_then(|it| it.segments.first()).map_or(PLANES, Segment::plane_count)
+    }
+
     pub(crate) async fn open_file(&self) -> Result<RunFile> {
         self.store.open_file(self.meta.id).await
     }

@@ -9,7 +9,7 @@ use conclave_storage::Priority;
 use crc32c::crc32c;
 use serde::{Deserialize, Serialize};
 
-use crate::filter::{self, KeyHash, PLANES};
+use crate::filter::{self, KeyHash, PLANES, PLANES_MIN};
 use crate::layout::Segment;
 use crate::run::Directory;
 use crate::{Result, Run};
@@ -18,18 +18,27 @@ use crate::{Result, Run};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Seal {
     ends: u32,
-    planes: [u32; PLANES],
+    planes: [u32; PLANES_MIN],
+    /// The directory lists them apart, since earlier releases' seals end before them.
+    #[serde(skip)]
+    pub further_planes: Option<FurtherPlanes>,
 }
+
+pub(crate) type FurtherPlanes = [u32; PLANES - PLANES_MIN];
 
 impl Seal {
     /// The planes are tested after they have been summed, so no change to them escapes both.
     pub fn new(ends: &[u8], planes: &[u8], hashes: &[KeyHash]) -> Self {
-        let plane = |number| planes.chunks(planes.len() / PLANES).nth(number).expect("a plane");
-        let seal = Self { ends: crc32c(ends), planes: std::array::from_fn(|it| crc32c(plane(it))) };
-        let planes = std::array::from_fn(plane);
-        let has_all = hashes.iter().all(|&hash| filter::all_may_contain(planes, hash));
+        let planes = Vec::from_iter(planes.chunks(filter::plane_bytes(hashes.len())));
+        let sums = Vec::from_iter(planes.iter().map(|plane| crc32c(plane)));
+        let has_all = hashes.iter().all(|&hash| filter::all_may_contain(&planes, hash));
         assert!(has_all, "invariant 7: a new filter lacks a key");
-        seal
+        let (first, further) = sums.split_first_chunk().expect("every filter has so many planes");
+        Self { ends: crc32c(ends), planes: *first, further_planes: further.try_into().ok() }
+    }
+
+    fn of_plane(&self, number: usize) -> Option<u32> {
+        self.planes.iter().chain(self.further_planes.iter().flatten()).nth(number).copied()
     }
 }
 
@@ -44,7 +53,7 @@ impl Run {
         let section = segment.planes(planes.clone());
         let mut bytes = self.read_section(&directory.file, section, priority).await?;
         for (number, plane) in planes.zip(bytes.chunks_mut(segment.plane_bytes())) {
-            if segment.seal.is_some_and(|seal| seal.planes[number] != crc32c(plane)) {
+            if segment.seal.is_some_and(|seal| seal.of_plane(number) != Some(crc32c(plane))) {
                 self.store.runtime().probe("runs: a filter is not the one that was built");
                 plane.fill(0);
             }

@@ -7,7 +7,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 use crate::{Levels, Run};
 
 /// The filters of other members' keys spare only a message. They get the memory that no others want.
-const WEIGHT_OF_FOREIGN_KEYS: f64 = 1.0 / 1024.0;
+pub(crate) const WEIGHT_OF_FOREIGN_KEYS: f64 = 1.0 / 1024.0;
 
 impl Levels {
     /// Has the filters of the runs that overlap `keys` kept before those of the other runs. Without any, all count alike.

@@ -6,15 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use conclave_cluster::Membership;
 use conclave_runtime::Runtime;
 use conclave_storage::{DiskGroup, Priority, RUN_FILE_PREFIX};
-use conclave_types::Member;
+use conclave_types::Level;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{RunFile, storage_error};
+use crate::filter::{PLANES, PLANES_MIN};
 use crate::layout::RunId;
 use crate::pins::Pins;
 use crate::residency::Residency;
@@ -46,7 +48,7 @@ pub struct Store(Arc<Shared>);
 struct Shared {
     runtime: Runtime,
     group: DiskGroup,
-    me: Member,
+    membership: Membership,
     settings: Settings,
     cache: BlockCache,
     residency: Residency,
@@ -98,7 +100,12 @@ pub struct Statistics {
 
 impl Store {
     /// Its tasks run in `runtime`'s scope, which should end with the incarnation.
-    pub fn open(runtime: &Runtime, group: &DiskGroup, me: Member, settings: Settings) -> Self {
+    pub fn open(
+        runtime: &Runtime,
+        group: &DiskGroup,
+        membership: &Membership,
+        settings: Settings,
+    ) -> Self {
         let (bytes, block) = (settings.memory_bytes, conclave_types::BLOCK_SIZE as u64);
         let options = quick_cache::OptionsBuilder::new()
             .estimated_items_capacity((bytes / block).max(1) as usize)
@@ -109,7 +116,7 @@ impl Store {
         let store = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             group: group.clone(),
-            me,
+            membership: membership.clone(),
             cache: Cache::with_options(options, BySize, FxBuildHasher, DefaultLifecycle::default()),
             residency: Residency::new(bytes),
             unlisted: Mutex::default(),
@@ -121,8 +128,14 @@ impl Store {
         store
     }
 
+    /// Members of the release before could not read a run with more than their own have.
+    pub(crate) fn planes_of_new_runs(&self) -> usize {
+        let level = self.0.membership.look_at_view(|view| view.level);
+        if level >= Level::V0_6 { PLANES } else { PLANES_MIN }
+    }
+
     pub(crate) fn new_id(&self) -> Arc<Unlisted> {
-        let id = RunId { maker: self.0.me, number: self.0.runtime.random() };
+        let id = RunId { maker: self.0.membership.me(), number: self.0.runtime.random() };
         let (handle, mut unlisted) = (Arc::new(Unlisted { id }), self.0.unlisted.lock());
         unlisted.retain(|_, handle| handle.strong_count() > 0);
         unlisted.insert(id, Arc::downgrade(&handle));
@@ -142,7 +155,7 @@ impl Store {
 
     /// Those of them that this member has made.
     pub async fn own_files(&self) -> Result<Vec<RunId>> {
-        self.files_named(&RunId::file_prefix(self.0.me)).await
+        self.files_named(&RunId::file_prefix(self.0.membership.me())).await
     }
 
     async fn files_named(&self, prefix: &str) -> Result<Vec<RunId>> {

@@ -7,7 +7,7 @@ use conclave_storage::Priority;
 use conclave_types::{KeyBuffer, KeyRange, key_after};
 
 use crate::file::{Flaws, payloads};
-use crate::filter::{self, KeyHash, PLANES};
+use crate::filter::{self, KeyHash};
 use crate::layout::{Digest, Segment};
 use crate::list::{List, Malformed};
 use crate::run::Directory;
@@ -85,7 +85,7 @@ impl Run {
                 .extend_from_slice(&self.read(directory, start..end, Priority::Background).await?);
         }
         let (index, planes) =
-            (read(segment.index()).await?, read(segment.planes(0..PLANES)).await?);
+            (read(segment.index()).await?, read(segment.planes(0..segment.plane_count())).await?);
         let ends =
             if segment.ends_bytes > 0 { read(segment.ends()).await? } else { Box::default() };
         let contents =

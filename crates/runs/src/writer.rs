@@ -40,6 +40,7 @@ pub struct Writer {
     store: Store,
     unlisted: Arc<Unlisted>,
     prefixer: Option<Prefixer>,
+    planes: usize,
     segment: SegmentBuilder,
     segments: Vec<Segment>,
     last_key: Vec<u8>,
@@ -89,6 +90,7 @@ impl Store {
             store: self.clone(),
             unlisted,
             prefixer,
+            planes: self.planes_of_new_runs(),
             segment: SegmentBuilder::default(),
             segments: Vec::new(),
             last_key: Vec::new(),
@@ -175,7 +177,7 @@ impl Writer {
         let index_bytes = bytes.len();
         segment.ends.finish(&self.last_key, &mut bytes);
         let planes_at = bytes.len();
-        filter::build(&segment.hashes, &mut bytes);
+        filter::build(&segment.hashes, self.planes, &mut bytes);
         let seal = Seal::new(&bytes[index_bytes..planes_at], &bytes[planes_at..], &segment.hashes);
         self.segments.push(Segment {
             keys: KeyRange { low: segment.first_key.clone(), high: key_after(&self.last_key) },

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::Change;
 use conclave_runs::{
     Compaction, Edit, Error, Excision, Expiry, Levels, Listed, Pace, Prefixer, Purpose, Rank,
     Remnants, Settings, Store,
@@ -11,7 +12,7 @@ use conclave_runs::{
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
-use conclave_types::{Direction, KeyRange};
+use conclave_types::{Direction, KeyRange, Level, NodeId};
 
 type Entries = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
@@ -28,9 +29,15 @@ fn prefixer() -> Option<Prefixer> {
 }
 
 async fn start(world: &World, settings: Settings) -> (Cluster, Tree) {
-    let cluster = testing::start(world, Shape::new(1, 4), testing::settings()).await;
+    start_at(world, Level::CURRENT, settings).await
+}
+
+async fn start_at(world: &World, level: Level, settings: Settings) -> (Cluster, Tree) {
+    let mut shape = Shape::new(1, 4);
+    shape.settings.first_level = level;
+    let cluster = testing::start(world, shape, testing::settings()).await;
     let life = cluster.next_life(1).await;
-    let store = Store::open(&life.runtime, &life.layers, life.membership.me(), settings);
+    let store = Store::open(&life.runtime, &life.layers, &life.membership, settings);
     (cluster, Tree { levels: store.no_runs(), store, model: Entries::new() })
 }
 
@@ -264,6 +271,55 @@ fn filters_that_do_not_fit_are_loaded_in_part_and_then_stay() {
     });
 }
 
+/// Returns how many of 40,000 absent keys pass, once the filters have been in demand for a while.
+async fn false_positives(world: &World, tree: &Tree) -> usize {
+    let absent = scattered(1_000_000..1_040_000);
+    let passing = || absent.keys().filter(|key| !tree.levels.excludes(key)).count();
+    for _ in 0..10 {
+        passing();
+        world.sleep(Duration::from_secs(1)).await;
+    }
+    passing()
+}
+
+#[test]
+fn runs_from_after_an_upgrade_have_sharper_filters_beside_the_older_ones() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut tree) = start_at(&world, Level::OLDEST, Settings::default()).await;
+        tree.flush_with(None, scattered(0..50_000)).await;
+        let of_old = false_positives(&world, &tree).await;
+        assert!((100..220).contains(&of_old), "{of_old} passed eight planes");
+        let raise = Change::RaiseLevel { level: Level::V0_6, instances: [NodeId(1)].into() };
+        cluster.next_life(1).await.membership.propose(raise).await.unwrap();
+        tree.flush_with(None, scattered(50_000..100_000)).await;
+        let of_new = false_positives(&world, &tree).await - of_old;
+        assert!(of_new < 25, "{of_new} passed twelve planes");
+        let reads = tree.store.statistics().reads;
+        false_positives(&world, &tree).await;
+        assert_eq!(tree.store.statistics().reads, reads, "a plane that no run has was read");
+        for (_, run) in tree.levels.runs() {
+            run.verify().await.unwrap();
+        }
+        assert!(tree.model.keys().all(|key| !tree.levels.excludes(key)));
+    });
+}
+
+/// Ten layers with eight planes each let one absent key in 26 pass, which must not count as a want of memory.
+#[test]
+fn further_planes_take_only_spare_memory() {
+    simulate(0..1, |world| async move {
+        let memory_bytes = 180 << 10;
+        let (_cluster, mut tree) =
+            start(&world, Settings { memory_bytes, ..Settings::default() }).await;
+        for layer in 0..10 {
+            tree.flush_with(None, scattered(layer * 10_000..(layer + 1) * 10_000)).await;
+        }
+        let passed = false_positives(&world, &tree).await;
+        assert!((1200..2000).contains(&passed), "{passed} passed");
+        assert!(!tree.store.is_short_of_memory());
+    });
+}
+
 /// The filters want all the memory, and the ends, which few look-ups need, must not take turns with them.
 #[test]
 fn nothing_is_read_again_under_steady_demand_or_none() {
@@ -336,7 +392,7 @@ fn a_filter_that_is_not_the_one_that_was_built_hides_no_key() {
 
         for memory_bytes in [0, 16 << 20] {
             let settings = Settings { memory_bytes, ..Settings::default() };
-            let store = Store::open(&life.runtime, &life.layers, life.membership.me(), settings);
+            let store = Store::open(&life.runtime, &life.layers, &life.membership, settings);
             let mut tree = Tree { levels: store.no_runs(), store, model: Entries::new() };
             let added = vec![Listed { rank, meta: meta.clone() }];
             tree.apply(&Edit { added, ..Edit::default() }).await;
@@ -421,8 +477,14 @@ fn a_run_that_is_spared_the_zeroing_leaves_nothing_of_an_earlier_file() {
 /// Rows, a tombstone, the block index, prefix ends, the filter and the directory.
 #[test]
 fn golden_bytes_of_a_run() {
-    simulate(0..2, |world| async move {
-        let (cluster, mut tree) = start(&world, Settings::default()).await;
+    assert_golden(Level::OLDEST, [1592026070, 4086411046]);
+    assert_golden(Level::V0_6, [709802576, 2786916705]);
+}
+
+/// The rows are the same at every level. The last two blocks have the filter and the directory.
+fn assert_golden(level: Level, [filter, directory]: [u32; 2]) {
+    simulate(0..2, move |world| async move {
+        let (cluster, mut tree) = start_at(&world, level, Settings::default()).await;
         let entry = |n: u16| {
             ([n / 8, n].map(u16::to_be_bytes).concat(), (n != 9).then(|| vec![n as u8; 20]))
         };
@@ -434,7 +496,7 @@ fn golden_bytes_of_a_run() {
         // A block's own checksum depends on the run's random name.
         let sums = Vec::from_iter(bytes.chunks(4096).map(|block| crc32c::crc32c(&block[..4092])));
         assert_eq!(bytes[..16], [174, 0, 0, 0, 0, 0, 0, 0, 213, 2, 0, 0, 190, 5, 0, 0]);
-        assert_eq!(sums, [3041711684, 80031725, 2972674979, 1592026070, 4086411046]);
+        assert_eq!(sums, [3041711684, 80031725, 2972674979, filter, directory]);
     });
 }
 

@@ -110,7 +110,7 @@ impl Database {
         forest: &Forest,
         settings: Settings,
     ) -> Self {
-        let runs = Store::open(runtime, pages.group(), membership.me(), settings.runs.clone());
+        let runs = Store::open(runtime, pages.group(), membership, settings.runs.clone());
         let database = Self(Arc::new(Shared {
             runtime: runtime.clone(),
             membership: membership.clone(),
