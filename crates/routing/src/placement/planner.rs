@@ -4,7 +4,8 @@
 //! busy member, and the next waits until that one has its pages. Only members without any work are given some side by side,
 //! and no more of them than there are other homes. Groups that come to be used together
 //! get one home in the same interval. A home whose pages keep coming and going loses its groups to the hub,
-//! unless as many moved while all was gathered, and those stay there for longer each time.
+//! unless as many moved while all was gathered, and those stay there for longer each time. Of a divided group the first
+//! fight takes only that home's ranges, and no home is judged while it settles.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +29,8 @@ const INTERVALS_OF_WATCHING: u64 = 8;
 const INTERVALS_OF_A_MOVE: Range<u64> = 3..10;
 const MOVES_AT_ONCE_MAX: usize = 4;
 const INTERVALS_OF_FIGHTING: u32 = 3;
+/// A home that is still fetching the pages of a move is not judged for so many.
+const INTERVALS_OF_GRACE: u64 = 16;
 const INTERVALS_OF_REST: u64 = 120;
 const REST_DOUBLINGS: u32 = 5;
 
@@ -134,6 +137,8 @@ struct Move {
 struct Rest {
     until: u64,
     count: u32,
+    /// Some of its ranges have been taken back, and a further fight before this takes all.
+    warned_until: u64,
 }
 
 impl Scene<'_> {
@@ -221,22 +226,45 @@ impl Planner {
             } else {
                 PAGES_PER_TRANSACTION_MAX
             };
-            scene.loads.get(home).is_some_and(|it| is_much(churn(it), it, most) && is_unusual)
+            let settles = |it: &Move| self.intervals < it.began + INTERVALS_OF_GRACE;
+            !self.moves.get(home).is_some_and(settles)
+                && scene
+                    .loads
+                    .get(home)
+                    .is_some_and(|it| is_much(churn(it), it, most) && is_unusual)
         };
         let longer = |home| (home, self.fighting.get(&home).map_or(1, |intervals| intervals + 1));
         self.fighting = map.homes().into_iter().filter(fights).map(longer).collect();
         let (now, longest) = (self.intervals, INTERVALS_OF_REST << REST_DOUBLINGS);
-        self.rests.retain(|_, rest| now < rest.until + longest);
-        for (&home, _) in self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING) {
-            scene.runtime.probe("placement: a home that was fought over was given up");
+        self.rests.retain(|_, rest| now < rest.warned_until.max(rest.until + longest));
+        let losers = self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING);
+        for home in Vec::from_iter(losers.map(|it| *it.0)) {
             tracing::info!(%home, pages = total, usual = self.usual_churn, "gathering its tables, as their pages keep moving");
-            let trees = map.trees_of(home);
-            for &tree in trees.iter().filter(|&&it| scene.trees.is_hot(it)) {
-                let rest = self.rests.entry(tree).or_default();
-                rest.until = now + rest_after(&mut rest.count);
-            }
-            map.retain(|tree| !trees.contains(&tree));
+            self.take_back(home, map, scene);
         }
+    }
+
+    /// One fight may be chance, and must not cost the homes of all other ranges their work.
+    fn take_back(&mut self, home: Member, map: &mut Map, scene: &Scene) {
+        let (now, trees) = (self.intervals, map.trees_of(home));
+        let is_warned = |tree| self.rests.get(tree).is_some_and(|it| now < it.warned_until);
+        let is_spared = !trees.iter().any(is_warned)
+            && trees.iter().any(|tree| map.divided.contains_key(tree))
+            && map.homes().iter().filter(|&&it| it != scene.hub).count() > 1;
+        if is_spared {
+            scene.runtime.probe("placement: only the ranges that were fought over were taken back");
+            for &tree in &trees {
+                self.rests.entry(tree).or_default().warned_until = now + INTERVALS_OF_REST;
+            }
+            self.fighting.remove(&home);
+            return map.replace(home, scene.hub);
+        }
+        scene.runtime.probe("placement: a home that was fought over was given up");
+        for &tree in trees.iter().filter(|&&it| scene.trees.is_hot(it)) {
+            let rest = self.rests.entry(tree).or_default();
+            rest.until = now + rest_after(&mut rest.count);
+        }
+        map.retain(|tree| !trees.contains(&tree));
     }
 
     fn restraint(&self, group: &Group, scene: &Scene) -> Option<Restraint> {
@@ -514,6 +542,19 @@ mod tests {
                 assert_eq!(rig.run(rest - 2, &traffic), 0);
                 assert_eq!(rig.planner.shown[1].restraint, Some(Restraint::FoughtOver));
             }
+        });
+    }
+
+    #[test]
+    fn a_home_is_not_judged_while_it_settles_but_soon_after() {
+        with_members(2, |rig| {
+            let traffic = ledgers(&[2000, 1000]);
+            assert_eq!(rig.run(2, &traffic), 1);
+            let settling = Load { commits: 100, pages_in: 900, pages_out: 172, ..Load::default() };
+            rig.loads.insert(member(2), settling);
+            assert_eq!(rig.run(3, &traffic), 0);
+            rig.run(2, &traffic);
+            assert!(rig.map.is_empty());
         });
     }
 

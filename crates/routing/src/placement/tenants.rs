@@ -51,13 +51,23 @@ struct Rig {
     planner: Planner,
     map: Map,
     payments: u64,
+    /// The members whose pages keep coming and going.
+    fighters: Vec<Member>,
 }
 
 impl Rig {
     fn new(world: &World, map: Map) -> Self {
         world.configure(|settings| settings.buggify = false);
         let (ties, divider, planner) = Default::default();
-        Self { world: world.clone(), ties, divider, planner, map, payments: 0 }
+        Self {
+            world: world.clone(),
+            ties,
+            divider,
+            planner,
+            map,
+            payments: 0,
+            fighters: Vec::new(),
+        }
     }
 
     /// Of 64, the largest has an eighth.
@@ -87,7 +97,9 @@ impl Rig {
     fn run(&mut self, seconds: u64, ledger: Ledger) -> usize {
         let (runtime, settings) = (&self.world.runtime(), &Settings::default());
         let trees = &Verdict { hot: (0..8).map(tree).collect(), private: Vec::new() };
-        let loads = &(1..=MEMBERS).map(|node| (member(node), Load::default())).collect();
+        let fight = Load { commits: 100, pages_in: 172, pages_out: 172, ..Load::default() };
+        let load = |it| (it, if self.fighters.contains(&it) { fight } else { Load::default() });
+        let loads = &(1..=MEMBERS).map(member).map(load).collect();
         let scene = Scene { runtime, settings, hub: member(1), trees, loads, is_calm: true };
         let mut changes = 0;
         for _ in 0..4 * seconds {
@@ -183,6 +195,25 @@ fn tenants_that_come_to_pay_each_other_are_gathered_within_a_second() {
         assert!(rig.map.is_empty());
         assert_eq!(rig.run(60, crossing), 0);
     });
+}
+
+#[test]
+fn one_fight_takes_back_only_the_ranges_of_its_home_and_a_second_takes_all() {
+    simulate(0..2, |world| async move {
+        let mut rig = Rig::new(&world, Map::default());
+        rig.run(20, TENANTS);
+        let homes = rig.map.homes();
+        rig.fighters = vec![member(3)];
+        rig.run(1, TENANTS);
+        assert!(rig.map.homes().len() + 1 >= homes.len(), "{:?}", rig.map.homes());
+        rig.fighters.clear();
+        rig.run(5, TENANTS);
+        assert_eq!(rig.map.homes(), homes);
+        rig.fighters = vec![member(4)];
+        rig.run(1, TENANTS);
+        assert!(rig.map.is_empty());
+    })
+    .assert_reached(&["placement: only the ranges that were fought over were taken back"]);
 }
 
 #[test]
