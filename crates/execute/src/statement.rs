@@ -188,6 +188,11 @@ impl Statement {
         self.is_paid.load(Ordering::Relaxed)
     }
 
+    /// The one that was last made, for whatever catalog.
+    pub fn latest_plan(&self) -> Option<Arc<Plan>> {
+        self.plan.read().clone()
+    }
+
     pub fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
         if let Some(plan) = self.plan.read().as_ref().filter(|plan| plan.is_for(catalog)) {
             return Ok(plan.clone());

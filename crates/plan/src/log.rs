@@ -64,7 +64,7 @@ impl StatementClass {
                 let inner = query.with.iter().flat_map(|with| &with.tables);
                 inner.map(|it| Self::of(&it.statement)).fold(Self::Other, Self::min)
             }
-            Explain { analyze: true, statement } => Self::of(statement),
+            Explain { analyze: true, statement, .. } => Self::of(statement),
             Prepare { statement, .. } => Self::of(&statement.tree),
             Call(_)
             | Do(_)

@@ -73,7 +73,7 @@ listed! {
         /// A timeout or a cancel has interrupted a replay, which must still be finished for the sake of a savepoint.
         Interrupted,
 
-        /// The rows that the attempt waits for have become hot on another instance.
+        /// The rows that the attempt waits for, or is about to fetch, are hot on another instance.
         HomeMoved,
         /// An open transaction has come back from a hub, so its origin must replay it.
         LeftHub,

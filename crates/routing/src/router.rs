@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_profile::{Profiler, Stopwatch, Wait};
-use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction, TreeId};
+use conclave_transaction::{
+    AccessSet, Counts, Database, Error, Intent, Result, Transaction, TreeId,
+};
 use conclave_tree::Side;
 use conclave_types::{Direction, KeyRange, Member};
 use serde::{Deserialize, Serialize};
@@ -88,7 +90,23 @@ impl Router {
 
     /// Whether [`Self::route`] would name another instance by now. It counts nothing.
     pub fn belongs_elsewhere(&self, access_set: &AccessSet) -> bool {
-        self.placement.belongs_elsewhere(access_set)
+        self.destination(access_set).is_some()
+    }
+
+    /// The one that it would name.
+    pub fn destination(&self, access_set: &AccessSet) -> Option<Member> {
+        self.placement.present_destination(access_set)
+    }
+
+    /// Whether nothing that is known of the work ties it to a home, be that this instance or another.
+    #[inline]
+    pub fn is_cold(&self, access_set: &AccessSet) -> bool {
+        self.placement.is_cold(access_set)
+    }
+
+    /// Counts a client's transaction that has had to fetch leaves of a tree in which no key of it was predicted.
+    pub fn count_unpredicted(&self, tree: TreeId, intent: Intent) {
+        self.placement.count_unpredicted(tree, intent);
     }
 
     /// Whether work on the tree is being sent to the hub.

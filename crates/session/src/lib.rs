@@ -55,6 +55,7 @@ pub use conclave_execute::retry::RetryCounts;
 use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Statement;
 pub use conclave_execute::statistics::snake_case;
+pub use conclave_execute::statistics::{Counts as StatementCounts, Usage};
 use conclave_execute::work::Work;
 pub use conclave_execute::{
     Blockage, Busy, Canceller, Engine, LockWait, Login, LoginDefaults, Pace, Pid, Report, Settings,

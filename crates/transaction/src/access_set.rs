@@ -41,6 +41,10 @@ pub(crate) type Index = (TreeId, Arc<dyn Indexed>);
 #[derive(Clone, Default)]
 pub struct AccessSet {
     touches: Vec<Touch>,
+    /// The trees in which it is expected to touch rows whose keys are not known.
+    unkeyed: SmallVec<[(TreeId, Intent); 4]>,
+    /// It reads a whole table, and so belongs on a snapshot at its origin unless it writes.
+    is_report: bool,
     /// Those whose entries are followed to their rows.
     pub(crate) indexes: Vec<Index>,
     /// What [`Database::look_ahead`] has found, and the touches that it has left open.
@@ -89,8 +93,44 @@ impl AccessSet {
         self.touches().next().map(|touch| (touch.tree, &touch.key[..]))
     }
 
+    /// Whether it is expected to touch no tree.
+    pub fn is_empty(&self) -> bool {
+        self.touches.is_empty() && self.unkeyed.is_empty()
+    }
+
+    /// The trees in which it is expected to touch rows whose keys are not known.
+    #[inline]
+    pub fn unkeyed(&self) -> impl Iterator<Item = (TreeId, Intent)> {
+        self.unkeyed.iter().copied().filter(|it| it.1 >= self.least_routed())
+    }
+
+    /// The tree and the intent of each touch, with a key or without.
+    #[inline]
+    pub fn uses(&self) -> impl Iterator<Item = (TreeId, Intent)> {
+        self.touches().map(|it| (it.tree, it.intent)).chain(self.unkeyed())
+    }
+
+    /// The weakest intent with which a row whose key is not known decides where it runs.
+    #[inline]
+    pub fn least_routed(&self) -> Intent {
+        if self.is_report { Intent::Write } else { Intent::Read }
+    }
+
+    /// With this intent, or a stronger one.
+    pub fn has_key_in(&self, tree: TreeId, intent: Intent) -> bool {
+        self.touches().any(|it| it.tree == tree && it.intent >= intent)
+    }
+
+    /// The same, with a key or without.
+    pub fn has_tree(&self, tree: TreeId, intent: Intent) -> bool {
+        self.has_key_in(tree, intent)
+            || self.unkeyed.iter().any(|it| it.0 == tree && it.1 >= intent)
+    }
+
     pub fn clear(&mut self) {
         self.touches.clear();
+        self.unkeyed.clear();
+        self.is_report = false;
         self.indexes.clear();
         self.findings.0.clear();
         self.unsettled.clear();
@@ -130,6 +170,18 @@ impl AccessSet {
     pub(crate) fn add_leaf(&mut self, tree: TreeId, (key, side): (&[u8], Side), mode: Mode) {
         let intent = if mode == Mode::Exclusive { Intent::Write } else { Intent::Read };
         self.add(tree, (KeyBuffer::from_slice(key), side), intent, Extent::Unread);
+    }
+
+    /// Rows whose keys are not known. They cost a prefetch, but not the route.
+    pub fn add_tree(&mut self, tree: TreeId, intent: Intent) {
+        if !self.unkeyed.contains(&(tree, intent)) {
+            self.unkeyed.push((tree, intent));
+        }
+    }
+
+    /// A read of a whole table.
+    pub fn add_report(&mut self) {
+        self.is_report = true;
     }
 
     /// A key that is looked up.

@@ -84,6 +84,10 @@ impl Transaction {
         self.account_for_memory().map(|()| guess)
     }
 
+    pub fn is_batch(&self) -> bool {
+        !self.attempt.proposal.assumptions.is_empty()
+    }
+
     /// One of its rows, if their owner had better confirm or commit it, and can. Forwarded work is never
     /// sent on: its origin looks for the outcome in this member's log alone.
     pub fn row_of_batch(&self) -> Option<(TreeId, &[u8])> {

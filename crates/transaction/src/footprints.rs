@@ -20,7 +20,7 @@ const SAMPLED_ROWS: usize = 12;
 const SAMPLED_KEY_BYTES: usize = 64;
 
 /// The trees of one transaction, each once and in order. A sequence that it drew from counts as written,
-/// and so does [`TreeId::ROOT`] if it took an advisory lock.
+/// and so do a table in which it locked a row for an update, and [`TreeId::ROOT`] if it took an advisory lock.
 pub type Footprint = Vec<(TreeId, Intent)>;
 
 /// Some rows of one transaction. A sequence that it drew from is a row without a key.
@@ -89,8 +89,12 @@ impl FootprintMeter {
         let written = proposal.writes.iter().take(ROWS_MAX).map(|it| (it.tree, Intent::Write));
         let read = proposal.reads.wants().take(ROWS_MAX).map(|it| (it.tree, Intent::Read));
         let locked = proposal.locks.all().iter().take(ROWS_MAX).filter(|note| {
-            let (kind, mode) = (note.lock.kind, note.mode);
-            kind == LockKind::Advisory || (kind, mode) == (LockKind::Table, LockMode::RowExclusive)
+            matches!(
+                (note.lock.kind, note.mode),
+                (LockKind::Advisory, _)
+                    | (LockKind::Table, LockMode::RowExclusive)
+                    | (LockKind::Row, LockMode::FOR_UPDATE | LockMode::FOR_NO_KEY_UPDATE)
+            )
         });
         let used = written.chain(read).filter(|(tree, _)| !TreeId::FIXED.contains(tree));
         let mut footprint = Footprint::new();

@@ -1,6 +1,6 @@
 //! All that transactions ask of the layer that decides where they run.
 
-use conclave_tree::TreeId;
+use conclave_tree::{TreeId, Want};
 use conclave_types::Member;
 
 /// See [`crate::Database::set_hooks`]. No invariant rests on what these do.
@@ -10,4 +10,7 @@ pub trait Hooks: Send + Sync + 'static {
 
     /// The same for the home of a tree.
     fn home_to_be(&self, tree: TreeId) -> Member;
+
+    /// Whether the work on that leaf is being sent to another member.
+    fn is_hot_elsewhere(&self, want: &Want) -> bool;
 }

@@ -14,6 +14,7 @@
 //! | `commit` | what it proposes, and the committer that validates and applies that |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set`, `wants` | the rows that it is expected to touch, so that they are fetched in one wave |
+//! | `fetches`, `footprints` | the leaves that it has had to fetch, and the trees that it has really used |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `bulk_transaction`, `ingested_run` | a bulk transaction, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
@@ -72,6 +73,7 @@ mod copy;
 mod database;
 mod dirt;
 mod error;
+mod fetches;
 mod findings;
 mod footprints;
 mod fresh;
@@ -116,6 +118,7 @@ pub use copy::{ReplayPause, UNFINISHED_KEY, UNFINISHED_ROOT_KEY, tree_kept_by};
 pub use database::{Counts, Database, Meters};
 pub use dirt::{Dirt, DirtMeter};
 pub use error::{Error, Result};
+pub use fetches::Fetched;
 pub use footprints::{Footprint, FootprintMeter, RowSample, SampledRow};
 pub use fresh::FreshTree;
 pub use growth::{Growth, GrowthMeter};

@@ -218,15 +218,25 @@ impl Transaction {
         }
         cursor.read_ahead += 1;
         let mut wants = [cursor.want(cursor.intent.mode())];
+        if !self.will_write && self.fetches.prefers_snapshot(&self.database, &wants[0]) {
+            self.database.0.runtime.probe("transaction: a report left a hot leaf at its home");
+            return Err(self.turn_long());
+        }
+        self.fetches.begin(&self.database, &wants)?;
         if self.will_write {
             forest.acquire(&mut self.claim, &mut wants).await?;
         } else if !forest.acquire_within(CHASE_LIMIT, &mut self.claim, &mut wants).await? {
             self.database.0.runtime.probe("transaction: a leaf outran a reader");
-            self.attempt.leaves_scanned =
-                self.database.0.settings.long_read_leaves.saturating_add(1);
-            return Err(Error::Conflict);
+            return Err(self.turn_long());
         }
+        self.fetches.end(self.claim.last_delay());
         Ok(wants[0].near)
+    }
+
+    /// Ends a reader's attempt, and has the next one read a snapshot.
+    fn turn_long(&mut self) -> Error {
+        self.attempt.leaves_scanned = self.database.0.settings.long_read_leaves.saturating_add(1);
+        Error::Conflict
     }
 }
 

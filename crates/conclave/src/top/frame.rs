@@ -35,6 +35,8 @@ pub struct Frame {
     pub disks: Vec<Disk>,
     /// The oldest transactions that have been open for a noticeable time.
     pub statements: Vec<Statement>,
+    /// The statements that have taken most time.
+    pub queries: Vec<super::costs::Cost>,
 }
 
 #[derive(Serialize)]
@@ -192,6 +194,7 @@ impl Frame {
             tables: busiest(&lives, false, TABLES_NAMED),
             keys: busiest(&lives, true, KEYS_NAMED),
             statements: statements(&lives),
+            queries: super::costs::between(earlier, later, seconds),
             disks,
         }
     }

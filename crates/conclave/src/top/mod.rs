@@ -3,6 +3,7 @@
 //! Every instance and disk is asked for its counters once in each interval (`Sample`). Two samples
 //! make a `Frame` of rates, which is the JSON form, and which `screen` turns into text.
 
+mod costs;
 mod frame;
 mod screen;
 
@@ -11,11 +12,11 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use conclave_instance::monitor::{Reading, ask_for_reading};
+use conclave_instance::monitor::{Reading, StatementCounts, ask_for_reading, ask_for_statements};
 use conclave_instance::status::Status;
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::{Instant, Runtime};
-use conclave_types::NodeId;
+use conclave_types::{Level, NodeId};
 use futures::future::join_all;
 
 use self::frame::Frame;
@@ -57,6 +58,7 @@ struct Sample {
     status: Status,
     /// Of the instances that answered.
     readings: BTreeMap<NodeId, Reading>,
+    statements: BTreeMap<NodeId, StatementCounts>,
 }
 
 impl Sample {
@@ -68,7 +70,16 @@ impl Sample {
         let taken_at = runtime.now();
         let (status, readings) =
             tokio::join!(biased; Status::glance(runtime, deployment, PATIENCE), join_all(read));
-        Ok(Self { taken_at, status: status?, readings: readings.into_iter().flatten().collect() })
+        let (status, readings) = (status?, BTreeMap::from_iter(readings.into_iter().flatten()));
+        // An earlier release would not know the question, and a silent instance is not waited for twice.
+        let can_ask = status.level >= Some(Level::V0_6);
+        let asked = deployment.config.instances.iter();
+        let count = asked.filter(|it| can_ask && readings.contains_key(&it.id)).map(async |it| {
+            let counts = ask_for_statements(runtime, deployment, it);
+            Some((it.id, runtime.timeout(PATIENCE, counts).await.ok()?.ok()??))
+        });
+        let statements = join_all(count).await.into_iter().flatten().collect();
+        Ok(Self { taken_at, status, readings, statements })
     }
 }
 

@@ -23,6 +23,9 @@ pub fn draw(frame: &Frame) -> String {
     if !frame.waits.is_empty() {
         parts.push(waits(&frame.waits));
     }
+    if !frame.queries.is_empty() {
+        parts.push(super::costs::draw(&frame.queries));
+    }
     if !frame.statements.is_empty() {
         parts.push(statements(&frame.statements));
     }
@@ -173,7 +176,7 @@ fn beside(left: &str, right: &str) -> String {
     (0..left.len().max(right.len())).map(line).collect()
 }
 
-fn milliseconds(time: Option<f64>) -> String {
+pub fn milliseconds(time: Option<f64>) -> String {
     or_dash(time.map(|time| format!("{time:.*}", if time < 10.0 { 2 } else { 1 })))
 }
 

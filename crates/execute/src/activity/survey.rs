@@ -117,7 +117,7 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
     }
     if let Question::Counts = question {
-        return Answer::Counts(engine.statistics().counts());
+        return Answer::Counts(engine.statement_counts());
     }
     if let Question::ResetCounts = question {
         engine.statistics().clear(engine.runtime().wall_clock());

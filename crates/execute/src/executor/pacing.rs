@@ -28,6 +28,8 @@ pub(crate) const EFFORT_PER_PAUSE: usize = 4 << 20;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Nothing can cancel forwarded work, so it goes back to its origin after this long.
 const LONGEST_ON_HUB: Duration = Duration::from_secs(1);
+/// A hub keeps a long writer that has so much of reads and writes for each of its pauses.
+const BYTES_OF_PROGRESS: usize = 4 << 10;
 /// Copying so many bytes takes as long as a tick may.
 const BYTES_PER_TICK: usize = 1024;
 
@@ -41,6 +43,7 @@ pub(super) struct Pacing {
     pub effort_since_pause: usize,
     pub effort_since_weighing: usize,
     checked_at: Option<Instant>,
+    pauses: usize,
 }
 
 impl<'a> Executor<'a> {
@@ -122,14 +125,26 @@ impl<'a> Executor<'a> {
             || self.pacing.effort_since_pause > EFFORT_PER_PAUSE / 2
     }
 
-    /// Between two steps. A hub declines a statement that is long, but takes thousands of short ones.
+    /// Whether it is a forwarded writer that is long only for its many rows, as a purge is. At its origin it would take
+    /// all their leaves from here. Nothing in a chain may be long, and a batch of inserts takes no leaves.
+    fn stays_with_its_rows(&mut self) -> bool {
+        self.pacing.pauses += 1;
+        let work = &*self.work;
+        self.origin.is_none()
+            && work.history.expects_writes
+            && !work.request.is_chained
+            && !work.transaction.is_batch()
+            && work.transaction.memory_bytes() >= self.pacing.pauses * BYTES_OF_PROGRESS
+    }
+
+    /// A hub declines a statement that computes for long, but takes thousands of short ones, or of rows.
     pub(super) async fn pause_on_hub(&mut self) -> Flow<()> {
         let now = self.engine.runtime().now();
         if now - *self.pacing.checked_at.get_or_insert(now) > LONGEST_ON_HUB {
             return Err(Stop::declined(Decline::TooLong));
         }
         (self.pacing.ticks, self.pacing.effort_since_pause) = (0, 0);
-        self.work.weigh(self.engine, self.work.nesting)?;
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         self.engine.runtime().yield_now().await;
         Ok(())
     }
@@ -140,6 +155,12 @@ impl<'a> Executor<'a> {
         if self.is_worker() {
             self.engine.runtime().yield_now().await;
             return Ok(());
+        }
+        if self.stays_with_its_rows() {
+            self.engine.runtime().probe("sql: a hub went on with a long writer");
+            self.bulk_transaction_if_long()?;
+            self.check_interrupts()?;
+            return self.pause_on_hub().await;
         }
         // Only the origin can notice a cancellation.
         self.identity()?.deadline.lift();

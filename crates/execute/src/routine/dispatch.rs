@@ -9,6 +9,7 @@ use conclave_value::{SqlError, Value};
 use futures::future::BoxFuture;
 
 use super::call::{call, run_block};
+use super::route::explain_route;
 use crate::change::Changer;
 use crate::define::Definer;
 use crate::executor::{Analysis, Executor, Frame, RowStore};
@@ -59,9 +60,11 @@ fn run_other<'s>(
             executor.work.note_effect(&format_args!("{statement:?}"));
             Box::pin(async { Definer::new(executor).define(plan, frame).await })
         }
-        Body::Explain(lines) => Box::pin(async move {
-            for line in lines {
-                rows.push([Value::text(line.as_str())], executor.engine)?;
+        Body::Explain(lines, routed) => Box::pin(async move {
+            let route = routed.as_ref().map(|it| explain_route(executor, it, frame)).transpose()?;
+            let lines = lines.iter().map(|it| Value::text(it.as_str()));
+            for line in lines.chain(route.into_iter().flatten()) {
+                rows.push([line], executor.engine)?;
             }
             Ok(Outcome::of("EXPLAIN"))
         }),

@@ -8,6 +8,7 @@ mod dynamic;
 mod loops;
 mod path;
 mod reshape;
+mod route;
 mod run;
 
 pub(crate) use self::call::Outside;

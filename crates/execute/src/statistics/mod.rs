@@ -1,10 +1,11 @@
 //! What `pg_stat_statements` counts, for each role and each shape of a statement.
 //!
 //! A call is counted at its origin, when its client is answered, so it is counted once however often and wherever it has
-//! run. Failed attempts and declines are counted where they happen, and `view` adds them up.
+//! run. Failed attempts, declines and moved pages are counted where they happen, and `view` adds them up.
 //!
 //! Each thread has a table of its own, whose lock nobody else takes unless somebody is looking.
 
+mod usage;
 mod view;
 
 use std::collections::BTreeMap;
@@ -14,12 +15,14 @@ use std::time::{Duration, SystemTime};
 use conclave_plan::catalog::Oid;
 use conclave_plan::stop::{Decline, RetryCause};
 use conclave_plan::system::ADMINISTRATOR_OID;
+use conclave_transaction::TreeId;
 use conclave_types::HashMap;
 use conclave_value::timestamp_of;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thread_local::ThreadLocal;
 
+pub use self::usage::Usage;
 pub(crate) use self::view::{list_evictions, list_statements, reset};
 use crate::Engine;
 use crate::answers::Hasher;
@@ -29,6 +32,11 @@ use crate::statement::Statement;
 const SHAPES_MAX: usize = 1000;
 /// Many at once, so that a flood of new shapes does not search the table for each.
 const SHAPES_EVICTED: usize = SHAPES_MAX / 10;
+
+/// Of one statement. Those that name a tree are not counted beyond it.
+const SETBACKS_MAX: usize = 128;
+/// Stands for one that is gone, or that only its session knows.
+const OTHER_RELATION: &str = "(other)";
 
 /// What a [`Statement`] is counted as.
 pub(crate) struct Shape {
@@ -71,6 +79,10 @@ pub enum Setback {
     FailedAttempt(RetryCause),
     Declined(Decline),
     Unchained(Unchained),
+    /// An attempt at its origin has needed a leaf that was not there, in a tree in which no key was predicted.
+    Unpredicted(TreeId),
+    /// A leaf has come from another instance for it.
+    MovedPage(TreeId),
 }
 
 /// A [`Setback`] as it is sent, by its name, so that another release may have other causes.
@@ -79,14 +91,20 @@ enum Named {
     FailedAttempt(String),
     Declined(String),
     Unchained(String),
+    /// These two have the name of a table or an index.
+    Unpredicted(String),
+    MovedPage(String),
 }
 
 impl Setback {
-    fn named(self) -> Named {
+    fn named(self, relations: &BTreeMap<TreeId, String>) -> Named {
+        let name_of = |tree| relations.get(&tree).map_or(OTHER_RELATION, String::as_str).into();
         match self {
             Self::FailedAttempt(cause) => Named::FailedAttempt(snake_case(cause)),
             Self::Declined(reason) => Named::Declined(snake_case(reason)),
             Self::Unchained(reason) => Named::Unchained(snake_case(reason)),
+            Self::Unpredicted(tree) => Named::Unpredicted(name_of(tree)),
+            Self::MovedPage(tree) => Named::MovedPage(name_of(tree)),
         }
     }
 }
@@ -169,8 +187,11 @@ impl Entry {
     }
 
     fn add_setbacks(&mut self, setback: Setback, count: u64) {
+        let names_a_tree = matches!(setback, Setback::Unpredicted(_) | Setback::MovedPage(_));
+        let is_full = names_a_tree && self.setbacks.len() >= SETBACKS_MAX;
         match self.setbacks.iter_mut().find(|it| it.0 == setback) {
             Some((_, own)) => *own += count,
+            None if is_full => {}
             None => self.setbacks.push((setback, count)),
         }
     }
@@ -209,7 +230,7 @@ struct Counted {
 
 /// All that an instance has counted.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Counts {
+pub struct Counts {
     rows: BTreeMap<Key, Counted>,
     evictions: u64,
     /// The timestamp of its start or its last reset. Of several instances, the earliest.
@@ -227,7 +248,7 @@ impl Statistics {
         Self { tables: ThreadLocal::new(), since: Mutex::new(now) }
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn counts(&self, relations: &BTreeMap<TreeId, String>) -> Counts {
         let mut all = Table::default();
         for table in &self.tables {
             let table = table.lock();
@@ -241,8 +262,11 @@ impl Statistics {
         }
         all.keep(SHAPES_MAX);
         let row = |(key, Entry { text, totals, setbacks, .. })| {
-            let setbacks = setbacks.into_iter().map(|(it, count)| (it.named(), count)).collect();
-            (key, Counted { text, totals, setbacks })
+            let mut named = BTreeMap::new();
+            for (setback, count) in setbacks {
+                *named.entry(Setback::named(setback, relations)).or_default() += count;
+            }
+            (key, Counted { text, totals, setbacks: named })
         };
         Counts {
             rows: all.entries.into_iter().map(row).collect(),
@@ -271,7 +295,18 @@ impl Engine {
     }
 
     pub fn count_setback(&self, statement: &Statement, setback: Setback) {
-        self.update_entry(statement, |entry| entry.add_setbacks(setback, 1));
+        self.count_setbacks(statement, setback, 1);
+    }
+
+    pub fn count_setbacks(&self, statement: &Statement, setback: Setback, count: u64) {
+        if count > 0 {
+            self.update_entry(statement, |entry| entry.add_setbacks(setback, count));
+        }
+    }
+
+    /// What this instance has counted.
+    pub fn statement_counts(&self) -> Counts {
+        self.statistics().counts(&self.names_of_trees())
     }
 
     #[inline]
@@ -307,7 +342,7 @@ mod tests {
     fn counts_keep_their_bytes() {
         let totals =
             Totals { calls: 3, rows: 4, home_calls: 2, chained_calls: 1, ..Totals::default() };
-        let setbacks = [(Setback::Unchained(Unchained::Form).named(), 2)].into();
+        let setbacks = [(Setback::Unchained(Unchained::Form).named(&BTreeMap::new()), 2)].into();
         let row = Counted { text: "END".into(), totals, setbacks };
         let counts = Counts {
             rows: [(Key { role: 10, shape: 7 }, row)].into(),

@@ -39,11 +39,20 @@ impl Counted {
     fn tally(&self, name_of: impl Fn(&Named) -> Option<&String>) -> Flow<(i64, Value)> {
         let counts = self.setbacks.iter().filter_map(|(it, count)| Some((name_of(it)?, *count)));
         let members =
-            Vec::from_iter(counts.clone().map(|(name, count)| format!("\"{name}\":{count}")));
+            Vec::from_iter(counts.clone().map(|(name, count)| format!("{}:{count}", quoted(name))));
         let object = format!("{{{}}}", members.join(","));
         let sum = counts.map(|(_, count)| count as i64).sum();
         Ok((sum, Value::from_text(Type::Jsonb, &object, &Context::default())?))
     }
+}
+
+/// As a string of JSON.
+fn quoted(name: &str) -> String {
+    let escape = |letter: char| match letter {
+        '"' | '\\' | ..' ' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.to_string(),
+    };
+    format!("\"{}\"", String::from_iter(name.chars().map(escape)))
 }
 
 /// A member of an earlier release could not read the question.
@@ -67,6 +76,13 @@ pub async fn list_statements(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
             row.tally(|it| if let Named::Declined(name) = it { Some(name) } else { None })?;
         let (_, unchained) =
             row.tally(|it| if let Named::Unchained(name) = it { Some(name) } else { None })?;
+        let (unpredicted_misses, unpredicted) =
+            row.tally(|it| if let Named::Unpredicted(name) = it { Some(name) } else { None })?;
+        let (moved_pages, moved) =
+            row.tally(|it| if let Named::MovedPage(name) = it { Some(name) } else { None })?;
+        // Its tables would say much of what it is.
+        let [unpredicted, moved] =
+            [unpredicted, moved].map(|it| if is_shown { it } else { Value::Null });
         let totals = &row.totals;
         let mean_ms = if totals.calls == 0 { 0.0 } else { totals.total_ms / totals.calls as f64 };
         add!(rows,
@@ -80,6 +96,8 @@ pub async fn list_statements(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
             home_calls: totals.home_calls as i64, fast_path_calls: totals.chained_calls as i64,
             failed_attempts: failed_attempts, failed_attempt_causes: causes,
             declines: declines, decline_reasons: reasons, slow_path_reasons: unchained,
+            unpredicted_misses: unpredicted_misses, unpredicted_relations: unpredicted,
+            moved_pages: moved_pages, moved_page_relations: moved,
         );
     }
     Ok(())

@@ -72,6 +72,15 @@ pub async fn ask_for_reading(
     Ok(open(runtime, deployment, instance, Opening::Reading { window }).await?.1)
 }
 
+/// What it has counted for `pg_stat_statements`. Only from level 6 on.
+pub async fn ask_for_statements(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    instance: &InstanceConfig,
+) -> Result<Option<crate::monitor::StatementCounts>, conclave_transport::Error> {
+    Ok(open(runtime, deployment, instance, Opening::Statements).await?.1)
+}
+
 async fn open<T: DeserializeOwned>(
     runtime: &Runtime,
     deployment: &Deployment,

@@ -15,7 +15,7 @@ use conclave_storage::FileMap;
 use conclave_types::{Epoch, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::{Session, ask_for_reading, ask_to_drain};
+pub use self::client::{Session, ask_for_reading, ask_for_statements, ask_to_drain};
 pub(crate) use self::client::{ask_for_report, ask_for_takeover};
 pub(crate) use self::server::serve;
 
@@ -78,6 +78,8 @@ enum Opening {
     Drain,
     /// From level 6 on. Answered by the instance's last [`Takeover`](conclave_cluster::Takeover), if it has one.
     Takeover,
+    /// From level 6 on. Answered by its [`StatementCounts`](crate::monitor::StatementCounts), if it is serving.
+    Statements,
 }
 
 /// What an instance says of itself.
@@ -140,8 +142,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_question_for_a_takeover_keeps_its_byte() {
+    fn the_questions_for_a_takeover_and_for_statements_keep_their_bytes() {
         assert_eq!(conclave_types::codec::encode(&Opening::Takeover), [4]);
+        assert_eq!(conclave_types::codec::encode(&Opening::Statements), [5]);
     }
 
     #[test]

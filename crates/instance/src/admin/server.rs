@@ -104,6 +104,15 @@ impl Service {
                 let takeover = membership_in(&phase).and_then(Membership::last_takeover);
                 connection.writer.send(&takeover).await
             }
+            (Opening::Statements, phase) => {
+                let counts = match phase {
+                    Phase::Serving(stack) | Phase::Draining(stack) => {
+                        Some(stack.engine.statement_counts())
+                    }
+                    Phase::Joining | Phase::Opening(_) => None,
+                };
+                connection.writer.send(&counts).await
+            }
             (Opening::Reading { window }, _) => {
                 connection.writer.send(&self.vitals.read(window)).await
             }

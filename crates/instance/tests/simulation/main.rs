@@ -58,6 +58,7 @@ mod repairs;
 mod reports;
 mod retention;
 mod rivals;
+mod routines;
 mod run;
 mod runs;
 mod schema;

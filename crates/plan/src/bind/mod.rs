@@ -451,10 +451,12 @@ impl<'a> Binder<'a> {
                     (Body::CopyOut(query, copy.options.clone()), Some(fields))
                 }
             },
-            Statement::Explain { statement, .. } => {
+            Statement::Explain { statement, verbose, .. } => {
                 let mut explained = Plan::new(self.body(statement)?.0, None);
                 explained.preludes = std::mem::take(&mut self.preludes);
-                (Body::Explain(explained.explain(None)), Some(plan_fields()))
+                explained.parameters.clone_from(&self.parameters);
+                let lines = explained.explain(None);
+                (Body::Explain(lines, verbose.then(|| explained.into())), Some(plan_fields()))
             }
             Statement::CreateTableAs { query, .. } => (
                 Body::Define(Box::new(statement.clone()), Some(self.source_of_table(query)?)),

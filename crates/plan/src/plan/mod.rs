@@ -248,7 +248,8 @@ pub enum Body {
     /// `DO`.
     Block(Arc<Source>),
     CopyOut(Query, CopyOptions),
-    Explain(Vec<String>),
+    /// With `VERBOSE` it keeps the plan, whose route is shown too.
+    Explain(Vec<String>, Option<Box<Plan>>),
     /// `EXPLAIN ANALYZE`.
     Analyze(Box<Plan>),
     /// A change of the catalog, which is interpreted from its syntax.
@@ -393,7 +394,7 @@ impl Plan {
             Body::Query(_) | Body::Call(_) => true,
             Body::Modify(modify) => !matches!(modify.source, Node::CopyIn(_)),
             Body::Block(..) | Body::CopyOut(..) | Body::Define(..) => false,
-            Body::Declare { .. } | Body::Explain(_) | Body::Analyze(_) => false,
+            Body::Declare { .. } | Body::Explain(..) | Body::Analyze(_) => false,
         }
     }
 

@@ -4,10 +4,14 @@
 //! their leaves. Misses say nothing once its work is on the hub, so it *stays* hot for as long as
 //! several use it and it is much written. One that is mostly read is let go, since every instance can
 //! keep copies of it. If that was wrong, the misses bring it back at once.
+//!
+//! A tree that is written by the transactions of a hot one has its leaves at their home, and never misses there.
+//! It is hot for their sake, so that its readers go there too. Commits tell that, whatever was predicted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use conclave_transaction::{Footprint, Intent};
 use conclave_tree::TreeId;
 use conclave_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -17,8 +21,14 @@ use super::traffic::Demand;
 /// For how long a tree stays hot after the traffic that made it so, so that bursts find it ready.
 pub(super) const LINGER: Duration = Duration::from_secs(30);
 
+/// The same for one that is hot only for the sake of others. It outlasts those by so much.
+const TIED_LINGER: Duration = Duration::from_secs(5);
+
 /// With more, most readers find that their copies are still good.
 pub(super) const READS_PER_WRITE_MAX: f64 = 16.0;
+
+/// A tree with more writes, for each that goes together with a hot tree, is better left to its other writers.
+const WRITES_PER_TIED_WRITE_MAX: f64 = 8.0;
 
 /// How much of a running average is left after an interval.
 const COOLING: f64 = 0.75;
@@ -51,9 +61,14 @@ struct Heat {
     reads: f64,
     writes: f64,
     misses: f64,
+    /// The commits that have written or locked it, and those of them that have used another tree, which was hot in its own right.
+    commits: f64,
+    tied_commits: f64,
     /// In this interval, and in the one before.
     users: [Users; 2],
+    /// In its own right, and for the sake of other trees.
     hot_for: Duration,
+    tied_for: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -90,6 +105,21 @@ impl HeatMap {
         }
     }
 
+    pub fn count_commits(&mut self, footprints: &[(Footprint, u64)]) {
+        for (footprint, count) in footprints {
+            let is_hot = |tree: &TreeId| self.0.get(tree).is_some_and(|it| !it.hot_for.is_zero());
+            let hot = Vec::from_iter(footprint.iter().map(|it| it.0).filter(is_hot).take(2));
+            let part = *count as f64 * (1.0 - COOLING);
+            for &(tree, intent) in footprint {
+                if intent == Intent::Write && tree != TreeId::ROOT {
+                    let heat = self.0.entry(tree).or_default();
+                    heat.commits += part;
+                    heat.tied_commits += if hot.iter().any(|&it| it != tree) { part } else { 0.0 };
+                }
+            }
+        }
+    }
+
     /// Fewer than `least_per_second` writes, or misses, cost nothing that matters.
     pub fn close_interval(&mut self, interval: Duration, least_per_second: u32) -> Verdict {
         let least = f64::from(least_per_second) * interval.as_secs_f64();
@@ -99,7 +129,7 @@ impl HeatMap {
             match users {
                 _ if heat.is_hot() => verdict.hot.push(tree),
                 Users::One(user) => verdict.private.push((tree, user)),
-                Users::None => return false,
+                Users::None => return heat.tied_commits >= least / WRITES_PER_TIED_WRITE_MAX,
                 Users::Several => {}
             }
             true
@@ -110,19 +140,25 @@ impl HeatMap {
 
 impl Heat {
     fn is_hot(&self) -> bool {
-        !self.hot_for.is_zero()
+        !self.hot_for.is_zero() || !self.tied_for.is_zero()
     }
 
     fn close_interval(&mut self, interval: Duration, least: f64) -> Users {
         let users = self.users[0].and(self.users[1]);
-        let is_much_written = self.writes >= least.max(self.reads / READS_PER_WRITE_MAX);
-        let is_called_for = self.misses >= least || (self.is_hot() && is_much_written);
+        let (writes, much) =
+            (self.writes.max(self.commits), least.max(self.reads / READS_PER_WRITE_MAX));
+        let is_called_for = self.misses >= least || (self.is_hot() && writes >= much);
+        self.tied_for = match self.tied_commits >= much.max(writes / WRITES_PER_TIED_WRITE_MAX) {
+            true => TIED_LINGER,
+            false => self.tied_for.saturating_sub(interval),
+        };
         self.hot_for = match users {
             Users::Several if is_called_for => LINGER,
             _ => self.hot_for.saturating_sub(interval),
         };
         self.users = [Users::None, self.users[0]];
-        for average in [&mut self.reads, &mut self.writes, &mut self.misses] {
+        let Self { reads, writes, misses, commits, tied_commits, .. } = self;
+        for average in [reads, writes, misses, commits, tied_commits] {
             *average *= COOLING;
         }
         users
@@ -131,6 +167,7 @@ impl Heat {
 
 #[cfg(test)]
 mod tests {
+    use super::super::groups::tests::{footprint, tree};
     use super::*;
 
     const TREE: TreeId = TreeId::ROOT;
@@ -166,6 +203,25 @@ mod tests {
         assert!(after(&mut map, 25, 0, FORWARDED).is_hot(TREE));
         assert_eq!(after(&mut map, 10, 0, FORWARDED), Verdict::default());
         assert!(map.0.is_empty());
+    }
+
+    #[test]
+    fn a_tree_that_is_mostly_written_with_a_hot_one_is_hot_until_that_is_let_go() {
+        let ([accounts, entries, notes], mut map) = ([1, 2, 3].map(tree), HeatMap::default());
+        let mut after = |seconds, users, demand| {
+            let one_second = |_| {
+                (1..=users).for_each(|user| map.count(NodeId(user), &[(accounts, demand)]));
+                let payment = (footprint(&[1, 2, 3], &[4]), 1000);
+                map.count_commits(&[payment, (footprint(&[3], &[]), 10_000)]);
+                map.close_interval(Duration::from_secs(1), 25)
+            };
+            Vec::from_iter((0..seconds).map(one_second)).pop().unwrap()
+        };
+        assert_eq!(after(2, 2, FOUGHT_OVER).hot, [accounts, entries]);
+        // Commits keep it hot, even if its writes are taken for reads.
+        let verdict = after(100, 2, Demand { writes: 0, ..FORWARDED });
+        assert!(verdict.is_hot(accounts) && verdict.is_hot(entries) && !verdict.is_hot(notes));
+        assert_eq!(after(45, 1, FORWARDED).hot, []);
     }
 
     #[test]

@@ -123,6 +123,7 @@ impl Judge {
             *self = Self { hub: routes.hub, heat_map, ..Self::default() };
         }
         self.heat_map.count(from.node, &report.trees);
+        self.heat_map.count_commits(&report.footprints);
         self.ties.transactions.count(report.footprints);
         if self.has_many_pipelines {
             samples.sequels.clear();

@@ -7,6 +7,9 @@
 //! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
 //! the hub has said that nobody else uses it.
 //!
+//! What has run outweighs what was predicted. A miss counts whether or not its key was known, a tree that is
+//! mostly written together with a hot one is hot too, and a transaction whose keys are unknown goes by its trees.
+//!
 //! An instance whose blocks are far slower than a home's sends it all its work. Whoever needed its
 //! rows would otherwise wait for its log.
 //!
@@ -51,7 +54,7 @@ use conclave_mesh::Channel;
 use conclave_pages::Lsn;
 use conclave_runtime::{Runtime, Task};
 use conclave_transaction::{AccessSet, Database, Hooks, RowSample};
-use conclave_tree::{Forest, Side, TreeId};
+use conclave_tree::{Forest, Side, TreeId, Want};
 use conclave_types::{KeyRange, Member, codec};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -202,7 +205,7 @@ impl Placement {
         let routes = self.routes();
         match routes.mapped_home(access_set).unwrap_or(routes.hub?.member) {
             home if home != self.me => Some(home),
-            _ if access_set.first_row().is_none() => routes.map.any_home_but(self.me),
+            _ if access_set.is_empty() => routes.map.any_home_but(self.me),
             _ => None,
         }
     }
@@ -411,9 +414,7 @@ impl Placement {
 
     fn sends_writes_away(&self, routes: &Routes, demands: &[(TreeId, Demand)]) -> bool {
         let is_hub = routes.hub.is_some_and(|hub| hub.member == self.me);
-        let is_urgent = |&(tree, _): &(TreeId, Demand)| {
-            !routes.trees.is_private(tree, self.me.node) && self.traffic.is_urgent(tree)
-        };
+        let is_urgent = |&(tree, _): &(TreeId, Demand)| self.is_presumed_hot(routes, tree);
         !routes.map.is_empty()
             || !is_hub && (!routes.trees.hot.is_empty() || demands.iter().any(is_urgent))
     }
@@ -463,6 +464,16 @@ impl Hooks for Placement {
 
     fn home_to_be(&self, tree: TreeId) -> Member {
         self.home_of(tree, &[], Side::At).unwrap_or_else(|| self.hub_to_be())
+    }
+
+    fn is_hot_elsewhere(&self, want: &Want) -> bool {
+        let routes = self.routes();
+        let home = routes.map.home_of(want.tree, want.key, want.side);
+        let is_hot = routes.trees.is_hot(want.tree) || self.is_presumed_hot(&routes, want.tree);
+        self.settings.forwarding
+            && (is_hot && self.leaves.is_none()
+                || self.runtime.buggify("placement: take a leaf for hot for no reason"))
+            && home.unwrap_or_else(|| self.hub_or_guess(&routes)) != self.me
     }
 }
 

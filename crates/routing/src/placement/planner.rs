@@ -549,11 +549,12 @@ mod tests {
     fn a_home_is_not_judged_while_it_settles_but_soon_after() {
         with_members(2, |rig| {
             let traffic = ledgers(&[2000, 1000]);
-            assert_eq!(rig.run(2, &traffic), 1);
-            let settling = Load { commits: 100, pages_in: 900, pages_out: 172, ..Load::default() };
-            rig.loads.insert(member(2), settling);
-            assert_eq!(rig.run(3, &traffic), 0);
-            rig.run(2, &traffic);
+            let fetching = Load { commits: 100, pages_in: 900, ..Load::default() };
+            rig.loads.insert(member(2), fetching);
+            assert_eq!(rig.run(3, &traffic), 1);
+            rig.loads.insert(member(2), Load { pages_out: 172, ..fetching });
+            assert_eq!(rig.run(2, &traffic), 0);
+            rig.run(3, &traffic);
             assert!(rig.map.is_empty());
         });
     }

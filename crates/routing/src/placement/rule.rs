@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use conclave_pages::Mode;
-use conclave_transaction::AccessSet;
-use conclave_tree::{TreeId, Want};
+use conclave_transaction::{AccessSet, Intent};
+use conclave_tree::{Side, TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
@@ -23,7 +23,7 @@ impl Placement {
         }
         let routes = self.routes();
         let missed = self.missed_trees(&routes, access_set);
-        self.traffic.count(access_set.wants(), &missed);
+        self.traffic.count(access_set.uses(), &missed);
         if let Some(leaves) = &self.leaves {
             let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
             written.filter_map(|it| self.forest.guess(it)).for_each(|it| leaves.count_write(it));
@@ -31,12 +31,23 @@ impl Placement {
         self.destination(&routes, access_set, &missed)
     }
 
-    pub fn belongs_elsewhere(&self, access_set: &AccessSet) -> bool {
+    /// The same, but it counts nothing.
+    pub fn present_destination(&self, access_set: &AccessSet) -> Option<Member> {
+        let routes = self.settings.forwarding.then(|| self.routes())?;
+        self.destination(&routes, access_set, &self.missed_trees(&routes, access_set))
+    }
+
+    #[inline]
+    pub fn is_cold(&self, access_set: &AccessSet) -> bool {
         let routes = self.routes();
-        self.settings.forwarding
-            && self
-                .destination(&routes, access_set, &self.missed_trees(&routes, access_set))
-                .is_some()
+        !access_set.uses().any(|(tree, _)| routes.trees.is_hot(tree))
+    }
+
+    pub fn count_unpredicted(&self, tree: TreeId, intent: Intent) {
+        let is_alone = self.membership.look_at_view(|view| view.members.len() == 1);
+        if self.settings.forwarding && intent == Intent::Write && !is_alone {
+            self.traffic.count_miss(tree);
+        }
     }
 
     pub fn count_pipelined(&self, connection: u32, calls: &[AccessSet]) {
@@ -73,10 +84,10 @@ impl Placement {
         if home == self.me {
             return None;
         }
-        let is_presumed_hot =
-            |&tree| !routes.trees.is_private(tree, self.me.node) && self.traffic.is_urgent(tree);
-        let is_hot = access_set.wants().any(|want| routes.trees.is_hot(want.tree))
-            || missed.iter().any(is_presumed_hot);
+        // Whether the leaves of unknown keys are here cannot be told.
+        let mut lacking = missed.iter().copied().chain(access_set.unkeyed().map(|it| it.0));
+        let is_hot = access_set.uses().any(|(tree, _)| routes.trees.is_hot(tree))
+            || lacking.any(|tree| self.is_presumed_hot(routes, tree));
         if is_hot && self.leaves.as_ref().is_none_or(|it| self.has_hot_leaf(it, access_set)) {
             return Some(home);
         }
@@ -85,6 +96,11 @@ impl Placement {
             self.runtime.probe("placement: a late instance sent its work to the hub");
         }
         is_late.then_some(home)
+    }
+
+    /// Whether this instance misses its leaves too often to wait for the hub's verdict.
+    pub(super) fn is_presumed_hot(&self, routes: &Routes, tree: TreeId) -> bool {
+        self.traffic.is_urgent(tree) && !routes.trees.is_private(tree, self.me.node)
     }
 
     fn has_hot_leaf(&self, heat: &LeafHeat, access_set: &AccessSet) -> bool {
@@ -115,7 +131,7 @@ impl Placement {
 
 impl Routes {
     /// A transaction's home, if the map says anything of it. One that crosses runs where it writes most, and
-    /// fetches the other leaves.
+    /// fetches the other leaves. Rows whose keys are unknown decide only if no others do.
     #[inline]
     pub fn mapped_home(&self, access_set: &AccessSet) -> Option<Member> {
         if self.map.is_empty() { None } else { self.elect_home(access_set) }
@@ -126,8 +142,16 @@ impl Routes {
         let mapped = |want: Want| self.map.home_of(want.tree, want.key, want.side);
         let hub = |tree| self.hub.filter(|_| self.trees.is_hot(tree)).map(|hub| hub.member);
         let written = wants(Mode::Exclusive).filter_map(|it| mapped(it).or_else(|| hub(it.tree)));
+        let unkeyed = |intent| {
+            let trees = access_set.unkeyed().filter(move |it| it.1 == intent).map(|it| it.0);
+            trees.filter(|tree| !self.map.divided.contains_key(tree)).take(VOTERS_MAX)
+        };
+        let of_tree = |tree| self.map.home_of(tree, &[], Side::At);
+        let written_somewhere = unkeyed(Intent::Write).filter_map(|it| of_tree(it).or(hub(it)));
         commonest(written, wants(Mode::Exclusive).count())
+            .or_else(|| commonest(written_somewhere, VOTERS_MAX))
             .or_else(|| commonest(wants(Mode::Shared).filter_map(mapped), VOTERS_MAX))
+            .or_else(|| commonest(unkeyed(Intent::Read).filter_map(of_tree), VOTERS_MAX))
     }
 }
 

@@ -2,14 +2,14 @@
 //!
 //! Transactions are counted as they arrive, not as they commit. When thousands want the same leaf
 //! from one moment to the next, hardly any commit, and that is when the count matters most.
+//! Only a miss whose key was not predicted is counted after its attempt.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use conclave_pages::Mode;
 use conclave_transaction::{AccessSet, Footprint, Intent, SampledRow};
-use conclave_tree::{TreeId, Want};
+use conclave_tree::TreeId;
 use conclave_types::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ impl Demand {
 #[derive(Default)]
 #[repr(align(64))] // Every arrival writes here, and only reads what lies around it.
 pub(super) struct Traffic {
+    /// While this is false no tree is urgent, and nobody takes the lock to ask.
+    may_be_urgent: AtomicBool,
     /// In this interval.
     arrivals: AtomicU64,
     intervals: Mutex<Intervals>,
@@ -81,7 +83,7 @@ struct Intervals {
 
 impl Traffic {
     /// Counts a transaction that has just arrived. It misses leaves of the trees `missed`.
-    pub fn count<'a>(&self, wants: impl Iterator<Item = Want<'a>>, missed: &[TreeId]) {
+    pub fn count(&self, uses: impl Iterator<Item = (TreeId, Intent)>, missed: &[TreeId]) {
         let number = self.arrivals.fetch_add(1, Relaxed);
         let weight = if number < COUNTED_IN_FULL || !missed.is_empty() { 1 } else { SAMPLING };
         if weight > 1 && !number.is_multiple_of(SAMPLING) {
@@ -91,15 +93,34 @@ impl Traffic {
         if present.len() >= TREES_COUNTED_MAX {
             return;
         }
-        for want in wants.take(TOUCHES_PER_TRANSACTION) {
-            let demand = present.entry(want.tree).or_default();
-            match want.mode {
-                Mode::Exclusive => demand.writes += weight,
-                Mode::Shared => demand.reads += weight,
+        for (tree, intent) in uses.take(TOUCHES_PER_TRANSACTION) {
+            let demand = present.entry(tree).or_default();
+            match intent {
+                Intent::Write => demand.writes += weight,
+                Intent::Read => demand.reads += weight,
             }
         }
         for &tree in missed {
-            present.entry(tree).and_modify(|demand| demand.misses += 1);
+            present.entry(tree).and_modify(|demand| self.add_miss(demand));
+        }
+    }
+
+    /// Counts a miss that was not foreseen at its transaction's arrival.
+    pub fn count_miss(&self, tree: TreeId) {
+        let present = &mut self.intervals.lock().present;
+        if present.len() < TREES_COUNTED_MAX {
+            self.add_miss(present.entry(tree).or_default());
+        }
+    }
+
+    fn add_miss(&self, demand: &mut Demand) {
+        demand.misses += 1;
+        self.heed(*demand);
+    }
+
+    fn heed(&self, demand: Demand) {
+        if demand.is_urgent() {
+            self.may_be_urgent.store(true, Relaxed);
         }
     }
 
@@ -152,11 +173,16 @@ impl Traffic {
     pub fn count_wait(&self, missed: &[TreeId], waited: Duration) {
         let present = &mut self.intervals.lock().present;
         for &tree in missed {
-            present.entry(tree).or_default().waited_ms += waited.as_millis() as u64;
+            let demand = present.entry(tree).or_default();
+            demand.waited_ms += waited.as_millis() as u64;
+            self.heed(*demand);
         }
     }
 
     pub fn is_urgent(&self, tree: TreeId) -> bool {
+        if !self.may_be_urgent.load(Relaxed) {
+            return false;
+        }
         let Intervals { present, urgent, .. } = &*self.intervals.lock();
         urgent.binary_search(&tree).is_ok() || present.get(&tree).is_some_and(|it| it.is_urgent())
     }
@@ -167,21 +193,19 @@ impl Traffic {
         let all = Vec::from_iter(present.drain());
         *urgent = all.iter().filter(|(_, it)| it.is_urgent()).map(|&(tree, _)| tree).collect();
         urgent.sort_unstable();
+        self.may_be_urgent.store(!urgent.is_empty(), Relaxed);
         all
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use conclave_tree::Side;
-
     use super::*;
 
     const TREE: TreeId = TreeId::ROOT;
 
     fn write(traffic: &Traffic, times: usize, missed: &[TreeId]) {
-        let want = Want::new(TREE, b"key", Side::At, Mode::Exclusive);
-        (0..times).for_each(|_| traffic.count([want].into_iter(), missed));
+        (0..times).for_each(|_| traffic.count([(TREE, Intent::Write)].into_iter(), missed));
     }
 
     #[test]

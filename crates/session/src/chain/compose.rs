@@ -19,7 +19,7 @@ use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::Statement::Transaction;
 use conclave_syntax::ast::TransactionControl::{self, Begin, Commit, Start};
-use conclave_transaction::AccessSet;
+use conclave_transaction::{AccessSet, Intent};
 use conclave_types::{Level, Member, codec};
 use conclave_value::{Context, Type, Value, fuel, timestamp_of};
 use futures::future::join_all;
@@ -384,6 +384,11 @@ impl Session {
     }
 }
 
+/// Any instance can keep copies of cold rows. A chain that ended at each read of those would wait for a log each time.
+fn may_run_anywhere(engine: &Engine, access_set: &AccessSet) -> bool {
+    access_set.uses().all(|it| it.1 == Intent::Read) && engine.router().is_cold(access_set)
+}
+
 #[inline]
 fn spells_now((source, literals): (Source, &[Value]), types: &[Type]) -> bool {
     let text = |at: usize| match source {
@@ -490,9 +495,9 @@ impl Chain {
         if self.call_count == 0 {
             self.obstacle = Unchained::Overload;
             // A client's check that its connection is alive needs no row, and must not wait.
-            (access_set.first_row().is_some() || !engine.router().is_behind()).then_some(())?;
+            (!access_set.is_empty() || !engine.router().is_behind()).then_some(())?;
             self.home = home;
-        } else if home != self.home && access_set.first_row().is_some() {
+        } else if home != self.home && !may_run_anywhere(engine, access_set) {
             engine.runtime().probe("sql: another home ended a chain");
             self.is_cut_short = true;
             return None;

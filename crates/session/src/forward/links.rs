@@ -170,10 +170,12 @@ impl Runner {
         work.transaction.limit_waits(forwarded.wait_limits());
         work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
         work.history.is_brief = call.is_predicted;
+        let is_own = forwarded.origin == engine.database().me();
+        work.request.may_be_rerouted = is_own && call.is_predicted;
 
         // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
         let (mut fetched, end) = (Ok(()), (forwarded, open.occasion.pid, deadline));
-        if !access_set.is_located() && forwarded.origin == engine.database().me() {
+        if !access_set.is_located() && is_own {
             let fetch = async {
                 let hub =
                     engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;

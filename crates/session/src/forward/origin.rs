@@ -111,7 +111,7 @@ impl Script {
             return Ok(Some(hub));
         }
         // A client's check that its connection is alive needs no row, and must not wait.
-        if access_set.first_row().is_some() {
+        if !access_set.is_empty() {
             self.give_way(engine).await?;
         }
         Ok(engine.router().prefetch_or_route(&mut self.work.transaction, access_set).await?)

@@ -53,6 +53,7 @@ pub(super) fn reply_for(stop: Stop, form: Form, is_blocked: bool) -> Verdict {
         Stop::Abort(Abort::Dismissed) => Verdict::Dismiss(stop.into_error()),
         Stop::Detour(Detour::Declined(reason)) if !is_blocked => Verdict::Decline(reason),
         Stop::Detour(Detour::Queued) if !is_blocked => Verdict::Decline(Decline::LockWait),
+        Stop::Detour(Detour::Rerouted) if !is_blocked => Verdict::Decline(Decline::OtherHome),
         Stop::Retry(_) | Stop::Detour(_) if is_call && !is_blocked => {
             Verdict::Decline(Decline::Failed)
         }

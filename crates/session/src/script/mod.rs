@@ -9,8 +9,10 @@
 //! | `route` | predicting the new steps, and choosing where they run |
 //! | `retry` | that loop, and the session's part in choosing the next attempt |
 //! | `attempt` | one attempt at the steps, up to its commit |
+//! | `fetches` | letting the leaves that an attempt has fetched correct the prediction |
 
 mod attempt;
+mod fetches;
 mod retry;
 mod route;
 

@@ -89,10 +89,15 @@ impl Script {
         {
             Box::pin(self.retry(engine, stop, &mut series)).await?;
         }
+        self.watch_for_hot_leaves(engine, access_set);
         loop {
             let is_behind = std::mem::replace(&mut self.phase, Phase::Running) == Phase::Behind;
             let start = if is_behind { 0 } else { self.first };
-            match self.attempt(engine, series.origin.as_deref_mut(), start, access_set).await {
+            let ended = self.attempt(engine, series.origin.as_deref_mut(), start, access_set).await;
+            if self.work.transaction.has_fetched() {
+                self.learn_from_fetches(engine, access_set);
+            }
+            match ended {
                 Ok(ended) => return Ok(ended),
                 Err(stop) => Box::pin(self.retry(engine, stop, &mut series)).await?,
             }
@@ -185,7 +190,11 @@ impl Script {
     /// Returns nothing if no attempt can follow `stop`.
     fn cause_of(&mut self, stop: &Stop, series: &Series<'_, '_>) -> Option<RetryCause> {
         match stop {
-            Stop::Retry(cause) => Some(*cause),
+            Stop::Retry(cause) => {
+                let has_stopped = self.work.transaction.take_stop_at_hot_leaf();
+                let leaves = has_stopped && cause.is_conflict() && self.work.can_be_rerouted();
+                Some(if leaves { RetryCause::HomeMoved } else { *cause })
+            }
             Stop::Abort(Abort::Lost(error)) if error.state == SqlState::DISK_FULL => {
                 Some(RetryCause::DiskFull)
             }

@@ -39,6 +39,7 @@ mod reports;
 mod reservations;
 mod retries;
 mod rights;
+mod routes;
 mod row_locks;
 mod schema;
 mod sequence_places;

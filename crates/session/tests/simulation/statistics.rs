@@ -23,7 +23,7 @@ async fn shown(watcher: &mut Connection, columns: &str, pattern: &str) -> String
 }
 
 /// With a connection to another instance than the home of the hot table, and the number of that home.
-async fn away_from_home(world: &World) -> (Cluster<Engine>, Connection, u16) {
+pub async fn away_from_home(world: &World) -> (Cluster<Engine>, Connection, u16) {
     world.configure(|settings| settings.buggify = false);
     let (cluster, mut a, mut b) = hot_table(world).await;
     let mut homes = Vec::new();

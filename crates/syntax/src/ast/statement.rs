@@ -17,6 +17,7 @@ pub enum Statement {
     Copy(Box<CopyStatement>),
     Explain {
         analyze: bool,
+        verbose: bool,
         statement: Box<Statement>,
     },
     Transaction(TransactionControl),

@@ -413,7 +413,8 @@ impl Parser<'_> {
 
     fn explain(&mut self) -> Result<Statement> {
         let mut analyze = self.eat_any("analyze analyse");
-        if !self.eat("verbose") && !analyze && self.at("(") && !self.at_parenthesized_query() {
+        let mut verbose = self.eat("verbose");
+        if !verbose && !analyze && self.at("(") && !self.at_parenthesized_query() {
             for (name, value) in self.option_list()? {
                 match (name.as_str(), value.as_deref()) {
                     ("analyze" | "analyse", value) => {
@@ -421,12 +422,16 @@ impl Parser<'_> {
                             .map_or(Some(true), parse_bool)
                             .ok_or_else(|| self.invalid("analyze requires a Boolean value"))?;
                     }
+                    ("verbose", value) => {
+                        verbose = value
+                            .map_or(Some(true), parse_bool)
+                            .ok_or_else(|| self.invalid("verbose requires a Boolean value"))?;
+                    }
                     ("format", Some("text")) => {}
                     ("format", _) => {
                         return Err(self.unsupported("EXPLAIN in a format other than text"));
                     }
-                    (name, _)
-                        if is_among(name, "verbose costs settings buffers wal timing summary") => {}
+                    (name, _) if is_among(name, "costs settings buffers wal timing summary") => {}
                     _ => {
                         return Err(self.invalid(format!("unrecognized EXPLAIN option \"{name}\"")));
                     }
@@ -434,7 +439,7 @@ impl Parser<'_> {
             }
         }
         self.refuse(&["execute", "create", "declare"])?;
-        Ok(Statement::Explain { analyze, statement: Box::new(self.row_statement()?) })
+        Ok(Statement::Explain { analyze, verbose, statement: Box::new(self.row_statement()?) })
     }
 
     fn prepare(&mut self) -> Result<Statement> {

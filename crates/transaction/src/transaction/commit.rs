@@ -49,6 +49,7 @@ impl Transaction {
         self.note_activity();
         if !self.attempt.unconfirmed {
             self.let_go();
+            self.fetches.go_on();
             return self.require_premise();
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
@@ -58,6 +59,7 @@ impl Transaction {
         };
         self.await_confirmation(validated, proof).await?;
         self.attempt.unconfirmed = false;
+        self.fetches.go_on();
         if !std::mem::replace(&mut self.is_counted, true) {
             self.database.0.counters.checks.increment();
         }
@@ -319,6 +321,7 @@ impl Transaction {
 
     async fn fetch_for_proposal(&mut self) -> Result<()> {
         let (shared, mut wants) = (&self.database.0, self.attempt.proposal.wants());
+        self.fetches.begin(&self.database, &wants)?;
         let waiting = self.stopwatch.wait(Wait::PageTransfer);
         // Every transaction reads the root tree. Recalling it from all instances while one
         // is silent would hold them all up until its eviction; this holds up only us.
@@ -326,6 +329,7 @@ impl Transaction {
             shared.pages.call_roll().await?;
         }
         shared.forest.acquire(&mut self.claim, &mut wants).await?;
+        self.fetches.end(self.claim.last_delay());
         self.blame_delay(waiting);
         self.attempt.proposal.located = wants.into_iter().map(|want| want.near).collect();
         Ok(())

@@ -28,6 +28,7 @@ use crate::access_set::Landmarks;
 use crate::bulk_transaction::BulkTransaction;
 use crate::cold::Entry;
 use crate::commit::Proposal;
+use crate::fetches::Fetches;
 use crate::findings::Findings;
 use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
@@ -65,6 +66,7 @@ pub struct Transaction {
     pub(crate) horizons: Horizons,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
+    pub(crate) fetches: Fetches,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -179,6 +181,7 @@ impl Transaction {
             horizons: Horizons::default(),
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
+            fetches: Fetches::default(),
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,
@@ -207,6 +210,7 @@ impl Transaction {
             horizons,
             stopwatch,
             findings,
+            fetches,
             conflicts,
             reads_lost,
             conflicting_since,
@@ -217,7 +221,7 @@ impl Transaction {
         findings.0.clear();
         (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
         (*memory, *priority, *serial_queue, *locking, *shortfall, *anchor) = Default::default();
-        (*will_write, *has_assumed_wrongly, *horizons, *stopwatch) = Default::default();
+        (*will_write, *has_assumed_wrongly, *horizons, *stopwatch, *fetches) = Default::default();
         (*conflicts, *reads_lost, *conflicting_since, *is_counted) = Default::default();
     }
 
@@ -233,6 +237,11 @@ impl Transaction {
     /// See [`conclave_cluster::Membership::upgraded_from`].
     pub fn upgraded_from(&self) -> Option<conclave_types::Level> {
         self.database.membership().upgraded_from()
+    }
+
+    /// Whether its client is connected to another member.
+    pub fn is_for_another_instance(&self) -> bool {
+        self.origin.is_some_and(|origin| origin != self.database.me())
     }
 
     pub fn stopwatch(&self) -> &Stopwatch {
@@ -442,8 +451,10 @@ impl Transaction {
         let mut patience = self.database.patience();
         while lead.is_none() {
             patience.check(&self.database.0.runtime)?;
+            self.fetches.begin(&self.database, &wants)?;
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
+            self.fetches.end(self.claim.last_delay());
             self.blame_delay(waiting);
             // The inner-node cache may not lead there: nodes are dropped when splits outrun their parent.
             lead = self.look_up_here(tree, key, wants[0].near);

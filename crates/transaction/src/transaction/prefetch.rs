@@ -63,8 +63,10 @@ impl Transaction {
         let forest = &self.database.0.forest;
         let mut acquired = Ok(());
         if needs_claim || !forest.warm(&mut wants) {
+            self.fetches.begin(&self.database, &wants)?;
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             acquired = Box::pin(forest.acquire(&mut self.claim, &mut wants)).await;
+            self.fetches.end(self.claim.last_delay());
             self.blame_delay(waiting);
         }
         match acquired {
