@@ -1032,6 +1032,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [971. A port that leads to the hub](decisions/971-a-port-that-leads-to-the-hub.md)
 - [972. One address, and clients that notice a loss of power](decisions/972-one-address.md)
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
+- [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)
