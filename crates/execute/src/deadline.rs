@@ -16,7 +16,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use conclave_cluster::{Awaited, Job, JobKind, Membership};
-use conclave_profile::{Stopwatch, Wait};
+use conclave_profile::{PerWait, Stopwatch, Wait};
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Database;
 use futures::task::AtomicWaker;
@@ -189,10 +189,11 @@ impl Standstill {
         blocked
     }
 
-    fn show(&mut self, membership: &Membership, (deadline, stopwatch): (&Deadline, &Stopwatch)) {
-        if self.length < STANDSTILL {
+    fn show(&mut self, beat: &Beat, (deadline, stopwatch): (&Deadline, &Stopwatch)) {
+        let Some(membership) = beat.membership.as_ref().filter(|_| self.length >= STANDSTILL)
+        else {
             return;
-        }
+        };
         let (job, _) = self.watch.get_or_insert_with(|| {
             let job = Job::default();
             (job.clone(), Box::new(membership.watch_job(JobKind::Request, &job)))
@@ -200,9 +201,31 @@ impl Standstill {
         let reasons = [&deadline.is_behind_another, &deadline.is_held_back, &deadline.is_renewed];
         let awaited = match reasons.iter().any(|it| it.load(Ordering::Relaxed)) {
             true => Awaited::Turn,
-            false => Awaited::Named(stopwatch.waiting_for().unwrap_or(Wait::Other).name()),
+            false => Awaited::Named(beat.waits.name(stopwatch.waiting_for())),
         };
         self.waiting = Some(Box::new(job.wait(awaited)));
+    }
+}
+
+/// What the requests that stand still are waiting for. Under load few are timed, and those speak for the rest.
+#[derive(Default)]
+struct SampledWaits {
+    /// How many timed ones have each wait, at this beat.
+    counts: Mutex<PerWait>,
+    /// The commonest at the last.
+    usual: Option<Wait>,
+}
+
+impl SampledWaits {
+    /// For a request that has this wait, if it is timed.
+    fn name(&self, wait: Option<Wait>) -> &'static str {
+        wait.inspect(|&it| self.counts.lock()[it] += 1);
+        wait.or(self.usual).map_or("something that no timed request waits for", Wait::name)
+    }
+
+    fn turn(&mut self) {
+        let counts = std::mem::take(self.counts.get_mut());
+        self.usual = counts.iter().filter(|it| it.1 > 0).max_by_key(|it| it.1).map(|it| it.0);
     }
 }
 
@@ -236,6 +259,7 @@ struct Beat {
     blocked: AtomicU64,
     /// How many saw the last one.
     last_blocked: u64,
+    waits: SampledWaits,
 }
 
 /// Why a request is given up.
@@ -299,8 +323,8 @@ impl Pulse {
             let is_new =
                 *first_beat.get_or_insert(beat.number.saturating_sub(pulses)) < beat.number;
             let blocked = deadline.filter(|_| is_new).map(|it| standstill.follow(beat, it));
-            if let Some((membership, request)) = beat.membership.as_ref().zip(request) {
-                standstill.show(membership, request);
+            if let Some(request) = request {
+                standstill.show(beat, request);
             }
             waiting_since = waiting_since.or(Some(beat.number));
             waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
@@ -334,6 +358,7 @@ impl Beating {
             let period = (now - std::mem::replace(&mut beat_at, now)).min(STANDSTILL);
             self.0.update(|beat| {
                 beat.number += 1;
+                beat.waits.turn();
                 (beat.sees_a_failure, beat.limit, beat.period) = (sees_a_failure, limit, period);
                 beat.last_blocked = std::mem::take(beat.blocked.get_mut());
                 beat.overdue_before = Instant::from_nanos(began);
@@ -347,5 +372,21 @@ impl Drop for Beating {
     fn drop(&mut self) {
         let mut membership = None;
         self.0.update(|beat| (beat.is_evicted, membership) = (true, beat.membership.take()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_is_not_timed_is_named_by_most_of_those_that_are() {
+        let mut waits = SampledWaits::default();
+        let timed = [Wait::Space, Wait::Redo, Wait::Space].map(|it| waits.name(Some(it)));
+        assert_eq!(timed, ["space", "redo_flush", "space"]);
+        waits.turn();
+        assert_eq!(waits.name(None), "space");
+        waits.turn();
+        assert_eq!(waits.name(None), "something that no timed request waits for");
     }
 }
