@@ -24,7 +24,7 @@ pub struct Shape {
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().cache)]
     cache: ByteSize,
     /// The size of each instance's redo log. By default they take three eighths of a vote disk
-    /// together, and at most 1280MiB each.
+    /// together, and at most 1536MiB each.
     #[arg(long, value_name = "SIZE")]
     redo: Option<ByteSize>,
     /// The SQL port of each machine's first instance. All other ports lie within the next 1,000.

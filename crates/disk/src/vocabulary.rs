@@ -58,7 +58,7 @@ pub enum Priority {
     Read,
     /// Checkpoints, resynchronisation and checks.
     Background,
-    /// Writes that make room in a cache. They come in bursts, and misses soon wait for them.
+    /// Writes that make room in a cache, or in a log that is filling. They come in bursts, and clients soon wait for them.
     Eviction,
 }
 

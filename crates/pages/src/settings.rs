@@ -12,9 +12,9 @@ const BYTES_PER_FRAME: u64 = BLOCK_SIZE as u64 + 256;
 const FRAME_COUNT_MIN: u64 = 16;
 
 /// About a second of reading; see journal/decisions/47-recovery.md.
-const REDO_TARGET_BYTES: u64 = 1024 * MIB;
-/// As a rule only a cold start reads all logs.
-const ALL_REDO_TARGET_BYTES: u64 = 3 * REDO_TARGET_BYTES;
+pub(crate) const LONG_LOG_BYTES: u64 = 1024 * MIB;
+/// As a rule only a cold start reads all logs, or one that a warm spare follows.
+const REDO_TARGET_BYTES: u64 = 3 * LONG_LOG_BYTES;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -33,7 +33,8 @@ pub struct Settings {
     pub blocked_limit: Duration,
 
     /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
-    /// it: 1 GiB in a log and 3 GiB in all, or what the survivors of one failure can recover in one pass if that is less.
+    /// it: 3 GiB, or what the survivors of one failure can recover in one pass if that is less. One log then outgrows
+    /// 1 GiB only while a warm spare follows it, and rounds begin within `checkpoint_duration` of each other.
     pub redo_target_bytes: Option<u64>,
     /// Without that target, a log that no warm spare follows is kept to about so much for each survivor, if that costs few writes.
     pub unfollowed_redo_bytes: u64,
@@ -113,14 +114,13 @@ impl Settings {
         pages * BYTES_PER_FRAME
     }
 
-    /// For any one log, and for all together.
-    pub(crate) fn redo_targets(&self, member_count: usize) -> [u64; 2] {
+    /// For all logs together.
+    pub(crate) fn redo_target(&self, member_count: usize) -> u64 {
         let most = match member_count as u64 - 1 {
-            0 => REDO_TARGET_BYTES,
+            0 => LONG_LOG_BYTES,
             survivors => survivors * self.recovery_bytes,
         };
-        [REDO_TARGET_BYTES, ALL_REDO_TARGET_BYTES]
-            .map(|it| self.redo_target_bytes.unwrap_or(it.min(most)))
+        self.redo_target_bytes.unwrap_or(REDO_TARGET_BYTES.min(most))
     }
 
     pub(crate) fn is_long_recovery(&self, dead_logs: &[LogSpan]) -> bool {

@@ -32,8 +32,9 @@ const PRESSURE_STEPS: u64 = 64;
 /// How full a node's ring is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
-    /// In bytes, counting the unretired logs of the node's earlier lives.
+    /// In unpacked bytes, and counting the room of the unretired logs of the node's earlier lives.
     pub used: u64,
+    /// From the ring's size to twice that, by how well its redo packs.
     pub capacity: u64,
     /// Whether someone waits for room that only a cut or a retirement can make.
     pub waiting: bool,
@@ -327,7 +328,7 @@ impl Log {
     pub(crate) fn usage(&self) -> Usage {
         let space = self.space.lock();
         let (floor, is_ring_the_limit) = (space.floor(), space.is_ring_the_limit());
-        let (capacity, writes) = (space.capacity(), space.writes);
+        let (capacity, writes) = (space.expected_capacity(), space.writes);
         drop(space);
         Usage {
             used: (self.opened(&self.appended.lock()) - floor) * BLOCK_SIZE as u64,

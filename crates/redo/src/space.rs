@@ -1,7 +1,7 @@
 //! Which blocks of a ring are needed, and how many more the log may take.
 //!
-//! Room is counted as if nothing were packed. So a reservation needs no guess, and a ring never holds more
-//! redo than its size for a recovery to read. What packing saves keeps redo that was cut readable for longer.
+//! Room is given out as if nothing were packed, so a reservation needs no guess. What packing has saved comes back
+//! as room once the frame is durable, up to [`PACKING_MAX`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,6 +13,9 @@ use crate::directory::{MOST_UNRETIRED, Sealed};
 use crate::frame::{Boundary, Frame};
 use crate::quorum::VoteLayout;
 use crate::register::Cut;
+
+/// A ring holds at most so many times its size of redo, which bounds what a recovery has to read.
+const PACKING_MAX: u64 = 2;
 
 /// The end of a durable frame.
 #[derive(Clone, Copy)]
@@ -44,7 +47,7 @@ impl Space {
     }
 
     /// One place is always free, to deny the block after the last.
-    pub(crate) fn capacity(&self) -> u64 {
+    fn capacity(&self) -> u64 {
         self.ring_blocks - 1
     }
 
@@ -65,11 +68,23 @@ impl Space {
         self.predecessors.first().map_or(self.ends[0].unpacked, |log| log.first_block)
     }
 
+    /// How many unpacked blocks the ring can hold, if what comes packs as well as what it has.
+    pub(crate) fn expected_capacity(&self) -> u64 {
+        let (held, free) = (self.last().unpacked - self.floor(), self.free_blocks());
+        let packing = (held as f64 / (self.capacity() - free) as f64).max(1.0);
+        (held + (free as f64 * packing) as u64).min(PACKING_MAX * self.capacity())
+    }
+
+    /// The places that the frames after the last durable one may take.
+    fn free_blocks(&self) -> u64 {
+        (self.free_end() - 1).saturating_sub(self.last().boundary.block)
+    }
+
     pub(crate) fn limit(&self) -> u64 {
         self.limit
     }
 
-    /// Whether only a cut or a retirement can raise the limit.
+    /// Whether the limit waits for a cut or a retirement, and not for the buffer.
     pub(crate) fn is_ring_the_limit(&self) -> bool {
         self.limit == self.ring_limit()
     }
@@ -116,7 +131,8 @@ impl Space {
         // Staying empty lets the directory forget this log, so that it never overflows.
         match self.predecessors.len() >= MOST_UNRETIRED {
             true => self.limit,
-            false => self.floor() + self.capacity(),
+            false => (self.last().unpacked + self.free_blocks())
+                .min(self.floor() + PACKING_MAX * self.capacity()),
         }
     }
 }

@@ -18,8 +18,8 @@ const HUB_PORTS: u16 = 900;
 const ALL_PORTS: u16 = 1000;
 
 const VOTES_MAX: usize = 5;
-/// A quarter more than checkpoints let a log keep, so that no commit waits for one that ends late.
-const DEFAULT_REDO_MAX: ByteSize = ByteSize(1280 << 20);
+/// Packed, that is about as much as checkpoints let the logs keep.
+const DEFAULT_REDO_MAX: ByteSize = ByteSize(1536 << 20);
 
 /// The shape of a new cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -140,7 +140,7 @@ fn pages(page: &mut Exposition, pages: &conclave_pages::Statistics) {
     page.one("conclave_pages_rebuilt_total", "Lost pages rebuilt from the logs.", pages.rebuilt_pages);
     page.one("conclave_checkpoints_total", "Checkpoints completed.", pages.checkpoints);
     page.one("conclave_redo_used_bytes", "Of its log, what no checkpoint covers yet.", pages.redo_bytes);
-    page.one("conclave_redo_capacity_bytes", "The size of its log.", pages.redo_capacity);
+    page.one("conclave_redo_capacity_bytes", "How much its log can hold, packed as it is.", pages.redo_capacity);
     page.one("conclave_redo_writes_total", "Group commits.", pages.redo_writes);
     page.one("conclave_instance_recovering", "Whether a change of members may be blocking pages.", u8::from(pages.is_recovering));
 }

@@ -13,14 +13,15 @@ use crate::event::Event;
 use crate::peers::message::ToCheckpointer;
 use crate::peers::report::{Progress, Stage, Usage};
 use crate::peers::roster::Roster;
-use crate::settings::Settings;
+use crate::settings::{LONG_LOG_BYTES, Settings};
 
 /// When rounds begin, and how fast they go. Every round writes every dirty page, so they should be
 /// rare; but they bound the redo that a recovery reads, and must end before a log is full.
 struct Policy {
-    /// For any one log, and for all together.
-    log_target_bytes: f64,
+    /// For all logs together.
     target_bytes: f64,
+    /// For any one, unless rounds would then have to be shorter than their `duration`.
+    log_target_bytes: f64,
     interval: Duration,
     duration: Duration,
     /// The dead logs, which a recovery has to read as well.
@@ -74,11 +75,9 @@ impl Policy {
             true => settings.time_to_move(pages).clamp(usual / Self::RESUMED_PART, usual),
             false => usual / if dead_bytes > 0 { 2 } else { 1 },
         };
-        let [log_target_bytes, target_bytes] =
-            settings.redo_targets(member_count).map(|it| it as f64);
         Self {
-            log_target_bytes,
-            target_bytes,
+            target_bytes: settings.redo_target(member_count) as f64,
+            log_target_bytes: settings.redo_target_bytes.unwrap_or(LONG_LOG_BYTES) as f64,
             interval: settings.checkpoint_interval,
             duration,
             dead_bytes: dead_bytes as f64,
@@ -90,10 +89,14 @@ impl Policy {
         Self { duration, ..self }
     }
 
-    fn is_due(&self, logs: &[Usage], waited: Duration) -> bool {
+    /// The last round ended so long ago as has been `waited`, and had taken so long.
+    fn is_due(&self, logs: &[Usage], waited: Duration, last_round: Duration) -> bool {
+        let most = match waited.saturating_add(last_round) >= self.duration {
+            true => self.log_target_bytes,
+            false => f64::INFINITY,
+        };
         let is_pressing = |log: &Usage| {
-            let is_filling =
-                log.used as f64 >= Self::BEGIN_AT * self.log_target_bytes.min(log.capacity as f64);
+            let is_filling = log.used as f64 >= Self::BEGIN_AT * most.min(log.capacity as f64);
             log.is_urgent || log.has_news && (is_filling || waited >= self.interval)
         };
         let is_large = total(logs) >= Self::BEGIN_AT * self.target_bytes;
@@ -103,18 +106,15 @@ impl Policy {
     fn progress(&self, at_start: &[Usage], logs: &[Usage], elapsed: Duration) -> Progress {
         let of_log = |(before, log): (&Usage, &Usage)| {
             let room = Self::END_AT * before.capacity.saturating_sub(before.used) as f64;
-            let room = room.min((1.0 - Self::BEGIN_AT) * self.log_target_bytes);
             let growth = log.used.saturating_sub(before.used) as f64;
             if log.is_urgent { 1.0 } else { growth / room.max(1.0) }
         };
         let room = (1.0 - Self::BEGIN_AT) * self.target_bytes;
-        let longest = logs.iter().map(|log| log.used as f64).fold(0.0, f64::max);
         let fractions = [
             elapsed.div_duration_f64(self.duration),
             (total(logs) - total(at_start)) / room,
             // Rounds that changes of membership keep cancelling must hurry in the end.
             (total(logs) + self.dead_bytes - self.target_bytes) / room,
-            ((longest + self.dead_bytes) / self.log_target_bytes - 1.0) / (1.0 - Self::BEGIN_AT),
         ];
         Progress::of(at_start.iter().zip(logs).map(of_log).chain(fractions).fold(0.0, f64::max))
     }
@@ -142,7 +142,7 @@ impl Checkpointer {
         mut dead_logs: Vec<LogSpan>,
     ) -> Result<(), Error> {
         let usage = || self.inbox.read(|inbox| inbox.usage.values().copied().collect::<Vec<_>>());
-        let mut round = Round::start_of(roster.generation);
+        let (mut round, mut last_round) = (Round::start_of(roster.generation), Duration::ZERO);
         self.await_inbox(|inbox| inbox.usage.len() == roster.members.len()).await;
         loop {
             let (settings, pages) =
@@ -156,7 +156,7 @@ impl Checkpointer {
             while dead_logs.is_empty()
                 && resumed.is_none()
                 && !leftovers.are_large(&usage(), self.context.runtime.now())
-                && !policy.is_due(&usage(), self.context.runtime.now() - idle_since)
+                && !policy.is_due(&usage(), self.context.runtime.now() - idle_since, last_round)
             {
                 self.context.runtime.sleep(self.context.settings.checkpoint_tick).await;
             }
@@ -180,6 +180,7 @@ impl Checkpointer {
             self.finish_round(roster, round, std::mem::take(&mut dead_logs)).await?;
             let (elapsed, bytes) = (self.context.runtime.now() - started, total(&at_start));
             tracing::info!(bytes, ?elapsed, "finished a checkpoint");
+            last_round = elapsed;
         }
     }
 
@@ -224,8 +225,8 @@ mod tests {
 
     fn policy() -> Policy {
         Policy {
-            log_target_bytes: 1000.0,
             target_bytes: 1000.0,
+            log_target_bytes: 1000.0,
             interval: 100 * SECOND,
             duration: 10 * SECOND,
             dead_bytes: 0.0,
@@ -238,20 +239,24 @@ mod tests {
 
     #[test]
     fn a_round_is_due_by_volume_by_a_filling_log_or_by_age() {
-        assert!(!policy().is_due(&[log(290, 9000), log(290, 9000)], SECOND));
-        assert!(policy().is_due(&[log(310, 9000), log(310, 9000)], SECOND));
-        assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND));
-        assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND));
-        assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND));
+        assert!(!policy().is_due(&[log(290, 9000), log(290, 9000)], SECOND, Duration::ZERO));
+        assert!(policy().is_due(&[log(310, 9000), log(310, 9000)], SECOND, Duration::ZERO));
+        assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND, Duration::ZERO));
+        assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND, Duration::ZERO));
+        assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND, Duration::ZERO));
     }
 
     #[test]
-    fn several_busy_logs_may_keep_more_than_one() {
+    fn one_log_may_keep_as_much_as_several_but_only_to_keep_rounds_apart() {
         let policy = Policy { target_bytes: 3000.0, ..policy() };
-        assert!(!policy.is_due(&[log(590, 9000); 3], SECOND));
-        assert!(policy.is_due(&[log(460, 9000); 4], SECOND));
-        assert!(policy.is_due(&[log(610, 9000)], SECOND));
-        let progress = policy.progress(&[log(600, 9000)], &[log(1000, 9000)], Duration::ZERO);
+        assert!(!policy.is_due(&[log(590, 9000); 3], SECOND, Duration::ZERO));
+        assert!(policy.is_due(&[log(460, 9000); 4], SECOND, Duration::ZERO));
+        assert!(!policy.is_due(&[log(1790, 9000)], SECOND, Duration::ZERO));
+        assert!(policy.is_due(&[log(1810, 9000)], SECOND, Duration::ZERO));
+        let is_due =
+            |used, last_round| policy.is_due(&[log(used, 9000)], SECOND, last_round * SECOND);
+        assert_eq!([is_due(610, 8), is_due(610, 9), is_due(590, 9)], [false, true, false]);
+        let progress = policy.progress(&[log(1800, 9000)], &[log(3001, 9000)], Duration::ZERO);
         assert_eq!(progress, Progress::ALL);
     }
 

@@ -54,6 +54,8 @@ const TRICKLE_PAGES: usize = 2 * conclave_storage::WHOLE_BATCH_BLOCKS;
 const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
 /// A round that is late may have so many times the usual batches in flight. Neighbours share a pair of disks.
 const BREADTH: usize = 4;
+/// One that is so many steps behind holds new work back if it must. With half of the log in use, it also goes before merges.
+const FAR_BEHIND_STEPS: f64 = 2.0;
 
 /// Beyond this part of what a log may use, no round waits for a disk that is far slower than its mirror.
 const NEARLY_FULL: f64 = 0.75;
@@ -86,6 +88,8 @@ pub(crate) struct Checkpointer {
     finished: Watched<(Round, Lsn)>,
     /// Somebody is waiting for this round, or a later one, to finish.
     awaited: AtomicU64,
+    /// While this member is far behind in a round, or waits for its end: what its count of written pages has to reach.
+    late_goal: Mutex<Option<u64>>,
     setbacks: Mutex<Setbacks>,
 }
 
@@ -114,6 +118,7 @@ impl Checkpointer {
             cutting: Watched::default(),
             finished,
             awaited,
+            late_goal: Mutex::default(),
             setbacks: Mutex::default(),
         })
     }
@@ -121,6 +126,7 @@ impl Checkpointer {
     pub fn adopt(&self, generation: Epoch, has_long_recovery: bool) {
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.cache.begin_round(Round::start_of(generation));
+        *self.late_goal.lock() = None;
         let is_log_full = self.redo.usage().waiting;
         self.setbacks.lock().generation_began(&self.context, is_log_full, has_long_recovery);
     }
@@ -132,6 +138,14 @@ impl Checkpointer {
     /// Has `setbacks` protect a recovery or a round for as long as its count moves.
     pub fn look_at_progress(&self) {
         self.setbacks.lock().look_at_progress(&self.context);
+    }
+
+    pub fn late_pages(&self) -> Option<u64> {
+        self.late_goal.lock().map(|goal| goal.saturating_sub(self.pages_written()))
+    }
+
+    fn pages_written(&self) -> u64 {
+        self.context.counters.read().pages_written
     }
 
     pub fn receive(&self, generation: Epoch, from: NodeId, message: ToCheckpointer) {
@@ -241,6 +255,7 @@ impl Checkpointer {
             self.tell_all(roster, ToCheckpointer::Reached(round, Stage::Written));
             self.await_cut(roster, round).await;
             *self.open_round.lock() = None;
+            *self.late_goal.lock() = None;
             self.cut_log(round, covered).await;
         }
     }
@@ -286,6 +301,7 @@ impl Checkpointer {
             return self.meet(roster, round, Stage::Paced).await;
         }
         self.write_at_pace(horizon, batches).await;
+        *self.late_goal.lock() = Some(0);
         self.meet(roster, round, Stage::Paced).await;
 
         // What is left at the close delays those who ask for it, so leave little.
@@ -302,13 +318,14 @@ impl Checkpointer {
         for step in 0..STEPS {
             let is_last = self.inbox.read(|inbox| inbox.pace.1) == Progress::ALL;
             let mut pages = self.cache.pages_behind(horizon).await;
+            let goal = self.pages_written() + pages.len() as u64;
             if !is_last && !pages.is_empty() {
                 let quota = pages.len().div_ceil(STEPS - step);
                 pages.select_nth_unstable(quota - 1);
                 pages.truncate(quota);
             }
             pages.sort_unstable();
-            self.write_step(step, &pages, batches).await;
+            self.write_step((step, goal), &pages, batches).await;
             if is_last {
                 return;
             }
@@ -317,17 +334,29 @@ impl Checkpointer {
 
     /// Spreads `pages` over one step. Redo shares the network with them, and would wait for
     /// milliseconds behind a whole batch, so they trickle out unless they are late.
-    async fn write_step(self: &Arc<Self>, step: usize, pages: &[PageId], batches: &Arc<Semaphore>) {
+    async fn write_step(
+        self: &Arc<Self>,
+        (step, goal): (usize, u64),
+        pages: &[PageId],
+        batches: &Arc<Semaphore>,
+    ) {
         let due = |part: f64| Progress::of((step as f64 + part) / STEPS as f64);
         let mut left = pages;
         while !left.is_empty() {
             let done = 1.0 - left.len() as f64 / pages.len() as f64;
             self.await_progress(due(done)).await;
-            let is_late = self.inbox.read(|inbox| inbox.pace.1) >= due(done + 0.5);
+            let (pace, log) = (self.inbox.read(|inbox| inbox.pace.1), self.redo.usage());
+            let (is_late, is_far_behind) =
+                (pace >= due(done + 0.5), pace >= due(done + FAR_BEHIND_STEPS));
+            *self.late_goal.lock() = is_far_behind.then_some(goal);
+            let priority = match is_far_behind && log.used >= log.capacity / 2 {
+                true => Priority::Eviction,
+                false => Priority::Background,
+            };
             let size =
                 if is_late { self.context.settings.write_batch_pages } else { TRICKLE_PAGES };
             let (batch, rest) = left.split_at(size.min(left.len()));
-            self.writer.start_writes(batch, Priority::Background, batches).await;
+            self.writer.start_writes(batch, priority, batches).await;
             if !is_late {
                 self.context.runtime.sleep(TRICKLE_PAUSE).await;
             }

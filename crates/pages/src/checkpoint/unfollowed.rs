@@ -1,12 +1,14 @@
 //! Keeping a log short while no warm spare follows it.
 //!
 //! The survivors would have to sort all of it before they could serve its pages. So its writer has a round begin early,
-//! by reporting a smaller capacity. It does so only while the round writes no more than the redo that it cuts.
+//! by reporting a smaller capacity. It does so while the round writes no more than the redo that it cuts, and in any case
+//! before the log outgrows [`LONG_LOG_BYTES`].
 
 use conclave_types::BLOCK_SIZE;
 
 use crate::checkpoint::Checkpointer;
 use crate::checkpoint::coordinator::capacity_when_due;
+use crate::settings::LONG_LOG_BYTES;
 
 /// The dirty pages are counted again when the log has changed by one of so many parts.
 const PARTS_PER_COUNT: u64 = 4;
@@ -33,6 +35,8 @@ impl Checkpointer {
             || self.warm_spare.is_followed()
         {
             *count = Count::default();
+        } else if capacity_when_due(log_bytes) >= LONG_LOG_BYTES {
+            *count = Count { log_bytes, is_worth_a_round: true };
         } else if log_bytes.abs_diff(count.log_bytes) > count.log_bytes / PARTS_PER_COUNT {
             let dirty_bytes = (self.cache.pages_behind(self.cache.round().next()).await.len()
                 * BLOCK_SIZE) as u64;

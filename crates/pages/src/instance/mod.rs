@@ -468,9 +468,13 @@ impl Pages {
 
     /// The most redo that this instance's log is meant to keep while a warm spare follows it.
     pub fn redo_target_bytes(&self) -> u64 {
-        let [target, _] =
-            self.0.context.settings.redo_targets(self.membership().view().members.len().max(1));
-        target.min(self.0.redo.usage().capacity)
+        let members = self.membership().view().members.len().max(1);
+        self.0.context.settings.redo_target(members).min(self.0.redo.usage().capacity)
+    }
+
+    /// While a checkpoint is late, about how many pages this instance has yet to write for it.
+    pub fn late_checkpoint_pages(&self) -> Option<u64> {
+        self.0.checkpointer.late_pages()
     }
 
     /// Returns once everything that this instance has logged is on disk, and cut from its log.

@@ -172,3 +172,31 @@ fn a_reader_finds_any_position_in_a_few_reads_however_unevenly_the_log_packs() {
     });
     coverage.assert_reached(&["redo: a reader searches for a position"]);
 }
+
+#[test]
+fn a_ring_takes_as_much_redo_as_fits_when_packed_up_to_twice_its_size() {
+    simulate(0..6, |world| async move {
+        const RING_BYTES: usize = 2 << 20;
+        let cluster = start(&world, 1, 3, ring_of(RING_BYTES as u64)).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let (random_bytes, percent) = [(64_000, 85..100), (40_000, 130..160), (0, 180..200)]
+            [world.seed() as usize % 3]
+            .clone();
+        for _lap in 0..3 {
+            let (mut written, mut expected) = (Vec::new(), Vec::new());
+            while redo.try_reserve(64_000).is_some() {
+                let mut record =
+                    Vec::from_iter((0..random_bytes).map(|_| world.random_in(0..256) as u8));
+                record.resize(64_000, 0);
+                written.push((commit(&redo, &record).await.unwrap(), record));
+                expected.push(redo.usage().capacity);
+            }
+            let held = written.len() * 64_000 * 100 / RING_BYTES;
+            assert!(percent.contains(&held), "it holds {held}% of its size");
+            let (early, used) = (expected[expected.len() / 2], redo.usage().used);
+            assert!(early.abs_diff(used) < used / 10, "{early} were expected, and {used} fitted");
+            assert!(read_all(&redo, redo.span(), 1 << 20).await.unwrap() == written);
+            redo.cut(redo.end()).await.unwrap();
+        }
+    });
+}
