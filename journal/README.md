@@ -1017,6 +1017,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Commits tell snapshots of deleted rows](decisions/880-commits-tell-snapshots-of-deleted-rows.md)
 - [A query that may pause reads frugally](decisions/881-a-query-that-may-pause-reads-frugally.md)
 - [One policy for flushes, merges and the throttle](decisions/885-one-policy-for-flushes-merges-and-the-throttle.md)
+- [The standstills were a full log](decisions/920-the-standstills-were-a-full-log.md)
 - [A failover as one timed sequence](decisions/890-a-failover-as-timed-stages.md)
 - [Links of limited speed, and a budget for each stage](decisions/891-narrow-links-and-budgets.md)
 - [Twenty ledgers, half of them held back](decisions/895-twenty-ledgers.md)

@@ -197,6 +197,12 @@ impl Controller {
             },
             log: LogLoad {
                 used_bytes: statistics.redo_bytes,
+                capacity_bytes: match runtime.planted(Bug("AdmissionIgnoresCheckpoints")) {
+                    true => u64::MAX,
+                    false => statistics.redo_capacity,
+                },
+                pages_written: statistics.pages_written,
+                late_pages: pages.late_checkpoint_pages(),
                 target_bytes: pages.redo_target_bytes(),
                 dirt: Vec::from_iter(database.meters().dirt.take()),
             },
@@ -248,7 +254,7 @@ impl Controller {
             let counter = &self.compactor.counters.throttled_microseconds[limit as usize];
             counter.fetch_add((load.now - since).as_micros() as u64, Relaxed);
         }
-        let Some(Throttle { calls_per_second, limit }) = throttle else { return };
+        let Some(Throttle { calls_per_second, limit, .. }) = throttle else { return };
         self.compactor.runtime().probe("flush: work was held to its pace");
         if self.throttle_logged_at.is_none_or(|at| load.now - at >= THROTTLE_LOG_INTERVAL) {
             self.throttle_logged_at = Some(load.now);
@@ -257,7 +263,7 @@ impl Controller {
                 calls_per_second = calls_per_second as u64,
                 depth = load.depth(),
                 debt_bytes = load.debt_bytes(),
-                "new work is throttled, as the cache is about to overflow"
+                "new work is throttled, as the background work is behind"
             );
         }
     }

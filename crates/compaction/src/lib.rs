@@ -29,8 +29,8 @@
 //!    it, or has been evicted, is settled before the manifests are read.
 //! 5. **Debt is bounded.** A tree whose runs lie too deep is not flushed, and grows as a B-tree meanwhile.
 //!    So do all while the runs' extents hold more padding than the free space can afford, or a sixteenth of the group.
-//!    While flushes are behind, large commits are slowed. Where the cache is about to overflow, all new work is held to their pace, and
-//!    they go first in a full one. The debt of merges holds no work back: see docs/known-issues.md.
+//!    While flushes are behind, large commits are slowed, and they go first in a full cache. Before the cache overflows, the log fills
+//!    or flushes stop for depth, all new work is held to the pace of the flushes, the checkpoint or the merges. It is never stopped.
 //! 6. **Full disks can be emptied.** Tombstones and retired rows alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take. While the disks are only tight, one flush of them goes at a time.
 
@@ -97,7 +97,7 @@ pub struct Settings {
     pub debt_horizon: Duration,
     /// A compaction writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
-    /// So many commits a second are let in, however far flushes are behind.
+    /// So many commits a second are let in, however far background work is behind.
     pub least_admitted: f64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,

@@ -98,6 +98,11 @@ impl Budget {
         }
     }
 
+    /// The bytes a second that all trees but queues have lately gained.
+    pub fn growth(&self) -> f64 {
+        self.growth.per_second
+    }
+
     /// Whether trees have grown by more than their budget since their flushes began.
     pub fn is_overdrawn(&self, settings: &Settings) -> bool {
         let added = self.trees.values().filter(|it| !is_queue(it)).map(|growth| growth.added);

@@ -94,8 +94,14 @@ pub(crate) struct CacheLoad {
 
 #[derive(Default)]
 pub(crate) struct LogLoad {
-    /// The room that the log takes on the disks, where it is packed and padded.
+    /// The redo that no checkpoint covers yet, with its padding.
     pub used_bytes: u64,
+    /// All commits stop when that much is used.
+    pub capacity_bytes: u64,
+    /// A running total.
+    pub pages_written: u64,
+    /// While a checkpoint is late, how many it has yet to write here.
+    pub late_pages: Option<u64>,
     /// Checkpoints keep the log at about this size.
     pub target_bytes: u64,
     /// The writes since the last tick, and the leaves that they have dirtied.
@@ -177,4 +183,28 @@ pub(crate) enum Outcome {
     /// There was nothing to do, or the keys went to another home.
     Abandoned,
     Failed,
+}
+
+#[cfg(test)]
+impl Load<'static> {
+    /// Of a home without trees.
+    pub fn idle(now: Instant) -> Self {
+        Self {
+            now,
+            is_home: true,
+            is_own: &|_| true,
+            trees: BTreeMap::new(),
+            merges: Vec::new(),
+            merging_members: 1,
+            cache: CacheLoad { capacity_pages: 1, used_pages: 0, lookup_sampling: 1 },
+            log: LogLoad::default(),
+            space: FreeSpace::default(),
+            extent_bytes: 4 << 20,
+            are_burials_due: false,
+            is_flushing: false,
+            are_clients_waiting: false,
+            done: Work::default(),
+            samples: Vec::new(),
+        }
+    }
 }

@@ -12,8 +12,8 @@
 //! | `scatter` | which trees cost checkpoints a leaf for every few writes |
 //! | `expired` | which trees have expired rows in leaves that no ordinary flush comes to |
 //! | `retrievals` | which rows to take back from the runs, where scans keep passing tombstones |
-//! | `pacing` | how fast merges go: they follow the growth of their tree, and hurry when it is deep |
-//! | `throttle` | how much new work to let in, so that the flushes keep up |
+//! | `pacing` | how fast merges go: each tree has one budget, which follows its growth and rises with its debt |
+//! | `throttle` | how much new work to let in, so that checkpoints, flushes and merges keep up |
 
 mod average;
 mod budget;
@@ -53,7 +53,7 @@ pub use plan::{FlushCause, ThrottleLimit};
 use retrievals::Retrievals;
 pub(crate) use retrievals::{Frontier, Retrieval, URGENCY};
 use scatter::Scatter;
-use throttle::WriteThrottle;
+use throttle::{Debts, WriteThrottle};
 use usage::Usage;
 
 /// What a leaf of a delta typically holds.
@@ -143,10 +143,15 @@ impl Policy {
         }
         let is_busy = |tree| self.busy.contains_key(&tree);
         let spare_bytes = self.crowding.spare_bytes(load, &self.budget, &self.settings, is_busy);
-        let spare_bytes = spare_bytes.filter(|_| load.is_flushing);
-        plan.throttle = self.throttle.review(load.done, load.now, spare_bytes, &self.settings);
-        if plan.throttle.is_some() {
-            (plan.outlook.is_behind, self.flush_rate) = (true, Pace::UNLIMITED);
+        let gain_of = |tree| {
+            let gain = self.budget.gain_of(tree);
+            (gain > 0 && !self.budget.is_queue(tree) || is_busy(tree)).then_some(gain)
+        };
+        let debts = Debts { spare_bytes, growth: self.budget.growth(), gain_of: &gain_of };
+        plan.throttle = self.throttle.review(load, &debts, &self.settings);
+        plan.outlook.is_behind |= plan.throttle.is_some();
+        if plan.throttle.is_some_and(|it| it.hurries_flushes) {
+            self.flush_rate = Pace::UNLIMITED;
         }
         plan.flush_rate = self.flush_rate;
         plan.merge_rates = self.arrivals.merge_rates(load, &self.settings);

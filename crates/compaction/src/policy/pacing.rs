@@ -1,4 +1,6 @@
 //! How fast merges go: fast enough to keep up with what arrives, and no faster, as payments share the disks.
+//!
+//! A tree's columns fall due together. So its merges share one budget, which does not depend on how many they are.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +11,19 @@ use super::{Load, MergeLoad};
 use crate::Settings;
 
 /// The merges of a tree's flushed runs take turns, and write each byte two or three times.
-const FLUSH_PACE_PER_GROWTH: u64 = 5;
-/// All its other merges together go at so many times its growth for each of its layers. Under one is what they need.
+const FLUSH_PACE_PER_GROWTH: f64 = 5.0;
+/// All its other merges together go at so many times its growth for each layer that its size needs.
 const PACE_PER_GROWTH_AND_LAYER: f64 = 1.25;
-/// A merge of up to this size ends within `Settings::debt_horizon`.
+/// A merge of up to this size ends within `Settings::debt_horizon`, unless it shares the disks with a busy cluster.
 const BYTES_WITHIN_HORIZON: u64 = 1 << 30;
-/// Each layer beyond so many doubles the pace.
-const DEPTH_OF_HASTE: usize = 9;
+/// A cluster is wholly busy when its runs grow by this part of `Settings::least_pace`.
+const BUSY_GROWTH: f64 = 0.25;
+
+/// A tree needs so many layers for its flushes, and one more each time that it is larger by this factor.
+const LEAST_DEPTH: f64 = 4.0;
+const SIZE_PER_LAYER: f64 = 4.0;
+/// Each layer beyond those raises the pace by this factor.
+const HASTE_PER_LAYER: f64 = 1.2;
 
 /// The size of each tree's runs, and how fast they have grown within about `Settings::debt_horizon`.
 #[derive(Default)]
@@ -24,8 +32,10 @@ pub(super) struct Arrivals(BTreeMap<TreeId, (u64, Average)>);
 /// What one tree asks of its merges.
 #[derive(Clone, Copy)]
 struct Pressure {
-    /// Bytes a second.
-    growth: u64,
+    /// Bytes a second, of this tree and of all.
+    growth: f64,
+    all_growth: f64,
+    run_bytes: u64,
     depth: usize,
     /// About how many are under way on all members.
     merges: usize,
@@ -39,6 +49,7 @@ impl Arrivals {
     /// Bytes a second for each of the merges. To be called once for each tick.
     pub fn merge_rates(&mut self, load: &Load, settings: &Settings) -> Vec<u64> {
         self.note(load.trees.iter().map(|(&tree, it)| (tree, it.run_bytes)), settings);
+        let all_growth = self.0.values().map(|(_, growth)| growth.per_second).sum();
         let rate = |merge: &MergeLoad| {
             let tree = load.trees[&merge.tree];
             // What must be merged for the sake of space.
@@ -48,9 +59,13 @@ impl Arrivals {
                 false => merge.expiry_debt_bytes,
             };
             let pressure = Pressure {
-                growth: self.per_second(merge.tree),
+                growth: self.0[&merge.tree].1.per_second,
+                all_growth,
+                run_bytes: tree.run_bytes,
                 depth: tree.depth.saturating_sub(tree.spared_depth.unwrap_or(0)),
-                merges: merge.due_merges.clamp(1, load.merging_members),
+                merges: merge
+                    .due_merges
+                    .clamp(1, load.merging_members * settings.compactions_max.max(1)),
                 owed_bytes: owed_bytes / load.merging_members as u64,
                 are_clients_waiting: load.are_clients_waiting && !load.space.is_tight,
             };
@@ -68,65 +83,84 @@ impl Arrivals {
         };
         self.0 = sizes.map(update).collect();
     }
-
-    fn per_second(&self, tree: TreeId) -> u64 {
-        self.0[&tree].1.per_second as u64
-    }
 }
 
 impl Pressure {
     /// Bytes a second for one merge of so many bytes.
     fn pace(self, (bytes, takes_flushed_runs): (u64, bool), settings: &Settings) -> u64 {
-        let keeping_up = match takes_flushed_runs {
-            true => self.growth * FLUSH_PACE_PER_GROWTH,
-            false => {
-                let share = self.growth * self.depth as u64 / self.merges as u64;
-                (share as f64 * PACE_PER_GROWTH_AND_LAYER) as u64
-            }
+        let within_horizon = |bytes: u64| bytes as f64 / settings.debt_horizon.as_secs_f64();
+        let deltas = (self.run_bytes as f64 / settings.delta_bytes as f64).max(1.0);
+        let needed_depth = LEAST_DEPTH + deltas.log(SIZE_PER_LAYER);
+        let (per_growth, merges) = match takes_flushed_runs {
+            true => (FLUSH_PACE_PER_GROWTH, 1.0),
+            false => (PACE_PER_GROWTH_AND_LAYER * needed_depth, self.merges as f64),
         };
+        let least_pace = settings.least_pace as f64;
+        let business = (self.all_growth / (least_pace * BUSY_GROWTH)).min(1.0);
+        let least = within_horizon(bytes.min(BYTES_WITHIN_HORIZON)).max(least_pace)
+            / (1.0 + (merges - 1.0) * business);
         let owed = match self.are_clients_waiting {
-            true => (self.owed_bytes + bytes).min(BYTES_WITHIN_HORIZON),
-            false => self.owed_bytes + bytes.min(BYTES_WITHIN_HORIZON),
+            true => self.owed_bytes.min(BYTES_WITHIN_HORIZON),
+            false => self.owed_bytes,
         };
-        let pace = keeping_up.max(within_horizon(owed, settings)).max(settings.least_pace);
-        pace.saturating_mul(2u64.saturating_pow(self.depth.saturating_sub(DEPTH_OF_HASTE) as u32))
+        let pace = (self.growth * per_growth / merges).max(least + within_horizon(owed));
+        (pace * HASTE_PER_LAYER.powf((self.depth as f64 - needed_depth).max(0.0))) as u64
     }
-}
-
-fn within_horizon(bytes: u64, settings: &Settings) -> u64 {
-    (bytes as f64 / settings.debt_horizon.as_secs_f64()) as u64
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn expired_rows_are_merged_flat_out_only_while_no_client_waits() {
-        let pace = |are_clients_waiting| {
-            let (growth, owed_bytes) = (4_000_000, 40_000_000_000);
-            let pressure =
-                Pressure { growth, depth: 8, merges: 2, owed_bytes, are_clients_waiting };
-            pressure.pace((0, false), &Settings::default()) / 1_000_000
-        };
-        assert_eq!([false, true].map(pace), [2000, 53]);
+    const BUSY: Pressure = Pressure {
+        growth: 10e6,
+        all_growth: 17e6,
+        run_bytes: 8 << 30,
+        depth: 7,
+        merges: 1,
+        owed_bytes: 0,
+        are_clients_waiting: false,
+    };
+
+    /// Of all the tree's merges together, in MB/s.
+    fn budget(pressure: Pressure) -> u64 {
+        let pace = pressure.pace((512 << 20, false), &Settings::default());
+        (pace * pressure.merges as u64 + 1000) / 1_000_000
     }
 
     #[test]
-    fn the_pace_follows_a_trees_growth_and_depth_and_not_its_size() {
+    fn expired_rows_are_merged_flat_out_only_while_no_client_waits() {
+        let owing = |are_clients_waiting| {
+            budget(Pressure { owed_bytes: 40_000_000_000, are_clients_waiting, ..BUSY })
+        };
+        assert_eq!([false, true].map(owing), [2026, 87]);
+    }
+
+    #[test]
+    fn a_wave_of_merges_takes_no_more_than_one_unless_the_cluster_is_quiet() {
+        assert_eq!([1, 4, 12].map(|merges| budget(Pressure { merges, ..BUSY })), [87; 3]);
+        assert_eq!(budget(Pressure { merges: 12, growth: 0.0, all_growth: 0.0, ..BUSY }), 322);
+    }
+
+    #[test]
+    fn only_depth_that_the_size_does_not_need_hurries_merges() {
+        let of = |(run_bytes, depth)| budget(Pressure { run_bytes, depth, ..BUSY });
+        let small = [5, 7, 8, 9, 12].map(|depth| (8 << 30, depth));
+        assert_eq!(small.map(of), [87, 87, 105, 126, 217]);
+        assert_eq!([9, 12, 13].map(|depth| (8 << 40, depth)).map(of), [150, 150, 180]);
+    }
+
+    #[test]
+    fn growth_is_averaged_and_owes_nothing_to_the_size() {
         let (settings, mut arrivals, mut size) =
             (Settings::default(), Arrivals::default(), 1 << 40);
-        let mut pace_after = |(bytes_per_tick, depth)| {
+        let growth_after = |bytes_per_tick| {
             for _ in 0..2000 {
                 size += bytes_per_tick;
                 arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
             }
-            let growth = arrivals.per_second(TreeId::ROOT);
-            Pressure { growth, depth, merges: 2, owed_bytes: 0, are_clients_waiting: false }
-                .pace((0, false), &settings)
-                / 1_000_000
+            (arrivals.0[&TreeId::ROOT].1.per_second / 1e6).round()
         };
-        let cases = [(0, 5), (1_000_000, 5), (1_000_000, 10), (0, 5)];
-        assert_eq!(cases.map(&mut pace_after), [12, 31, 124, 12]);
+        assert_eq!([0, 1_000_000, 0].map(growth_after), [0.0, 10.0, 0.0]);
     }
 }

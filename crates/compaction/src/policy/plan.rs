@@ -113,27 +113,41 @@ impl FlushCause {
 pub(crate) struct Throttle {
     pub calls_per_second: f64,
     pub limit: ThrottleLimit,
+    /// Whether the cache is among the reasons, so that flushes are to go flat out.
+    pub hurries_flushes: bool,
 }
 
-/// What sets the rate of new work, while the cache is about to overflow.
+/// What sets the rate of new work, while background work is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThrottleLimit {
     /// The trees may grow as fast as they are flushed, and by what soon fills the cache.
     FlushRate,
     /// The leaves are far over their limit, so the trees may grow only by a part of what is flushed.
     CacheOverflow,
-    /// Flushes hardly move, and `Settings::least_admitted` applies.
+    /// The log may grow as fast as leaves room until the checkpoint ends.
+    CheckpointRate,
+    /// The runs of a growing tree lie nearly so deep that its flushes stop.
+    MergeRate,
+    /// The work that is behind hardly moves, and `Settings::least_admitted` applies.
     MinimumRate,
 }
 
 impl ThrottleLimit {
-    pub const ALL: [Self; 3] = [Self::FlushRate, Self::CacheOverflow, Self::MinimumRate];
+    pub const ALL: [Self; 5] = [
+        Self::FlushRate,
+        Self::CacheOverflow,
+        Self::CheckpointRate,
+        Self::MergeRate,
+        Self::MinimumRate,
+    ];
 
     /// In the log and the metrics.
     pub fn name(self) -> &'static str {
         match self {
             Self::FlushRate => "flush_rate",
             Self::CacheOverflow => "cache_overflow",
+            Self::CheckpointRate => "checkpoint_rate",
+            Self::MergeRate => "merge_rate",
             Self::MinimumRate => "minimum_rate",
         }
     }
