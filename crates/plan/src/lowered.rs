@@ -300,10 +300,7 @@ impl Place {
         match self {
             Self::Whole(register) => Ok(registers[*register].clone()),
             Self::Spread { is_there, fields, names } if registers[*is_there].is_true() => {
-                Value::record(
-                    names.clone(),
-                    fields.iter().map(|&it| registers[it].clone()).collect(),
-                )
+                Value::record_with(names, fields.iter().map(|&it| registers[it].clone()).collect())
             }
             Self::Spread { .. } => Ok(Value::Null),
         }

@@ -1,10 +1,13 @@
 //! JSON. Both `json` and `jsonb` are kept as text, which is taken apart one level at a time.
 
+mod short;
+
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+pub(crate) use self::short::ShortJsonb;
 use crate::functions::checked_size;
 use crate::{Context, Numeric, Result, SqlError, SqlState, Type, Value, fuel, key};
 

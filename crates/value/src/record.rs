@@ -25,6 +25,29 @@ impl Value {
         Ok(Self::Record(Arc::new(Record { names, values, bytes })))
     }
 
+    /// The same for `names` that all threads use, such as a plan's. Counting references to those would cost more than all the rest.
+    pub fn record_with(names: &Arc<[Text]>, values: Vec<Self>) -> Result<Self> {
+        const LISTS: usize = 16;
+        const NAMES_MAX: usize = 128;
+        thread_local!(static COPIES: RefCell<Vec<[Arc<[Text]>; 2]>> = const { RefCell::new(Vec::new()) });
+        if names.len() > NAMES_MAX {
+            return Self::record(names.clone(), values);
+        }
+        let own = COPIES.with_borrow_mut(|copies| {
+            let found = copies.iter().position(|[shared, _]| Arc::ptr_eq(shared, names));
+            let place = found.unwrap_or_else(|| {
+                copies.truncate(LISTS - 1);
+                copies.insert(
+                    0,
+                    [names.clone(), names.iter().map(|it| it.as_str().into()).collect()],
+                );
+                0
+            });
+            copies[place][1].clone()
+        });
+        Self::record(own, values)
+    }
+
     /// What has been stored can be read, however it is weighed now.
     pub(crate) fn stored_record(names: Arc<[Text]>, values: Vec<Self>) -> Self {
         Self::Record(Arc::new(Record { names, bytes: values.iter().map(weight).sum(), values }))

@@ -313,7 +313,7 @@ impl<'e, 'a> Lowering<'e, 'a> {
                 this.statement.slots.extend(slots.clone().zip(values));
                 consume(this, absent)
             }),
-            Node::Prelude { position, slots } => {
+            Node::Prelude { position, slots, .. } => {
                 // Of several rows, each would have to be changed only when it is asked for.
                 let is_whole = |it: &Prelude| it.rows.is_some() || it.modify.is_single;
                 require(this.statement.preludes.get(*position).is_some_and(is_whole))?;

@@ -23,7 +23,7 @@ impl Cursor {
                 *self = Self::Done;
                 true
             }
-            (Self::Fresh | Self::At(_), Node::Prelude { position, slots }) => {
+            (Self::Fresh | Self::At(_), Node::Prelude { position, slots, .. }) => {
                 let number = self.position();
                 let has_row = executor.try_tick() && frame.read_returned(*position, number, slots);
                 if has_row {

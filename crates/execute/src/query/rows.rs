@@ -154,7 +154,7 @@ fn next_of_other<'s>(
         Node::Routine { call, slots } => {
             Box::pin(next_of_routine(executor, call, slots, cursor, frame))
         }
-        Node::Prelude { position, slots } => {
+        Node::Prelude { position, slots, .. } => {
             Box::pin(read_returned(executor, (*position, slots), cursor.step(), frame))
         }
         Node::Spooled { source, slots } => {

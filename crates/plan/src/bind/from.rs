@@ -349,7 +349,7 @@ impl Binder<'_> {
                 let columns =
                     fields.into_iter().zip(slots.clone()).zip(returned).map(column).collect();
                 (
-                    Node::Prelude { position, slots },
+                    Node::Prelude { position, slots, is_single: self.preludes[position].is_single },
                     Relation { alias: name, columns, sources, ..Relation::default() },
                 )
             }

@@ -51,7 +51,7 @@ impl Binder<'_> {
         }
         self.prune(&mut modify.source);
         modify.source = self.optimize(modify.source, None, &[])?;
-        modify.is_single = modify.source.is_single_after(&self.preludes);
+        modify.is_single = modify.source.is_single();
         if !matches!(modify.action, Action::Insert { .. }) {
             modify.carried.extend(modify.source.slots());
         }

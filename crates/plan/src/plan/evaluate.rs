@@ -273,7 +273,7 @@ impl Evaluator<'_> {
         let operands: Vec<_> = operands.collect::<Result<_, _>>()?;
         Ok(match (&expression.operation, &operands[..]) {
             (Operation::Array, _) => Value::array(operands)?,
-            (Operation::Row(names), _) => Value::record(names.clone(), operands)?,
+            (Operation::Row(names), _) => Value::record_with(names, operands)?,
             (Operation::Check(domain), [value]) => {
                 domain.check(value, self.context).map(|()| value.clone())?
             }

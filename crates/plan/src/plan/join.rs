@@ -209,6 +209,9 @@ impl Planner<'_> {
             return planner.as_loop(join);
         }
         let Some(sizes) = self.sizes else {
+            if matches!(join.right, Node::Prelude { is_single: true, .. }) && !is_apply {
+                return self.as_loop(join);
+            }
             let local = join.conditions.iter().filter(|it| is_local(it, left)).cloned();
             let narrowing = |conditions: &[_]| join.right.merit(conditions).narrowing();
             if narrowing(&join.conditions) <= narrowing(&local.collect::<Vec<_>>()) {

@@ -35,6 +35,8 @@ pub enum Node {
     Prelude {
         position: usize,
         slots: Range<Slot>,
+        /// It changes one row at most.
+        is_single: bool,
     },
     /// The rows of a query that is run once, however many nodes read it and however often.
     Spooled {
@@ -560,19 +562,13 @@ impl Node {
 
     /// Whether it gives one row at most.
     pub fn is_single(&self) -> bool {
-        self.is_single_after(&[])
-    }
-
-    /// The same, knowing the changes in its statement's `WITH` clause.
-    pub(crate) fn is_single_after(&self, preludes: &[Arc<super::Modify>]) -> bool {
         match self {
             Self::Once => true,
-            Self::Prelude { position, .. } => {
-                preludes.get(*position).is_some_and(|it| it.is_single)
-            }
+            Self::Prelude { is_single, .. } => *is_single,
             Self::Scan(scan) => scan.is_single(),
-            Self::Filter { input, .. } | Self::Project { input, .. } => {
-                input.is_single_after(preludes)
+            Self::Filter { input, .. } | Self::Project { input, .. } => input.is_single(),
+            Self::Join(join) => {
+                join.method == Method::Loop && join.left.is_single() && join.right.is_single()
             }
             _ => false,
         }

@@ -327,6 +327,14 @@ fn pass_limit(node: &mut Node, limit: &Limit) {
         Node::Scan(scan) => scan.enough = Some(limit.clone()),
         Node::Sort(sort) => sort.limit = Some(limit.clone()),
         Node::Project { input, .. } => pass_limit(input, limit),
+        // Most likely each row has its one partner.
+        Node::Join(join) if join.method == Method::Lookup && join.right.is_single() => {
+            if let Node::Scan(scan) = &mut join.left
+                && !scan.access.equal.is_empty()
+            {
+                scan.enough = Some(limit.clone());
+            }
+        }
         // A scan goes on beyond its limit if rows are skipped, but a sort does not.
         Node::Filter { input, .. }
             if input.any_scan(&|scan| scan.skips_locked)

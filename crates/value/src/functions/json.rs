@@ -3,7 +3,7 @@
 use Type::{Bool, Json, Jsonb, Text};
 
 use super::*;
-use crate::json::{self, Node, name_of, text_of};
+use crate::json::{self, Node, ShortJsonb, name_of, text_of};
 
 pub(super) static TABLES: &[&[Function]] =
     &[JSON, JSONB, CONVERSIONS, JSONB_ONLY, WITH_PATHS, BUILDERS, SETS];
@@ -39,7 +39,6 @@ static CONVERSIONS: &[Function] = overloads! {
         items if elements(items)?.iter().any(|it| it.starts_with('[')) => return Err(crate::array::several_dimensions()),
         items => each_element(&Value::Json(items.into()), true)?.to_text(&Context::default()),
     };
-    "to_jsonb"(value: Any) [context] -> Jsonb = text_of(value, context);
 };
 
 static JSONB_ONLY: &[Function] = overloads! {
@@ -93,6 +92,11 @@ static WITH_PATHS: &[Function] = &[
 ];
 
 static BUILDERS: &[Function] = &[
+    strict(&["to_jsonb"], &[Type::Any], Jsonb, |it, context| {
+        ShortJsonb::of(&it[0], context)
+            .map_or_else(|| json::parse(Jsonb, &text_of(&it[0], context)), Ok)
+    })
+    .stable(),
     Function::variadic(&["json_build_object"], &[], Json, |it, context| {
         build_object(Json, it, context)
     }),
@@ -380,6 +384,11 @@ fn pretty(json: &str, depth: usize) -> Result<String> {
 }
 
 fn build_array(base: Type, values: &[Value], context: &Context) -> Result<Value> {
+    if base == Jsonb
+        && let Some(short) = ShortJsonb::of_items(values, context)
+    {
+        return Ok(short);
+    }
     json::parse(base, &json::array(values.iter().map(|value| text_of(value, context)), ", "))
 }
 
@@ -387,6 +396,11 @@ fn build_object(base: Type, values: &[Value], context: &Context) -> Result<Value
     let (pairs, []) = values.as_chunks() else {
         return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
     };
+    if base == Jsonb
+        && let Some(short) = ShortJsonb::of_pairs(pairs, context)
+    {
+        return Ok(short);
+    }
     let member =
         |[name, value]: &[Value; 2]| Ok((name_of(name, context)?, text_of(value, context)));
     json::parse(

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use conclave_plan::plan::{Join, Node};
+use conclave_plan::plan::{Join, JoinKind, Node};
 use conclave_plan::stop::Flow;
 use conclave_value::Value;
 
 use super::HashState;
 use super::build::Right;
 use crate::executor::{Executor, Frame};
+use crate::query::join::gives_row;
 use crate::query::rows::Replay;
 use crate::query::{Cursor, parallel, scan};
 use crate::spill::{KeyTable, Record, Spool, hash};
 
 /// Batches start small, since only a few rows may be wanted.
 const FIRST_BATCH: usize = 16;
+/// So many left rows look for their one partner by themselves first. A payment's join seldom has more.
+const LONE_ROWS: usize = 4;
 const LAST_BATCH: usize = 1 << 14;
 
 pub struct Batches {
@@ -23,12 +26,14 @@ pub struct Batches {
     /// The last left row, from which its input will go on.
     last: Vec<Value>,
     joined: Cursor,
+    lone_rows: usize,
 }
 
 impl Batches {
     pub(super) fn cursor(left: Cursor) -> Cursor {
-        let size = if matches!(left, Cursor::Fresh) { FIRST_BATCH } else { LAST_BATCH };
-        HashState::Batching(Self { left, size, last: Vec::new(), joined: Cursor::Done })
+        let (size, lone_rows) =
+            if matches!(left, Cursor::Fresh) { (FIRST_BATCH, LONE_ROWS) } else { (LAST_BATCH, 0) };
+        HashState::Batching(Self { left, size, last: Vec::new(), joined: Cursor::Done, lone_rows })
             .into_cursor()
     }
 
@@ -42,6 +47,25 @@ impl Batches {
         (node, join): (&Node, &Join),
         frame: &mut Frame,
     ) -> Flow<bool> {
+        // On a snapshot each would be a round trip.
+        let may_go_alone = !executor.work.transaction.is_on_snapshot()
+            && !matches!(join.kind, JoinKind::Apply(_))
+            && join.right.is_single();
+        while self.lone_rows > 0 && may_go_alone {
+            self.lone_rows -= 1;
+            if !self.left.next(&join.left, executor, frame).await? {
+                self.left = Cursor::Done;
+                return Ok(false);
+            } else if gives_row(
+                join,
+                find_partner(executor, join, frame).await?,
+                &mut Some(false),
+                frame,
+            ) {
+                return Ok(true);
+            }
+        }
+        self.lone_rows = 0;
         while !self.joined.pull(node, executor, frame).await? {
             if !Box::pin(self.look_up(executor, (node, join), frame)).await? {
                 return Ok(false);
@@ -85,6 +109,16 @@ impl Batches {
         self.joined = table.join(executor, (node, join), left, frame).await?;
         Ok(true)
     }
+}
+
+/// For the current left row, which has one at most.
+async fn find_partner(executor: &mut Executor<'_>, join: &Join, frame: &mut Frame) -> Flow<bool> {
+    let (mut sought, mut found) = (Vec::with_capacity(32), Vec::with_capacity(32));
+    Ok(!executor.encode_key(&join.keys[0], frame, &mut sought).await?
+        && Cursor::Fresh.next_inline(&join.right, executor, frame).await?
+        && !executor.encode_key(&join.keys[1], frame, &mut found).await?
+        && sought == found
+        && executor.all_hold(&join.conditions, frame).await?)
 }
 
 /// Hashes only the right rows that some left row wants, unless the left side is large after all.

@@ -21,6 +21,8 @@ use crate::spill::{
 
 /// A smaller table is not worth building in shards.
 const SHARD_BYTES: usize = 1 << 20;
+/// Partitions cost more to make than so many bytes of rows do.
+const UNPARTITIONED_BYTES_MAX: usize = 4 << 10;
 
 pub(super) enum Right {
     Whole(Arc<Table>),
@@ -46,8 +48,24 @@ pub struct Pair {
 }
 
 struct RightSink {
-    partitioner: Partitioner,
+    pool: Pool,
+    /// The rows, until they are enough to be partitioned.
+    first: Spool,
+    partitioner: Option<Partitioner>,
     wanted: Option<Arc<KeyTable>>,
+}
+
+impl RightSink {
+    async fn partitioner(&mut self) -> Flow<&mut Partitioner> {
+        let partitioner = self.partitioner.get_or_insert_with(|| Partitioner::new(&self.pool, 0));
+        if !self.first.is_empty() {
+            let mut rows = std::mem::take(&mut self.first).into_reader();
+            while rows.advance().await? {
+                partitioner.push(hash(rows.record().key), rows.record())?;
+            }
+        }
+        Ok(partitioner)
+    }
 }
 
 impl Sink for RightSink {
@@ -73,9 +91,16 @@ impl Sink for RightSink {
                 continue;
             }
             executor.pack(&join.carried[1], frame, &mut payload);
-            self.partitioner.push(hash, Record { key: &key, payload: &payload })?;
-            if self.partitioner.must_spill() {
-                Box::pin(self.partitioner.spill()).await?;
+            let record = Record { key: &key, payload: &payload };
+            let bytes = self.first.bytes() + key.len() + payload.len();
+            if self.partitioner.is_none() && bytes <= UNPARTITIONED_BYTES_MAX {
+                self.first.push(record, &self.pool)?;
+                continue;
+            }
+            let partitioner = self.partitioner().await?;
+            partitioner.push(hash, record)?;
+            if partitioner.must_spill() {
+                Box::pin(partitioner.spill()).await?;
             }
         }
         Ok(())
@@ -124,6 +149,10 @@ fn table_bytes_max(pool: &Pool) -> usize {
 }
 
 impl Right {
+    async fn of_one_shard(rows: Spool, pool: &Pool) -> Flow<Self> {
+        Ok(Self::Whole(Arc::new(Table::Shards(vec![JoinTable::build(rows, pool).await?]))))
+    }
+
     /// Keeps only rows with the keys that are `wanted`, if those are given.
     pub async fn read(
         executor: &mut Executor<'_>,
@@ -133,10 +162,20 @@ impl Right {
         frame: &mut Frame,
     ) -> Flow<Self> {
         let pool = executor.pool();
-        let new_sink =
-            || RightSink { partitioner: Partitioner::new(&pool, 0), wanted: wanted.clone() };
-        let sinks = consume(executor, join, cursor, frame, new_sink).await?;
-        let mut parts = merge_partitions(sinks.into_iter().map(|sink| sink.partitioner));
+        let new_sink = || RightSink {
+            pool: pool.clone(),
+            first: Spool::default(),
+            partitioner: None,
+            wanted: wanted.clone(),
+        };
+        let mut sinks = consume(executor, join, cursor, frame, new_sink).await?;
+        if let [RightSink { first, partitioner: None, .. }] = &mut sinks[..] {
+            return Self::of_one_shard(std::mem::take(first), &pool).await;
+        }
+        for sink in &mut sinks {
+            sink.partitioner().await?;
+        }
+        let mut parts = merge_partitions(sinks.into_iter().flat_map(|sink| sink.partitioner));
         if parts.iter().any(|part| part.is_spilled() || part.bytes() > 2 * table_bytes_max(&pool)) {
             // The left side needs the memory.
             if parts.iter().map(Spool::memory_bytes).sum::<usize>() > pool.limit() / 2 {
@@ -147,9 +186,7 @@ impl Right {
         if parts.iter().map(Spool::bytes).sum::<usize>() <= SHARD_BYTES {
             let mut all = Spool::default();
             parts.into_iter().for_each(|part| all.append(part));
-            return Ok(Self::Whole(Arc::new(Table::Shards(vec![
-                JoinTable::build(all, &pool).await?,
-            ]))));
+            return Self::of_one_shard(all, &pool).await;
         }
         let (mut shards, mut parts) = (Vec::new(), parts.into_iter());
         while parts.len() > 0 {

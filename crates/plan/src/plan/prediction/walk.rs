@@ -160,7 +160,7 @@ impl<'a> Walk<'a> {
                 let row = self.query(&source.rows.query, known);
                 known.set_all(slots.start, row.into_iter().take(slots.len()));
             }
-            Node::Prelude { position, slots } => {
+            Node::Prelude { position, slots, .. } => {
                 let row = self.returned.get(*position).into_iter().flatten();
                 known.set_all(slots.start, row.take(slots.len()).cloned());
             }
