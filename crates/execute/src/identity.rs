@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::Catalog;
+use conclave_plan::catalog::{Catalog, Routine};
 use conclave_plan::configuration::{Configuration, SessionFacts};
+use conclave_plan::plan::Expression;
 use conclave_plan::protocol::{ChangeStage, Client, User};
+use conclave_plan::routine::Readings;
 use conclave_plan::stop::Flow;
 
 use crate::Canceller;
@@ -34,7 +36,7 @@ pub struct Identity {
     pub drawn: Drawn,
     pub held_cursors: HeldCursors,
     pub locks: AdvisoryLocks,
-    pub readings: parking_lot::Mutex<conclave_plan::routine::Readings>,
+    pub readings: parking_lot::Mutex<Readings>,
     /// Present once it has tried to create a temporary object.
     pub tenancy: parking_lot::Mutex<Option<Tenancy>>,
     /// A statement has done what a hub would have declined.
@@ -75,12 +77,31 @@ impl crate::executor::Executor<'_> {
     /// provided that the session can be lent.
     #[inline]
     pub fn session(&self) -> Flow<&Arc<SessionFacts>> {
-        if let Some(facts) = self.work.attempt.configuration.lender() {
-            return Ok(facts);
+        if let Some(lender) = self.work.attempt.configuration.lender() {
+            return Ok(&lender.facts);
         }
         match self.origin.as_ref().filter(|_| self.work.can_lend_session()) {
             Some(origin) => Ok(&origin.identity.facts),
             None => Ok(&self.identity()?.facts),
+        }
+    }
+
+    /// Only its first reading of a routine's literal times needs the session itself.
+    pub(crate) fn require_same_reading(
+        &self,
+        place: (&Routine, usize),
+        literals: &[Expression],
+    ) -> Flow<()> {
+        self.session()?;
+        let (work, check) =
+            (&*self.work, |it: &Readings| it.check(place, literals, &self.work.context));
+        let is_known = match &self.origin {
+            Some(origin) => origin.identity.readings.lock().lent().map(check),
+            None => work.attempt.configuration.lender().map(|it| check(&it.readings)),
+        };
+        match is_known.transpose()? {
+            Some(true) => Ok(()),
+            _ => self.identity()?.readings.lock().require_same(place, literals, &work.context),
         }
     }
 

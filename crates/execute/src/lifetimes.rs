@@ -24,6 +24,8 @@ pub struct Request {
     pub is_interactive: bool,
     /// How long it may wait for a row, if it is another instance's.
     pub patience: Duration,
+    /// If it is another instance's, that does not know how long it may wait in all.
+    pub has_set_lock_timeout: bool,
     /// It is a call of a chain, so the answers of others may wait for it.
     pub is_chained: bool,
     /// Only its last step runs anything.

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use conclave_plan::bind::bind;
 use conclave_plan::catalog::Catalog;
+use conclave_plan::configuration::is_set_by_hubs;
 use conclave_plan::memory::{GRAIN, Reservation};
 use conclave_plan::plan::effort::{BINDING_FUEL, PART_FUEL};
 use conclave_plan::plan::{Moment, Plan};
@@ -137,7 +138,7 @@ impl Statement {
     /// Whether it is a `SET` that a hub can carry out.
     pub fn sets_label(&self) -> bool {
         matches!(&self.tree, Some(ast::Statement::Set { name, value: Some(_), local })
-            if conclave_plan::configuration::is_label(name) && (*local || name != "application_name"))
+            if is_set_by_hubs(name, *local))
     }
 
     /// Whether it is a query without changes in `WITH`.

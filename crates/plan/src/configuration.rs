@@ -11,7 +11,7 @@ use conclave_syntax::ast::Privilege;
 use conclave_value::{Context, DateOrder, Encoding, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
-pub use self::lent::{Labels, LentSession, SessionFacts, is_label, is_shown_by_hubs};
+pub use self::lent::{Labels, Lender, LentSession, SessionFacts, is_set_by_hubs, is_shown_by_hubs};
 use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
 use crate::log::{Logging, StatementClass};
 use crate::protocol::{Severity, User};
@@ -226,10 +226,10 @@ pub struct Configuration {
     /// A change that shows nothing of its rows does not lock them before the commit.
     pub defers_updates: bool,
     pub logging: Logging,
-    /// The least of `RAISE DEBUG` and `RAISE LOG` that its client is sent, if any. A hub does not know it.
+    /// The least of `RAISE DEBUG` and `RAISE LOG` that its client is sent, if any.
     verbosity: Option<Severity>,
     /// On a hub, the session whose parameters it has been given.
-    lender: Option<Arc<SessionFacts>>,
+    lender: Option<Arc<Lender>>,
 }
 
 /// When a session is ended because others wait for its rows.
@@ -549,11 +549,18 @@ impl Configuration {
             .filter_map(|(name, ..)| self.show(name).ok())
     }
 
-    /// Whether [`Self::borrowed`] has all that its statements depend on.
+    /// Whether a hub would have all that its statements depend on, given whether the session `is_lent`.
     #[inline]
-    pub fn can_be_borrowed(&self) -> bool {
-        (self.date_order, self.encoding, self.is_for_maintenance) == Default::default()
-            && self.verbosity.is_none()
+    pub fn can_be_borrowed(&self, is_lent: impl FnOnce() -> bool) -> bool {
+        let is_usual =
+            (self.date_order, self.encoding) == Default::default() && self.verbosity.is_none();
+        !self.is_for_maintenance && (is_usual || is_lent())
+    }
+
+    /// Whether its messages can be passed to a hub and back as they are.
+    #[inline]
+    pub fn is_plain_on_wire(&self) -> bool {
+        self.encoding == Encoding::default() && self.verbosity.is_none()
     }
 
     /// All that a statement's rows can depend on, in some encoding.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::{Result, SqlError, SqlState, Type, client_text};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Encoding {
     #[default]
     Utf8,

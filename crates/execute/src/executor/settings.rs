@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use conclave_plan::configuration::{
-    Configuration, Isolation, SessionFacts, is_for_superusers, is_label, is_shown_by_hubs,
+    Configuration, Isolation, SessionFacts, is_for_superusers, is_set_by_hubs, is_shown_by_hubs,
     permission_denied_to_set,
 };
 use conclave_plan::stop::{Flow, fail};
@@ -48,13 +48,12 @@ impl Executor<'_> {
     ) -> Flow<Arc<SessionFacts>> {
         let (work, configuration) = (&*self.work, &self.work.attempt.configuration);
         let is_told_early = work.request.is_interactive && !work.answers.is_replaying();
-        // Clients are told of their application's name, and a rollback at the origin must keep a new name.
-        let is_urgent = match name {
-            "application_name" => is_told_early || !is_local,
-            _ => is_told_early && configuration.lacks_name(name),
-        };
+        // The origin reports the one and enforces the other, and its rollback must keep a new name.
+        let is_urgent = is_told_early
+            && (matches!(name, "application_name" | "lock_timeout")
+                || configuration.lacks_name(name));
         let fits = value.is_some_and(|value| configuration.can_be_lent_with(name, value));
-        match fits && is_label(name) && !is_urgent {
+        match fits && is_set_by_hubs(name, is_local) && !is_urgent {
             true => self.session().cloned(),
             false => Ok(self.identity()?.facts.clone()),
         }
@@ -107,6 +106,7 @@ impl Executor<'_> {
         work.permit_mode(current.is_read_only)?;
         work.configure(current, Some(lasting));
         work.note_effect(&(name, value, is_local));
+        work.request.has_set_lock_timeout |= name == "lock_timeout" && !work.answers.is_replaying();
         Ok(())
     }
 }

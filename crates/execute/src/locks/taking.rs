@@ -294,6 +294,17 @@ impl Locking<'_, '_> {
         }
     }
 
+    /// How long forwarded work waits for a lock, and how it stops then.
+    fn patience_on_hub(&self) -> (std::time::Duration, Stop) {
+        const PATIENCE_MAX: std::time::Duration = std::time::Duration::from_millis(20);
+        let work = &*self.executor.work;
+        if !work.request.has_set_lock_timeout {
+            return (work.request.patience, Stop::Detour(Detour::Queued));
+        }
+        let limit = work.attempt.configuration.lock_timeout.unwrap_or(PATIENCE_MAX);
+        (work.request.patience.min(limit).min(PATIENCE_MAX), Stop::declined(Decline::LockWait))
+    }
+
     pub(super) async fn ask(
         &mut self,
         locker: &Locker,
@@ -320,12 +331,10 @@ impl Locking<'_, '_> {
             self.executor.work.locks.note_release(locker.withdraw());
             outcome?
         } else {
-            let wait = self
-                .executor
-                .engine
-                .runtime()
-                .timeout(self.executor.work.request.patience, locker.take(claims, manner));
-            wait.await.map_err(|_| Stop::Detour(Detour::Queued))?
+            let (patience, stop) = self.patience_on_hub();
+            let wait =
+                self.executor.engine.runtime().timeout(patience, locker.take(claims, manner));
+            wait.await.map_err(|_| stop)?
         };
         if locker.has_waited() {
             self.executor.work.transaction.note_wait_for_holder();

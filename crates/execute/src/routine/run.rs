@@ -425,15 +425,13 @@ impl Interpreter<'_, '_> {
     #[cold]
     fn require_same_times(
         &mut self,
-        place: (&Arc<Routine>, usize),
+        place: (&Routine, usize),
         literals: &[Expression],
     ) -> Flow<()> {
         let context = &self.executor.work.context;
         match place.0.oid == NEW_OID || place.0.is_sql {
             true => self.activation.rare().readings.require_same(place, literals, context),
-            false => {
-                self.executor.identity()?.readings.lock().require_same(place, literals, context)
-            }
+            false => self.executor.require_same_reading(place, literals),
         }
     }
 

@@ -247,7 +247,9 @@ impl Session {
 
     #[inline]
     fn may_chain(&self, engine: &Engine) -> bool {
-        self.configuration.can_be_borrowed()
+        let level = || engine.database().membership().look_at_view(|view| view.level);
+        self.configuration.can_be_borrowed(|| self.configuration.can_be_lent(level()))
+            && self.configuration.is_plain_on_wire()
             // Statements are logged before they run, and a chain may leave any of its calls to be read again.
             && self.configuration.logging.statements < StatementClass::Change
             && self.configuration.channels.is_empty()

@@ -112,6 +112,8 @@ impl Session {
     pub(super) fn end_trial(&mut self) {
         self.chaining.obstacle = Unchained::default();
         let was_needed = self.identity.was_needed.swap(false, Relaxed);
+        // It may have changed what it lends.
+        self.chaining.ground.take_if(|_| was_needed);
         for prepared in std::mem::take(&mut self.chaining.on_trial) {
             let Trials(passed) = &prepared.trials;
             passed

@@ -10,7 +10,7 @@ use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::{Statement, Template};
 use conclave_locks::Grants;
 use conclave_plan::catalog::{RoleId, SchemaVersion, SearchPath};
-use conclave_plan::configuration::{Configuration, Isolation, Labels, LentSession};
+use conclave_plan::configuration::{Configuration, Isolation, Labels, Lender, LentSession};
 use conclave_plan::protocol::Formats;
 use conclave_types::{Level, codec};
 use conclave_value::{IntervalStyle, SqlError, TimeZone, Value};
@@ -50,12 +50,12 @@ impl<'a> Message<'a> {
         configuration: &Configuration,
         level: Level,
     ) -> Vec<u8> {
-        match configuration.can_be_lent(level) {
-            true => codec::encode(&Message::Session(&codec::encode(
-                &configuration.lend(&identity.facts),
-            ))),
-            false => Vec::new(),
+        if !configuration.can_be_lent(level) {
+            return Vec::new();
         }
+        let readings = identity.readings.lock().lent().cloned().unwrap_or_default();
+        let lent = configuration.lend(Lender { facts: identity.facts.clone(), readings });
+        codec::encode(&Message::Session(&codec::encode(&lent)))
     }
 
     /// The encoded [`LentSession`] that a request begins with, if any, and the message after that.

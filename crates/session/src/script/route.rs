@@ -140,7 +140,7 @@ impl Script {
         let (mut is_forwardable, mut only_reads, mut scans) = (
             work.history.is_replayable
                 && !work.wants_snapshot()
-                && work.attempt.configuration.can_be_borrowed(),
+                && work.attempt.configuration.can_be_borrowed(|| work.can_lend_session()),
             true,
             false,
         );

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use conclave_plan::stop::Decline;
 use conclave_runtime::Bug;
-use conclave_session::{CallForm, CallPart, PortalCall};
+use conclave_session::{CallForm, CallPart, Engine, PortalCall};
 use conclave_simulator::{World, catch_bug, simulate};
+use conclave_transaction::testing::Cluster;
 use futures::future::{join, join_all};
 
 use crate::connect;
@@ -68,6 +69,14 @@ fn a_worker_that_keeps_settings_is_caught() {
     assert!(message.contains("another's settings"), "{message}");
 }
 
+fn declines(cluster: &Cluster<Engine>, reason: Decline) -> u64 {
+    let count = |node| {
+        let engine = cluster.life(node).unwrap().layers;
+        engine.retry_counts().declines().find(|it| it.0 == reason).unwrap().1
+    };
+    (1..=3).map(count).sum()
+}
+
 #[test]
 fn a_hub_knows_each_call_s_user_address_and_parameters() {
     const CALL: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING session_user, current_user,
@@ -96,11 +105,7 @@ fn a_hub_knows_each_call_s_user_address_and_parameters() {
             }
         }))
         .await;
-        let needs_session = |node| {
-            let engine = cluster.life(node).unwrap().layers;
-            engine.retry_counts().declines().find(|it| it.0 == Decline::NeedsSession).unwrap().1
-        };
-        assert_eq!((1..=3).map(needs_session).sum::<u64>(), 0);
+        assert_eq!(declines(&cluster, Decline::NeedsSession), 0);
 
         // More than can be lent is still shown.
         a.run(&format!("SET app.till = '{}'", "x".repeat(9000))).await;
@@ -109,6 +114,61 @@ fn a_hub_knows_each_call_s_user_address_and_parameters() {
         }
     })
     .assert_reached(&["sql: a hub was lent a session"]);
+}
+
+#[test]
+fn a_hub_goes_by_a_session_s_dates_and_by_its_first_reading_of_a_literal() {
+    const CALL: &str = "SELECT pay('01/02/2020')";
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = hot_table(&world).await;
+        a.run(
+            "CREATE FUNCTION pay(day text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                UPDATE t SET n = n + 1 WHERE id = 1 AND now() < '9999-12-31';
+                RETURN day::date;
+             END $$",
+        )
+        .await;
+        for (node, order, day) in [(1, "DMY", "2020-02-01"), (2, "MDY", "2020-01-02")] {
+            let mut client = connect(&cluster, node).await;
+            client.run(&format!("SET DateStyle = {order}")).await;
+            let before = declines(&cluster, Decline::NeedsSession);
+            for _ in 0..12 {
+                assert_eq!(client.call(CALL).await, Ok(vec![day.into()]));
+            }
+            client.run("SET TimeZone = 'Asia/Tokyo'").await;
+            assert_eq!(client.call(CALL).await, Err("0A000".into()));
+            assert!(declines(&cluster, Decline::NeedsSession) <= before + 1);
+            client.run("DISCARD PLANS").await;
+            assert_eq!(client.call(CALL).await, Ok(vec![day.into()]));
+        }
+    })
+    .assert_reached(&["sql: a hub was lent a session"]);
+}
+
+#[test]
+fn a_local_lock_timeout_holds_on_a_hub() {
+    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut holder) = hot_table(&world).await;
+        let pay = |limit| format!("SET LOCAL lock_timeout = {limit}; {ADD}");
+        a.run("SET lock_timeout = 100").await;
+        for limit in [0, 500].repeat(6) {
+            a.call(&pay(limit)).await.unwrap();
+        }
+        assert_eq!(declines(&cluster, Decline::NeedsSession), 0);
+        holder.run(&format!("BEGIN; {ADD}")).await;
+        let require_timeout = async |outcome: Result<_, String>, began: Duration| {
+            assert_eq!(outcome, Err::<Vec<String>, _>("55P03".into()));
+            assert!((500..600).contains(&(world.elapsed() - began).as_millis()));
+        };
+        let began = world.elapsed();
+        require_timeout(a.call(&pay(500)).await, began).await;
+        a.run("BEGIN; SET LOCAL lock_timeout = 500").await;
+        let began = world.elapsed();
+        require_timeout(a.query(ADD).await, began).await;
+        a.run("ROLLBACK").await;
+        crate::waits_for(&world, a.call(&pay(0)), holder.run("COMMIT")).await.unwrap();
+    });
 }
 
 /// Their plans go stale between their staging and their runs, and half of them wait for a lock.

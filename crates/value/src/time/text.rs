@@ -6,7 +6,7 @@ use super::*;
 use crate::{Context, Type};
 
 /// How a date is read that does not begin with a whole year.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DateOrder {
     #[default]
     Mdy,
