@@ -1,7 +1,7 @@
 //! What the machine has the interpreter do for an inlined call (invariants L2 and L3): instructions that have not been
 //! lowered, handlers, and the bookkeeping of loops.
 
-use std::mem::take;
+use std::mem::{forget, take};
 
 use conclave_plan::lowered::{Exchange, InlinedCall, Label, Place, PossibleRow, Register};
 use conclave_plan::plan::Slot;
@@ -64,6 +64,12 @@ impl<'m, 'a> Machine<'m, 'a> {
         for (slot, place) in variables {
             place.store(take(&mut frame.slots[*slot]), &mut self.frame.slots);
         }
+        // Each record has room for dozens of fields, so nearly all are null.
+        frame.slots.drain(..).for_each(|it| {
+            if it.is_null() {
+                forget(it)
+            }
+        });
         drop(frame);
         if self.executor.engine.role().is_some() {
             self.frame.pay(self.executor.engine)
