@@ -1023,6 +1023,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Twenty ledgers, half of them held back](decisions/895-twenty-ledgers.md)
 - [Rising keys in the bench](decisions/896-rising-keys-in-the-bench.md)
 - [898. A statement is counted at its origin, in a table of its thread](decisions/898-statements-are-counted-at-their-origin.md)
+- [910. Lending a session to the hub](decisions/910-lending-a-session.md)
+- [911. What else leaves the fast path](decisions/911-what-leaves-the-fast-path.md)
+- [912. The hub was not made cheaper](decisions/912-the-hub-was-not-made-cheaper.md)
 - [930. The proof of membership runs beside an open transaction's work](decisions/930-the-proof-runs-beside-the-work.md)
 - [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
 - [960. A look-up in the catalog describes one object](decisions/960-catalog-look-ups.md)
