@@ -5,6 +5,9 @@
 //! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
 //! sends it as one `COPY`, which is large enough to be written straight into runs.
 //!
+//! Shares and passes have equally many rows, so they may begin and end within an account. Each works out by itself
+//! what its accounts had before, and keeps nothing of any other.
+//!
 //! The history comes in *ages*, each an eighth as long as the one before and each over all keys. So a
 //! server that keeps recent rows apart from old ones ends up much as real traffic would leave it.
 
@@ -21,23 +24,23 @@ use crate::calendar::booked_at;
 use crate::client::Integer::{self, Big, Int};
 use crate::ledger::Ledger;
 use crate::load::{copy, put};
+use crate::sample::Sample;
+use crate::share::Share;
 use crate::workload::{
     BANKS, HISTORY_PERIOD, OPENING_BALANCE, SEQUENCE_BITS, Serial, Transfer, Workload,
 };
 
-/// The rows that are sorted at a time: 2 GiB.
-const PASS_ROWS: u64 = 1 << 28;
+/// The rows that are sorted at a time: 2 GiB, or up to 4 if that makes the slices larger.
+const PASS_ROWS: Range<usize> = 1 << 28..1 << 29;
 /// The last age is not divided further.
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
 /// A pass has a slice for each connection, within these sizes. Their commits take turns.
-const SLICE_ROWS: Range<usize> = 1 << 19..1 << 23;
+const SLICE_ROWS: Range<usize> = 1 << 19..1 << 25;
 /// Of one machine, and of all together.
 const CONNECTIONS_PER_HOST: usize = 3;
 const ALL_CONNECTIONS_PER_HOST: usize = 8;
 /// Loads into a table that is still small take turns. So these rows go first, by themselves.
 const FIRST_SLICE_ROWS: usize = 1 << 14;
-/// Each has a sum for every account.
-const SUMMING_THREADS: usize = 8;
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;
@@ -56,6 +59,8 @@ impl Item {
     fn new(rank: u64, sequence: u64) -> Self {
         Self(rank << SEQUENCE_BITS | sequence)
     }
+
+    const ALL: Range<Self> = Self(0)..Self(u64::MAX);
 
     fn rank(self) -> u64 {
         self.0 >> SEQUENCE_BITS
@@ -76,13 +81,44 @@ impl Item {
 }
 
 /// What some entries of one account add up to.
-#[derive(Clone, Copy, Default)]
-struct Sum {
-    gain: i64,
-    count: i64,
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Sum {
+    pub gain: i64,
+    pub count: i64,
 }
 
-/// The rows of one table in a range of ranks.
+/// One for each account of a range, to which several threads add.
+#[derive(Default)]
+pub(crate) struct Sums {
+    first_account: u64,
+    sums: Vec<(AtomicI64, AtomicI64)>,
+}
+
+impl Sums {
+    fn new(accounts: Range<u64>) -> Self {
+        Self { first_account: accounts.start, sums: accounts.map(|_| Default::default()).collect() }
+    }
+
+    pub fn of(&self, account: u64) -> Sum {
+        let (gain, count) = &self.sums[(account - self.first_account) as usize];
+        Sum { gain: gain.load(Relaxed), count: count.load(Relaxed) }
+    }
+
+    /// Adds the transfer of `sequence`, which is in the first period, and those that repeat it, as far as they
+    /// precede the `end` of each account.
+    fn add(&self, workload: Workload, sequence: u64, end: impl Fn(u64) -> u64) {
+        for (account, gain) in workload.transfer(Serial::of_history(sequence)).postings() {
+            let place = (account as u64).checked_sub(self.first_account);
+            if let Some(sum) = place.and_then(|place| self.sums.get(place as usize)) {
+                let times = end(account as u64).saturating_sub(sequence).div_ceil(HISTORY_PERIOD);
+                sum.0.fetch_add(gain * times as i64, Relaxed);
+                sum.1.fetch_add(times as i64, Relaxed);
+            }
+        }
+    }
+}
+
+/// The rows of one table in a range of items.
 struct Pass {
     table: Table,
     /// Each is in order, and is an even sample of the whole.
@@ -91,23 +127,25 @@ struct Pass {
     cuts: Vec<Item>,
     /// Whether the table may still be empty.
     is_first: bool,
-}
-
-/// What the connections of one load share.
-struct Books {
-    /// Each account's gain, and its count of entries.
-    accounts: Vec<(AtomicI64, AtomicI64)>,
-    /// The same for the ages before this one.
-    earlier: Vec<Sum>,
-    rows: Arc<AtomicU64>,
+    /// What each of its accounts has in earlier ages and passes.
+    earlier: Arc<Sums>,
 }
 
 impl Table {
-    fn rank_count(self, workload: Workload) -> u64 {
-        match self {
-            Self::Transfers => (BANKS as u64) << REFERENCE_RANK_BITS,
-            Self::Entries => u64::from(workload.accounts) + 1,
-        }
+    /// The `sample` is needed unless the share is all.
+    fn items_of(self, share: Share, sample: Option<&Sample>) -> Range<Item> {
+        let [start, end] = match (self, sample) {
+            (Self::Transfers, _) => {
+                let edges = share.edges(0..BANKS << REFERENCE_RANK_BITS);
+                edges.map(|rank| Some(Item::new(rank? as u64, 0)))
+            }
+            (Self::Entries, None) => [None, None],
+            (Self::Entries, Some(sample)) => {
+                let item = |(account, sequence)| Item::new(account as u64, sequence);
+                sample.sequences_of(share).map(|edge| edge.map(item))
+            }
+        };
+        start.unwrap_or(Item::ALL.start)..end.unwrap_or(Item::ALL.end)
     }
 
     fn rows_per_transfer(self) -> usize {
@@ -125,24 +163,24 @@ impl Table {
         ranks.into_iter().take(self.rows_per_transfer()).map(|rank| rank as u64)
     }
 
-    /// Adds the rows among `ranks` of the first of these `sequences`, and of those that repeat it.
+    /// Adds the `wanted` rows of the first of these `sequences`, and of those that repeat it.
     fn find(
         self,
         workload: Workload,
         sequences: Range<u64>,
-        ranks: &Range<u64>,
+        wanted: &Range<Item>,
         items: &mut Vec<Item>,
     ) {
         let original = workload.transfer(Serial::of_history(sequences.start));
         let varying = if self == Self::Transfers { REFERENCE_RANK_BITS } else { 0 };
-        let near = ranks.start >> varying..=ranks.end >> varying;
+        let near = wanted.start.rank() >> varying..=wanted.end.rank() >> varying;
         if !self.ranks(original).any(|rank| near.contains(&(rank >> varying))) {
             return;
         }
         for sequence in sequences.step_by(HISTORY_PERIOD as usize) {
             let reference = Serial::of_history(sequence).reference();
             let all = self.ranks(Transfer { reference, ..original });
-            items.extend(all.filter(|it| ranks.contains(it)).map(|it| Item::new(it, sequence)));
+            items.extend(all.map(|it| Item::new(it, sequence)).filter(|it| wanted.contains(it)));
         }
     }
 
@@ -168,76 +206,69 @@ impl Table {
 }
 
 impl Bench {
-    /// Returns the balance and the number of entries of each account in this machine's share.
-    pub(crate) async fn load_history(&self, rows: &Arc<AtomicU64>) -> Result<Vec<(i64, i64)>> {
-        let (workload, history) = (self.workload, self.history);
-        ensure!(history == 0 || workload.accounts >> RANK_BITS == 0, "too many accounts");
-        let (mut sums, mut start) = (vec![Sum::default(); workload.accounts as usize], 0);
+    /// Loads this machine's share.
+    pub(crate) async fn load_history(&self, rows: &Arc<AtomicU64>) -> Result<()> {
+        let (history, mut start) = (self.history, 0);
+        ensure!(history == 0 || self.workload.accounts >> RANK_BITS == 0, "too many accounts");
         while start < history {
             let left = history - start;
             let end = if left > YOUNGEST_TRANSFERS { history - left / 8 } else { history };
-            let accounts = sums.iter().map(|sum| (sum.gain.into(), sum.count.into())).collect();
-            let books = Arc::new(Books { accounts, earlier: sums, rows: rows.clone() });
-            self.load_age(start..end, &books).await?;
-            let total = |(gain, count): &(AtomicI64, AtomicI64)| Sum {
-                gain: gain.load(Relaxed),
-                count: count.load(Relaxed),
-            };
-            (sums, start) = (books.accounts.iter().map(total).collect(), end);
+            self.load_age(start..end, rows).await?;
+            start = end;
         }
-        Ok(sums.iter().map(|sum| (OPENING_BALANCE + sum.gain, sum.count)).collect())
+        Ok(())
     }
 
-    /// The same for all accounts, without loading anything.
-    pub(crate) async fn sum_history(&self) -> Result<Vec<(i64, i64)>> {
-        let sum_some = |first| {
+    /// What these `accounts` have before the transfer of sequence `end`, and the first of them before that of `first_end`.
+    pub(crate) async fn sum_up(
+        &self,
+        accounts: Range<u64>,
+        (first_end, end): (u64, u64),
+    ) -> Result<Arc<Sums>> {
+        let (sums, threads) = (Arc::new(Sums::new(accounts)), thread_count());
+        let sum_some = |first: usize| {
+            let sums = sums.clone();
             self.on_thread(move |bench| async move {
-                let mut sums = vec![(0, 0); bench.workload.accounts as usize];
-                for sequence in (first..bench.history.min(HISTORY_PERIOD)).step_by(SUMMING_THREADS)
+                let end_of = |account| if account == sums.first_account { first_end } else { end };
+                for sequence in
+                    (first as u64..first_end.max(end).min(HISTORY_PERIOD)).step_by(threads)
                 {
-                    let times = (bench.history - sequence).div_ceil(HISTORY_PERIOD) as i64;
-                    let transfer = bench.workload.transfer(Serial::of_history(sequence));
-                    for (account, gain) in transfer.postings() {
-                        let sum = &mut sums[account as usize - 1];
-                        *sum = (sum.0 + gain * times, sum.1 + times);
-                    }
+                    sums.add(bench.workload, sequence, end_of);
                 }
-                Ok(sums)
+                Ok(())
             })
         };
-        let mut totals = vec![(OPENING_BALANCE, 0); self.workload.accounts as usize];
-        for sums in try_join_all((0..SUMMING_THREADS as u64).map(sum_some)).await? {
-            for (total, (gain, count)) in totals.iter_mut().zip(sums) {
-                *total = (total.0 + gain, total.1 + count);
-            }
-        }
-        Ok(totals)
+        try_join_all((0..threads).map(sum_some)).await?;
+        Ok(sums)
     }
 
     /// One pass is sorted while the one before is sent.
-    async fn load_age(&self, age: Range<u64>, books: &Arc<Books>) -> Result<()> {
-        let mut sorted = None;
+    async fn load_age(&self, age: Range<u64>, sent: &Arc<AtomicU64>) -> Result<()> {
+        let (share, mut sorted) = (self.options.share, None);
+        let pass_rows = self.loading_connections() * SLICE_ROWS.end;
+        let pass_rows = pass_rows.clamp(PASS_ROWS.start, PASS_ROWS.end) as u64;
         for table in [Table::Transfers, Table::Entries] {
             let rows = (age.end - age.start) * table.rows_per_transfer() as u64;
-            let share = self.options.share;
-            for pass in share.divided(rows.div_ceil(PASS_ROWS * share.count as u64) as i64) {
-                let ranks = pass.of(0..table.rank_count(self.workload) as i64);
-                let sorting = self.sort(table, ranks.start as u64..ranks.end as u64, age.clone());
-                sorted = Some(try_join(sorting, self.send(sorted, books)).await?.0);
+            let passes = rows.div_ceil(pass_rows * share.count as u64) as i64;
+            let is_divided = table == Table::Entries && passes * share.count > 1;
+            let sample = is_divided.then(|| Sample::of(self.workload, age.clone()));
+            for pass in share.divided(passes) {
+                let sorting = self.sort(table, table.items_of(pass, sample.as_ref()), age.clone());
+                sorted = Some(try_join(sorting, self.send(sorted, sent)).await?.0);
             }
         }
-        self.send(sorted, books).await
+        self.send(sorted, sent).await
     }
 
-    async fn sort(&self, table: Table, ranks: Range<u64>, age: Range<u64>) -> Result<Pass> {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    async fn sort(&self, table: Table, wanted: Range<Item>, age: Range<u64>) -> Result<Pass> {
+        let threads = thread_count();
         let sort_run = |first: usize| {
-            let (ranks, age) = (ranks.clone(), age.clone());
+            let (wanted, age) = (wanted.clone(), age.clone());
             self.on_thread(move |bench| async move {
                 let mut run = Vec::new();
                 let end = age.end.min(age.start + HISTORY_PERIOD);
                 for sequence in (age.start + first as u64..end).step_by(threads) {
-                    table.find(bench.workload, sequence..age.end, &ranks, &mut run);
+                    table.find(bench.workload, sequence..age.end, &wanted, &mut run);
                 }
                 run.sort_unstable();
                 Ok(run)
@@ -252,7 +283,15 @@ impl Bench {
         let starts =
             starts.map(|it| if table == Table::Entries { it } else { Item::new(it.rank(), 0) });
         let cuts = [Item(0)].into_iter().chain(starts).chain([Item(u64::MAX)]).collect();
-        Ok(Pass { table, runs, cuts, is_first: age.start == 0 })
+        let earlier = match table {
+            Table::Transfers => Arc::default(),
+            Table::Entries => {
+                let last = wanted.end.rank().min(self.workload.accounts.into());
+                let ends = (wanted.start.sequence().max(age.start), age.start);
+                self.sum_up(wanted.start.rank()..last + 1, ends).await?
+            }
+        };
+        Ok(Pass { table, runs, cuts, is_first: age.start == 0, earlier })
     }
 
     fn loading_connections(&self) -> usize {
@@ -261,16 +300,16 @@ impl Bench {
         share.min(hosts * CONNECTIONS_PER_HOST)
     }
 
-    async fn send(&self, pass: Option<Pass>, books: &Arc<Books>) -> Result<()> {
+    async fn send(&self, pass: Option<Pass>, sent: &Arc<AtomicU64>) -> Result<()> {
         let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
         let openings = Arc::new(self.openings(&pass).await?);
         let send_some = |instance, next: &Arc<AtomicUsize>, count: usize| {
-            let (pass, books, openings, next) =
-                (pass.clone(), books.clone(), openings.clone(), next.clone());
+            let (pass, sent, openings, next) =
+                (pass.clone(), sent.clone(), openings.clone(), next.clone());
             self.on_thread(move |bench| async move {
                 let take = move || Some(next.fetch_add(1, Relaxed)).filter(|&slice| slice < count);
                 let slices = std::iter::from_fn(take);
-                bench.send_slices(instance, &pass, slices, &openings, &books).await
+                bench.send_slices(instance, &pass, slices, &openings, &sent).await
             })
         };
         let (alone, count) = (usize::from(pass.is_first), openings.len());
@@ -286,7 +325,7 @@ impl Bench {
         pass: &Pass,
         slices: impl Iterator<Item = usize>,
         openings: &[Sum],
-        books: &Books,
+        sent: &AtomicU64,
     ) -> Result<()> {
         let ((table, names, kinds), workload) = (pass.table.columns(), self.workload);
         let time = if self.options.dated { ", booked_at" } else { "" };
@@ -297,7 +336,7 @@ impl Bench {
             let mut write = |item: Item, data: &mut Vec<u8>| {
                 let row: &[i64] = match pass.table {
                     Table::Transfers => &item.transfer(workload).columns(),
-                    Table::Entries => &books.enter(item, workload, &mut account),
+                    Table::Entries => &pass.enter(item, workload, &mut account),
                 };
                 kinds.iter().zip(row).for_each(|(&kind, &number)| put(data, kind, number));
                 if self.options.dated {
@@ -312,7 +351,7 @@ impl Bench {
                     rest.partition_point(|&it| pass.table.ledger_of(it, workload) == ledger);
                 let (target, rows) =
                     (format!("{table}{ledger} ({names}{time})"), rest[..count].iter().copied());
-                copy(&mut connection, (&target, columns), rows, &books.rows, &mut write).await?;
+                copy(&mut connection, (&target, columns), rows, sent, &mut write).await?;
                 rest = &rest[count..];
             }
         }
@@ -375,9 +414,7 @@ impl Pass {
         };
         self.cuts[..self.cuts.len() - 1].iter().map(opening).collect()
     }
-}
 
-impl Books {
     /// Makes an entry's row, given the account of the entry before it and the sum up to there.
     fn enter(&self, item: Item, workload: Workload, (account, sum): &mut (u64, Sum)) -> [i64; 6] {
         if item.rank() != *account {
@@ -386,23 +423,40 @@ impl Books {
         let transfer = item.transfer(workload);
         let (Transfer { bank, reference, .. }, gain) = (transfer, item.gain(transfer));
         *sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
-        let (total_gain, total_count) = &self.accounts[*account as usize - 1];
-        total_gain.fetch_add(gain, Relaxed);
-        total_count.fetch_add(1, Relaxed);
-        let earlier = self.earlier[*account as usize - 1];
+        let earlier = self.earlier.of(*account);
         let balance = OPENING_BALANCE + earlier.gain + sum.gain;
         [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
     }
+}
+
+fn thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Case;
-    use crate::share::Share;
 
     #[test]
-    fn one_period_gives_every_share_all_its_rows_of_a_longer_history() {
+    fn sums_of_one_period_are_those_of_a_longer_history() {
+        let workload = Workload::new(Case::Banks, 1000);
+        let end = |account| HISTORY_PERIOD * 5 / 2 - account * 300;
+        let (sums, mut expected) = (Sums::new(100..700), vec![Sum::default(); 1001]);
+        (0..HISTORY_PERIOD).for_each(|sequence| sums.add(workload, sequence, end));
+        for sequence in 0..end(0) {
+            let postings = workload.transfer(Serial::of_history(sequence)).postings();
+            for (account, gain) in postings.into_iter().filter(|it| sequence < end(it.0 as u64)) {
+                let sum = &mut expected[account as usize];
+                *sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
+            }
+        }
+        assert_eq!(Vec::from_iter((100..700).map(|account| sums.of(account))), expected[100..700]);
+    }
+
+    /// The busiest account has the entries of four shares.
+    #[test]
+    fn one_period_gives_every_share_its_equal_part_of_a_longer_history() {
         let (workload, age) = (Workload::new(Case::Banks, 1000), 77..HISTORY_PERIOD * 5 / 2);
         for table in [Table::Transfers, Table::Entries] {
             let (mut all, mut found) = (Vec::new(), Vec::new());
@@ -410,12 +464,13 @@ mod tests {
                 let ranks = table.ranks(workload.transfer(Serial::of_history(sequence)));
                 all.extend(ranks.map(|rank| Item::new(rank, sequence)));
             }
-            for share in Share::ALL.divided(7) {
-                let ranks = share.of(0..table.rank_count(workload) as i64);
-                let ranks = ranks.start as u64..ranks.end as u64;
+            let sample = Sample::of(workload, age.clone());
+            for share in Share::ALL.divided(32) {
+                let (wanted, before) = (table.items_of(share, Some(&sample)), found.len());
                 for first in age.start..age.start + HISTORY_PERIOD {
-                    table.find(workload, first..age.end, &ranks, &mut found);
+                    table.find(workload, first..age.end, &wanted, &mut found);
                 }
+                assert!(found.len() - before < all.len() / 24, "{share:?} has too much");
             }
             [&mut all, &mut found].into_iter().for_each(|it| it.sort_unstable());
             assert!(all == found);

@@ -23,6 +23,7 @@ mod load;
 mod options;
 mod report;
 mod run;
+mod sample;
 mod share;
 mod statements;
 mod tally;

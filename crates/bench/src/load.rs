@@ -1,6 +1,7 @@
 //! Makes the ledger, with any amount of history.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +11,9 @@ use anyhow::{Context, Result, bail};
 use crate::calendar::RETENTION;
 use crate::client::Connection;
 use crate::client::Integer::{self, Big, Int};
+use crate::history::Sums;
 use crate::share::Share;
-use crate::workload::Workload;
+use crate::workload::{OPENING_BALANCE, Workload};
 use crate::{Bench, Case};
 
 const SCHEMA: &str = include_str!("../../../workload/schema.sql");
@@ -31,6 +33,8 @@ const UNDEFINED_TABLE: &str = "42P01";
 const DUPLICATES: [&str; 2] = ["42P07", "42723"];
 const NOT_ITS_OWN: &str = "and no bench made it, as far as this one can tell. Drop that ledger's tables \
     and procedures, or send transfers into it with --steps run,verify";
+/// Their sums take 1 GiB.
+const ACCOUNTS_AT_ONCE: u64 = 1 << 26;
 const CHUNK_BYTES: usize = 64 << 10;
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const COPY_TRAILER: &[u8] = b"\xff\xff";
@@ -112,7 +116,7 @@ impl Bench {
     pub(crate) async fn load(&self) -> Result<()> {
         if !self.options.share.is_first() {
             self.wait_for_start().await;
-            return self.copy_ledger(None).await;
+            return self.copy_ledger().await;
         }
         let (workload, history) = (self.workload, self.history);
         let (case, ledgers) = (self.options.case, workload.ledgers());
@@ -164,7 +168,7 @@ impl Bench {
             if self.options.share != Share::ALL {
                 self.wait_for_start().await;
             }
-            self.copy_ledger(Some(&mut first)).await?;
+            self.copy_ledger().await?;
         }
 
         let (accounts, skew) = (workload.accounts, case.skew());
@@ -178,15 +182,21 @@ impl Bench {
         Ok(())
     }
 
-    /// This machine's share of the history, and all the accounts if it has a connection for them.
-    async fn copy_ledger(&self, for_accounts: Option<&mut Connection>) -> Result<()> {
+    /// This machine's share of the history, and of the accounts if there are very many.
+    async fn copy_ledger(&self) -> Result<()> {
         let (rows, is_alone) = (Arc::default(), self.options.share == Share::ALL);
         let total = u64::from(self.workload.accounts) + 3 * self.history;
         let copying = async {
-            let sums = self.load_history(&rows).await?;
-            let Some(connection) = for_accounts else { return Ok(()) };
-            let sums = if is_alone { sums } else { self.sum_history().await? };
-            copy_accounts(connection, self.workload, &sums, &rows).await
+            self.load_history(&rows).await?;
+            let (share, end) = (self.options.share, u64::from(self.workload.accounts) + 1);
+            let firsts = (1..end).step_by(ACCOUNTS_AT_ONCE as usize);
+            for first in firsts.skip(share.number as usize).step_by(share.count as usize) {
+                let ids = first..end.min(first + ACCOUNTS_AT_ONCE);
+                let sums = self.sum_up(ids.clone(), (self.history, self.history)).await?;
+                let mut connection = self.connect(share.number as usize).await?;
+                copy_accounts(&mut connection, self.workload, (ids, &sums), &rows).await?;
+            }
+            Ok(())
         };
         self.with_progress("loading", &rows, is_alone.then_some(total), copying).await
     }
@@ -195,26 +205,21 @@ impl Bench {
 async fn copy_accounts(
     connection: &mut Connection,
     workload: Workload,
-    accounts: &[(i64, i64)],
+    (ids, sums): (Range<u64>, &Sums),
     rows: &AtomicU64,
 ) -> Result<()> {
-    let (ledgers, mut numbered) = (workload.ledgers(), (1..).zip(accounts.iter().copied()));
-    let each = accounts.len() / ledgers.len();
-    for ledger in ledgers {
-        let write = |(id, (balance, entries)), data: &mut Vec<u8>| {
-            put(data, Big, id);
+    let ledgers = workload.ledgers();
+    let each = u64::from(workload.accounts) / ledgers.len() as u64;
+    for (number, ledger) in (0..).zip(ledgers) {
+        let write = |id: u64, data: &mut Vec<u8>| {
+            let sum = sums.of(id);
+            put(data, Big, id as i64);
             put_bytes(data, format!("holder {id}").as_bytes());
-            put(data, Big, balance);
-            put(data, Big, entries);
+            put(data, Big, OPENING_BALANCE + sum.gain);
+            put(data, Big, sum.count);
         };
-        copy(
-            connection,
-            (&format!("accounts{ledger}"), 4),
-            numbered.by_ref().take(each),
-            rows,
-            write,
-        )
-        .await?;
+        let own = ids.start.max(1 + number * each)..ids.end.min(1 + (number + 1) * each);
+        copy(connection, (&format!("accounts{ledger}"), 4), own, rows, write).await?;
     }
     Ok(())
 }

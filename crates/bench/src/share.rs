@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Of the accounts and of the banks, this one of so many equal parts.
+/// Of the entries and of the banks, this one of so many equal parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Share {
     /// From zero.
@@ -21,6 +21,10 @@ impl Share {
         self.number == 0
     }
 
+    pub(crate) fn is_last(self) -> bool {
+        self.number + 1 == self.count
+    }
+
     pub(crate) fn divided(self, count: i64) -> impl Iterator<Item = Self> {
         let part = move |it| Self { number: self.number * count + it, count: self.count * count };
         (0..count).map(part)
@@ -32,15 +36,20 @@ impl Share {
         edge(self.number)..edge(self.number + 1)
     }
 
-    /// The outer ones are open, so that no row is in none.
-    pub(crate) fn condition(self, column: &str, all: Range<i64>) -> String {
+    /// The outer ends are open, so that no row is in none.
+    pub(crate) fn edges(self, all: Range<i64>) -> [Option<i64>; 2] {
         let Range { start, end } = self.of(all);
-        match (self.is_first(), self.number + 1 == self.count) {
-            (true, true) => String::new(),
-            (true, false) => format!("WHERE {column} < {end}"),
-            (false, true) => format!("WHERE {column} >= {start}"),
-            (false, false) => format!("WHERE {column} >= {start} AND {column} < {end}"),
-        }
+        [(!self.is_first()).then_some(start), (!self.is_last()).then_some(end)]
+    }
+}
+
+/// Selects the rows from one value of `column` up to another.
+pub(crate) fn between(column: &str, edges: [Option<i64>; 2]) -> String {
+    match edges {
+        [None, None] => String::new(),
+        [None, Some(end)] => format!("WHERE {column} < {end}"),
+        [Some(start), None] => format!("WHERE {column} >= {start}"),
+        [Some(start), Some(end)] => format!("WHERE {column} >= {start} AND {column} < {end}"),
     }
 }
 

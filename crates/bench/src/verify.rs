@@ -2,6 +2,7 @@
 //!
 //! The server is asked only for its rows in key order, so that no bug in its sums can hide another.
 //! A long history is read in parts, each on a snapshot of its own, so nobody may write meanwhile.
+//! A part that begins within a busy account goes on from the entry before its first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,7 +19,8 @@ use crate::client::{Connection, Failure, Row, Statement};
 use crate::desk::Answer;
 use crate::journal::{Fate, Journal};
 use crate::load::OWN_SCHEMA;
-use crate::share::Share;
+use crate::sample::Sample;
+use crate::share::{Share, between};
 use crate::workload::{BANKS, OPENING_BALANCE, RisingKey, Serial, Transfer, Workload, mix};
 use crate::{Bench, Options, Step};
 
@@ -59,6 +61,45 @@ struct Sums {
     unmatched: u64,
 }
 
+/// What one connection reads.
+#[derive(Clone, Copy)]
+struct Part {
+    share: Share,
+    /// The account and the number at which its entries begin, and at which they end. The number is zero for all of an
+    /// account. It has the rows of the accounts whose last entries it has.
+    edges: [Option<(i64, i64)>; 2],
+}
+
+impl Part {
+    fn of(share: Share, workload: Workload, sample: Option<&Sample>) -> Self {
+        let even = || share.edges(account_ids(workload)).map(|account| Some((account?, 0)));
+        Self { share, edges: sample.map_or_else(even, |it| it.numbers_of(share)) }
+    }
+
+    fn accounts(&self) -> [Option<i64>; 2] {
+        self.edges.map(|edge| Some(edge?.0))
+    }
+
+    /// The edges that lie within an account.
+    fn cuts(&self) -> [Option<(i64, i64)>; 2] {
+        self.edges.map(|edge| edge.filter(|(_, number)| *number > 0))
+    }
+
+    /// They select its entries, in order.
+    fn conditions(&self) -> Vec<String> {
+        let within =
+            |account, numbers| format!("{} AND account = {account}", between("number", numbers));
+        let ([first, last], [start, end]) = (self.accounts(), self.cuts());
+        if let Some(((account, start), (_, end))) = start.zip(end).filter(|_| first == last) {
+            return vec![within(account, [Some(start), Some(end)])];
+        }
+        let whole = between("account", [first.map(|it| it + i64::from(start.is_some())), last]);
+        let head = start.map(|(account, number)| within(account, [Some(number), None]));
+        let tail = end.map(|(account, number)| within(account, [None, Some(number)]));
+        head.into_iter().chain([whole]).chain(tail).collect()
+    }
+}
+
 impl Bench {
     pub(crate) async fn verify(&self) -> Result<Books> {
         let hosts = self.dialer.target.hosts.len() as u64;
@@ -70,8 +111,11 @@ impl Bench {
         let history = self.history + ended.map(Journal::settled).sum::<u64>();
         let count = (history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
         let rows = Arc::new(AtomicU64::new(0));
-        let read = |part| {
-            let rows = rows.clone();
+        let is_divided =
+            self.history > 0 && ledger.is_none() && count * self.options.share.count > 1;
+        let sample = is_divided.then(|| Sample::of(self.workload, 0..self.history));
+        let read = |share| {
+            let (rows, part) = (rows.clone(), Part::of(share, self.workload, sample.as_ref()));
             self.on_thread(move |bench| async move { bench.read_part(part, &rows).await })
         };
         let reading = try_join_all(self.options.share.divided(count).map(read));
@@ -79,10 +123,10 @@ impl Bench {
         Ok(conclude(parts, self.workload, self.kept_history(), &self.journals))
     }
 
-    async fn read_part(&self, part: Share, rows: &AtomicU64) -> Result<Books> {
+    async fn read_part(&self, part: Part, rows: &AtomicU64) -> Result<Books> {
         for attempt in 1.. {
             let mut audit = Audit::new(self.workload, self.kept_history(), &self.journals, part);
-            let connection = self.connect(attempt + part.number as usize).await?;
+            let connection = self.connect(attempt + part.share.number as usize).await?;
             let mut reader = Reader { connection, rows, sorts: self.options.ledger.is_some() };
             let Err(failure) = reader.read_books(&mut audit).await else {
                 return Ok(audit.finish());
@@ -111,23 +155,31 @@ struct Reader<'a> {
 impl Reader<'_> {
     async fn read_books(&mut self, audit: &mut Audit<'_>) -> Result<(), Failure> {
         self.connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", |_| ()).await?;
-        let (part, ids) = (audit.part, account_ids(audit.workload));
-        let within = part.condition("id", ids.clone());
+        let part = audit.part;
+        let within = between("id", part.accounts());
         let sql = format!("SELECT id, balance, entries FROM accounts {within} ORDER BY id");
         self.scan(&sql, audit, Audit::account).await?;
-        let within = part.condition("account", ids);
-        let sql = format!(
-            "SELECT account, number, bank, reference, amount, balance FROM entries {within} \
-             ORDER BY account, number"
-        );
-        self.scan(&sql, audit, Audit::entry).await?;
-        let within = part.condition("bank", 0..BANKS);
+        if let [Some((account, number)), _] = part.cuts() {
+            let sql = format!(
+                "SELECT account, number, balance FROM entries \
+                 WHERE account = {account} AND number < {number} ORDER BY number DESC LIMIT 1"
+            );
+            self.scan(&sql, audit, Audit::go_on_from).await?;
+        }
+        for within in part.conditions() {
+            let sql = format!(
+                "SELECT account, number, bank, reference, amount, balance FROM entries {within} \
+                 ORDER BY account, number"
+            );
+            self.scan(&sql, audit, Audit::entry).await?;
+        }
+        let within = between("bank", part.share.edges(0..BANKS));
         let sql = format!(
             "SELECT bank, reference, payer, payee, amount FROM transfers {within} \
              ORDER BY bank, reference"
         );
         self.scan(&sql, audit, Audit::transfer).await?;
-        if self.sorts && part.is_first() {
+        if self.sorts && part.share.is_first() {
             self.read_own_checks(&mut audit.found).await?;
         }
         self.connection.run("COMMIT", |_| ()).await
@@ -262,27 +314,30 @@ struct Audit<'a> {
     /// The past transfers that are kept.
     history: Range<u64>,
     journals: BTreeMap<(u64, u8), &'a Journal>,
-    part: Share,
+    part: Part,
     first_account: i64,
     found: Books,
     /// Each account's balance and count of entries: as stated, and as its entries so far give them.
     accounts: Vec<[(i64, i64); 2]>,
+    /// The latter, for the account within which the part ends.
+    unfinished: (i64, i64),
     last_transfer: Option<(i64, i64)>,
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: Workload, history: Range<u64>, journals: &'a [Journal], part: Share) -> Self {
+    fn new(workload: Workload, history: Range<u64>, journals: &'a [Journal], part: Part) -> Self {
         Self {
             workload,
             history,
             journals: journals.iter().map(|each| ((each.series, each.worker), each)).collect(),
             part,
-            first_account: part.of(account_ids(workload)).start,
+            first_account: part.accounts()[0].unwrap_or(account_ids(workload).start),
             found: Books {
-                sums: Sums { shares: vec![part], ..Sums::default() },
+                sums: Sums { shares: vec![part.share], ..Sums::default() },
                 ..Books::default()
             },
             accounts: Vec::new(),
+            unfinished: (OPENING_BALANCE, 0),
             last_transfer: None,
         }
     }
@@ -299,12 +354,24 @@ impl<'a> Audit<'a> {
         self.require(balance >= 0, || format!("account {id} is overdrawn"));
     }
 
+    fn derived(&mut self, account: i64) -> Option<&mut (i64, i64)> {
+        if self.part.cuts()[1].is_some_and(|(last, _)| last == account) {
+            return Some(&mut self.unfinished);
+        }
+        let index = usize::try_from(account.wrapping_sub(self.first_account)).ok()?;
+        self.accounts.get_mut(index).map(|[_, derived]| derived)
+    }
+
+    /// Takes the last entry of the part before, which checks it.
+    fn go_on_from(&mut self, [account, number, balance]: [i64; 3]) {
+        self.derived(account).into_iter().for_each(|derived| *derived = (balance, number));
+    }
+
     fn entry(&mut self, [account, number, bank, reference, amount, balance]: [i64; 6]) {
         self.found.entries += 1;
         self.found.sums.unmatched =
             self.found.sums.unmatched.wrapping_add(hash([bank, reference, account, amount]));
-        let index = usize::try_from(account.wrapping_sub(self.first_account)).ok();
-        let Some([_, derived]) = index.and_then(|index| self.accounts.get_mut(index)) else {
+        let Some(derived) = self.derived(account) else {
             return self.require(false, || format!("account {account} has entries but no row"));
         };
         let (before, count) = std::mem::replace(derived, (balance, number));
@@ -435,23 +502,34 @@ mod tests {
         let mut ledger = ledger();
         spoil(&mut ledger);
         let journals = std::slice::from_ref(&ledger.journal);
-        let read = |part: Share| {
+        let read = |part: Part| {
             let mut audit = Audit::new(workload(), 0..0, journals, part);
-            let (ids, banks) = (part.of(account_ids(workload())), part.of(0..BANKS));
-            let accounts = ledger.accounts.iter().filter(|row| ids.contains(&row[0]));
+            let (start, end) = (part.edges[0].unwrap_or_default(), part.edges[1].unwrap_or((9, 0)));
+            let accounts = ledger.accounts.iter().filter(|row| (start.0..end.0).contains(&row[0]));
             accounts.for_each(|&row| audit.account(row));
-            let entries = ledger.entries.iter().filter(|row| ids.contains(&row[0]));
+            let earlier = ledger.entries.iter().rfind(|row| row[0] == start.0 && row[1] < start.1);
+            earlier.inspect(|row| audit.go_on_from([row[0], row[1], row[5]]));
+            let entries =
+                ledger.entries.iter().filter(|row| (start..end).contains(&(row[0], row[1])));
             entries.for_each(|&row| audit.entry(row));
+            let banks = part.share.of(0..BANKS);
             let transfers = ledger.transfers.iter().filter(|row| banks.contains(&row[0]));
             transfers.for_each(|&row| audit.transfer(row));
             audit.finish()
         };
-        let in_parts = |count| {
-            let parts = (0..count).map(|number| read(Share { number, count })).collect();
+        let in_parts = |cuts: &[(i64, i64)]| {
+            let edges = Vec::from_iter(
+                [None].into_iter().chain(cuts.iter().copied().map(Some)).chain([None]),
+            );
+            let shares = Share::ALL.divided(edges.len() as i64 - 1).zip(edges.array_windows());
+            let parts = shares.map(|(share, &edges)| read(Part { share, edges })).collect();
             conclude(parts, workload(), 0..0, journals).problems.join("; ")
         };
-        assert_eq!(in_parts(3).is_empty(), in_parts(1).is_empty(), "{}", in_parts(3));
-        in_parts(1)
+        let whole = in_parts(&[]);
+        for cuts in [&[(2, 0), (4, 0)][..], &[(1, 2), (1, 3), (3, 1)], &[(1, 1), (3, 99), (5, 2)]] {
+            assert_eq!(in_parts(cuts).is_empty(), whole.is_empty(), "{}", in_parts(cuts));
+        }
+        whole
     }
 
     #[test]
