@@ -28,6 +28,12 @@ const BUFFERED_SEGMENTS: usize = 2;
 /// From so many extents on, padding the last costs less than having them all zeroed.
 const FILLED_EXTENTS_MIN: u64 = 2;
 
+/// By default a load's runs have up to 1 GiB, from 4 TiB of disks on.
+const LOAD_FILES_PER_GROUP: u64 = 4096;
+const LOAD_FILE_RUNS_MAX: u64 = 16;
+/// A load reserves so many extents at once only if it need not have them zeroed.
+const ZEROED_EXTENTS_MAX: u64 = 64;
+
 /// A durable run that is not listed yet. Its file is kept while a clone of this lives.
 #[derive(Clone)]
 pub struct NewRun {
@@ -65,6 +71,8 @@ struct Output {
     /// How many blocks have been made, including those in the buffer.
     blocks: u64,
     expected_bytes: u64,
+    /// See [`Writer::reserving`].
+    whole_bytes: Option<u64>,
     pace: Pace,
     purpose: Purpose,
     /// Whether it writes every block of its file. The first write decides that.
@@ -80,6 +88,15 @@ impl Store {
             return Ok(());
         }
         self.group().raise_stamp().await.map_err(|error| storage_error(run.meta.id, error))
+    }
+
+    /// The size of a load's runs. Every change of a file takes its turn at the control node, with a round to all disks. So
+    /// a large group, which takes loads faster and has more disks, gets fewer files.
+    pub fn load_bytes(&self) -> u64 {
+        let (view, least) = (self.group().view(), self.settings().run_bytes);
+        let disks = view.iter().flat_map(|view| view.disks.values());
+        let capacity: u64 = disks.filter(|disk| disk.holds_data).map(|disk| disk.capacity).sum();
+        (capacity / LOAD_FILES_PER_GROUP).clamp(least, least.saturating_mul(LOAD_FILE_RUNS_MAX))
     }
 
     /// `expected_bytes` need only be roughly right. It spares the file from growing step by step.
@@ -100,6 +117,7 @@ impl Store {
                 buffer,
                 blocks: 0,
                 expected_bytes,
+                whole_bytes: None,
                 pace,
                 purpose: Purpose::Growth,
                 fills: None,
@@ -113,6 +131,14 @@ impl Writer {
     #[must_use]
     pub fn paced(mut self, pace: Pace) -> Self {
         self.output.pace = pace;
+        self
+    }
+
+    /// Once the run outgrows what was expected, its file is given `whole_bytes` at a time. Where the disks have no
+    /// room for either, it takes only what it needs.
+    #[must_use]
+    pub fn reserving(mut self, whole_bytes: u64) -> Self {
+        self.output.whole_bytes = Some(whole_bytes);
         self
     }
 
@@ -244,16 +270,19 @@ impl Output {
         let file = self.written().await?;
         let bytes = Bytes::from(std::mem::take(&mut self.buffer));
         let end = self.blocks * BLOCK_SIZE as u64;
-        let (its_store, unlisted, expected) =
-            (store.clone(), unlisted.clone(), self.expected_bytes);
+        let (its_store, unlisted, expected, whole) =
+            (store.clone(), unlisted.clone(), self.expected_bytes, self.whole_bytes);
         let pace = self.pace.clone();
         let group = store.group().for_purpose(self.purpose);
         let is_large = end.max(expected) >= FILLED_EXTENTS_MIN * group.extent_size();
         // A load goes to fresh space as a rule, which needs no zeroing.
-        let fills = *self.fills.get_or_insert(is_large && self.purpose != Purpose::Growth);
+        let is_vast = whole.is_some_and(|it| it > ZEROED_EXTENTS_MAX * group.extent_size());
+        let fills = is_large && (self.purpose != Purpose::Growth || is_vast);
+        let fills = *self.fills.get_or_insert(fills);
         self.writing = Some(store.runtime().spawn_owned(async move {
             let write = async {
-                let file = make_room(&group, unlisted.id, file, (end, expected), fills).await?;
+                let file =
+                    make_room(&group, unlisted.id, file, (end, expected, whole), fills).await?;
                 its_store.runtime().probe("runs: a write began");
                 write_in_pieces(&its_store, &file, (end - bytes.len() as u64, bytes), pace).await?;
                 Ok(file)
@@ -264,7 +293,7 @@ impl Output {
     }
 
     async fn finish(mut self, store: &Store, unlisted: &Arc<Unlisted>) -> Result<()> {
-        self.expected_bytes = 0;
+        (self.expected_bytes, self.whole_bytes) = (0, None);
         self.write(store, unlisted).await?;
         if store.runtime().planted(Bug("PublishRunBeforeDurable")) {
             store.runtime().spawn(async move { drop(self.written().await) });
@@ -290,23 +319,31 @@ async fn make_room(
     group: &DiskGroup,
     id: RunId,
     file: Option<File>,
-    (end, expected_bytes): (u64, u64),
+    (end, expected_bytes, whole_bytes): (u64, u64, Option<u64>),
     fills: bool,
 ) -> Result<File, conclave_storage::Error> {
     let rounded = |size: u64| match fills {
         true => group.size_to_fill(size).max(end),
         false => size.next_multiple_of(group.extent_size()),
     };
-    match file {
-        None => {
-            let size = rounded(end.max(expected_bytes));
-            group.create(&id.file_name(), size, id.file_options()).await
+    let modest = end + if expected_bytes > 0 { end / 4 } else { 0 };
+    let wanted = match &file {
+        None => end.max(expected_bytes),
+        Some(file) if file.size() >= end => return Ok(file.clone()),
+        Some(_) => whole_bytes.map_or(modest, |whole| end.next_multiple_of(whole)),
+    };
+    let grow = async |size| match &file {
+        None => group.create(&id.file_name(), rounded(size), id.file_options()).await,
+        Some(file) => group.extend(file.name(), rounded(size)).await.map(|()| file.clone()),
+    };
+    match grow(wanted).await {
+        Err(conclave_storage::Error::NoSpace { .. })
+            if whole_bytes.is_some() && modest < wanted =>
+        {
+            group.runtime().probe("runs: a load had no room for a whole file");
+            grow(modest).await
         }
-        Some(file) if file.size() < end => {
-            let slack = if expected_bytes > 0 { end / 4 } else { 0 };
-            group.extend(file.name(), rounded(end + slack)).await.map(|()| file)
-        }
-        Some(file) => Ok(file),
+        grown => grown,
     }
 }
 

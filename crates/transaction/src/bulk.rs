@@ -65,7 +65,10 @@ enum Sink {
 struct Files {
     prefixer: Option<Prefixer>,
     purpose: Purpose,
-    full_bytes: u64,
+    /// Otherwise all goes into one run.
+    is_divided: bool,
+    /// What is reserved at a time.
+    file_bytes: u64,
     writer: Option<Writer>,
     written: Vec<NewRun>,
 }
@@ -215,11 +218,11 @@ async fn sorted(database: &Database, rows: &Rows) -> Vec<u32> {
 impl Sorter {
     /// One that is sure to be merged again stays in one file.
     fn output(&self, may_be_last: bool) -> Output {
-        let run_bytes = self.database.runs().settings().run_bytes;
         let files = Files {
             prefixer: self.prefixer.clone().filter(|_| may_be_last),
             purpose: self.purpose,
-            full_bytes: if may_be_last { run_bytes - run_bytes / 128 } else { u64::MAX },
+            is_divided: may_be_last,
+            file_bytes: self.database.runs().load_bytes(),
             writer: None,
             written: Vec::new(),
         };
@@ -310,7 +313,8 @@ impl Output {
     /// A single file, that is never to be listed.
     pub fn to_file(database: &Database, purpose: Purpose) -> Self {
         let (prefixer, writer, written) = Default::default();
-        let files = Files { prefixer, purpose, full_bytes: u64::MAX, writer, written };
+        let file_bytes = database.runs().settings().run_bytes;
+        let files = Files { prefixer, purpose, is_divided: false, file_bytes, writer, written };
         Self::new(database, Sink::Runs(files.into()))
     }
 
@@ -364,15 +368,24 @@ impl Output {
 
 impl Files {
     fn push(&mut self, store: &Store, key: &[u8], stored: &[u8]) {
-        // Each step by which a file grows waits its turn at the control node, with those of all other loads.
-        let expected = store.settings().run_bytes / if self.written.is_empty() { 4 } else { 1 };
-        let start = || store.writer(self.prefixer.clone(), expected).for_purpose(self.purpose);
-        self.writer.get_or_insert_with(start).push(key, unless_tombstone(stored));
+        if self.writer.is_none() {
+            // Each step by which a file grows waits its turn at the control node, with those of all other loads.
+            // But most loads are small.
+            let (whole, small) = (self.whole_bytes(), store.settings().run_bytes / 4);
+            let expected = if self.written.is_empty() { small } else { whole };
+            let writer = store.writer(self.prefixer.clone(), expected).reserving(whole);
+            self.writer = Some(writer.for_purpose(self.purpose));
+        }
+        self.writer.as_mut().expect("there is one now").push(key, unless_tombstone(stored));
+    }
+
+    /// Like a tree's, a load's runs grow with it.
+    fn whole_bytes(&self) -> u64 {
+        self.file_bytes.saturating_mul(1 + self.written.len() as u64 / 256)
     }
 
     async fn drain(&mut self) -> Result<()> {
-        // Like a tree's, a load's runs grow with it.
-        let full = self.full_bytes.saturating_mul(1 + self.written.len() as u64 / 256);
+        let full = if self.is_divided { self.whole_bytes() / 128 * 127 } else { u64::MAX };
         match &mut self.writer {
             Some(writer) if writer.bytes() < full => Ok(writer.drain().await?),
             _ => self.end_run().await,
