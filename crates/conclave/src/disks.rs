@@ -404,7 +404,8 @@ pub fn describe(progress: &Rebalancing) -> String {
         Some(obstacle) if !progress.has_begun() => return format!("Mending is stuck: {obstacle}."),
         Some(obstacle) => format!("Waiting: {obstacle}"),
         None => {
-            format!("At most {rate:#}/s, so about {} s more", (total.0 - moved.0).div_ceil(rate.0))
+            let left = Duration::from_secs((total.0 - moved.0).div_ceil(rate.0));
+            format!("At most {rate:#}/s, so about {} more", crate::status::age(left))
         }
     };
     format!("Rebalancing{emptying}: {moved:#} of about {total:#} moved. {outlook}.")

@@ -26,7 +26,7 @@ use crate::{BlockFormat, Error, File, FileMap};
 /// that the online copy is whole, and until it does nothing of theirs is overwritten.
 const OPAQUE_SPOOL_PREFIX: &str = "db/stream/spool-";
 /// The owner of such a labelled file opens it soon after the disk group, and can then tell whether a write was dropped.
-const OWNED_PREFIX: &str = "db/";
+pub(crate) const OWNED_PREFIX: &str = "db/";
 /// The owner may itself be waiting for the disk. What is then left unequal is the scrub's to repair.
 const OWNER_PATIENCE: Duration = Duration::from_secs(3);
 

@@ -178,6 +178,44 @@ fn a_file_changes_its_tag() {
 }
 
 #[test]
+fn what_a_second_move_has_vacated_ends_a_checkpoint() {
+    assert_eq!(hex(&codec::encode(&Record::ReleaseMoveOf(FileId(2)))), "1402");
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    for (file, name) in [(1, "a"), (2, "b")] {
+        let (request, options) = (RequestId::NOBODYS, Options::database());
+        let (from, to) = (extents(&[1, 2], file, 1), extents(&[1, 3], file, 1));
+        let lane =
+            |map: &ExtentMap| map.lanes().map(|(rows, it)| (rows, it.clone())).next().unwrap();
+        let planned =
+            Move { rows: lane(&from).0, from: lane(&from).1, to: lane(&to).1, has_switched: false };
+        let (name, file) = (name.to_owned(), FileId(file.into()));
+        let extents = NewExtents { data: from, ..NewExtents::default() };
+        catalog.apply(&Record::Create { request, name, options, size: 4096, extents });
+        catalog.apply(&Record::BeginMove { file, planned });
+        catalog.apply(&Record::EndMove { file });
+    }
+    let (contents, checkpoint) = (catalog.contents(), catalog.contents().encode());
+    assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "0000010201030203");
+    assert_eq!(Catalog::new(4096, Contents::decode(&checkpoint).unwrap()).unwrap(), catalog);
+    catalog.apply(&catalog.release_of(FileId(2)).unwrap());
+    assert_eq!(catalog.contents().encode(), codec::encode(catalog.contents()));
+}
+
+#[test]
+fn the_errands_of_a_move() {
+    use crate::fill::{Mandate, Slices};
+    use crate::protocol::MemberRequest::{Fill, Vouch};
+
+    let generation = crate::metadata::map::Sequence(2);
+    let mandate = Mandate { file: FileId(1), generation, epoch: Epoch(3) };
+    let (target, gap) =
+        (crate::Location { disk: DiskId(4), extent: 5 }, std::time::Duration::from_nanos(8));
+    let errands =
+        (Fill(mandate, Slices { target, slices: vec![(6, 7)], gap }), Vouch(mandate, vec![9]));
+    assert_eq!(hex(&codec::encode(&errands)), "09010203040501060700080a0102030109");
+}
+
+#[test]
 fn attested_versions_follow_the_rest_of_a_checkpoint() {
     let record = Record::Attest(FileId(2), vec![(3, Some(9)), (4, None)]);
     assert_eq!(hex(&codec::encode(&record)), "1102020301090400");

@@ -33,7 +33,8 @@
 //!    all copies, as a checkpoint of its own, before it answers anyone.
 //! 7. **A move loses no write, and nothing is read from a copy that is not whole.** New copies are
 //!    written by every member before they are filled, and read only once they are full. Old ones are
-//!    written until nobody reads them, and freed as in 2. A disk is removed only once it holds
+//!    written until nobody reads them, and freed as in 2. Any member may fill them (`fill`), and
+//!    several files may move at once (`control::agenda`). A disk is removed only once it holds
 //!    nothing, and a pair is a mirror set from before its first extent until after its last.
 //! 8. **Nothing overwrites a copy that may be the last good one.** A resync or a move takes each block
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
@@ -81,6 +82,7 @@ mod control;
 mod errand;
 mod error;
 mod file;
+mod fill;
 #[cfg(test)]
 mod golden;
 mod group;

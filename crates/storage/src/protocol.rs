@@ -8,6 +8,7 @@ use std::time::Duration;
 use conclave_types::{DiskId, Epoch, codec, number_type};
 use serde::{Deserialize, Serialize};
 
+use crate::fill::{Mandate, Slices};
 use crate::metadata::absences::Absence;
 use crate::metadata::attested::Attestation;
 use crate::metadata::catalog::{Intent, RequestId};
@@ -88,6 +89,10 @@ pub(crate) enum MemberRequest {
     VoteSlotMayMove,
     /// `Option<bool>`: see `Node::run_errand`.
     Copy(crate::errand::Errand),
+    /// `Option<bool>`: see `Node::fill_as_errand`. From level 6 on.
+    Fill(Mandate, Slices),
+    /// `Option<bool>`: see `Node::vouch_as_errand`. From level 6 on.
+    Vouch(Mandate, Vec<u64>),
 }
 
 number_type! {

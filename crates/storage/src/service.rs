@@ -80,6 +80,12 @@ async fn answer_as_member(node: &Arc<Node>, from: Member, request: MemberRequest
             return reply(changes.await);
         }
         MemberRequest::Copy(errand) => return reply(node.run_errand(from, errand).await),
+        MemberRequest::Fill(mandate, slices) => {
+            return reply(node.fill_as_errand(mandate, slices).await);
+        }
+        MemberRequest::Vouch(mandate, indexes) => {
+            return reply(node.vouch_as_errand(mandate, indexes).await);
+        }
         MemberRequest::Watch { disk, watch, chunks, hold } => {
             if let Some(tracker) = node.disks.tracker_unless_removed(disk) {
                 tracker.watch(&node.runtime, watch, chunks, node.runtime.now() + hold).await;

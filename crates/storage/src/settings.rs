@@ -14,9 +14,10 @@ pub struct Settings {
     /// How often a member that writes raises the stamp. A disk that restarts is compared with its
     /// mirrors wherever it was written in about this long.
     pub stamp_interval: Duration,
-    /// How fast each returning disk is compared with its mirrors. A terabyte takes 100 minutes.
+    /// How fast each returning disk is compared with its mirrors, and the data of each lost one is copied from them.
+    /// A terabyte takes 100 minutes.
     pub resync_bytes_per_second: u64,
-    /// How fast data moves between disks, unless the operator says otherwise.
+    /// How fast other data moves between disks, unless the operator says otherwise.
     pub rebalance_bytes_per_second: u64,
     /// How long a vote disk is away before its vote moves by itself, if it ever does.
     pub vote_patience: Option<Duration>,

@@ -162,7 +162,7 @@ fn milliseconds(time: Option<f64>) -> String {
     or_dash(time.map(|time| format!("{time:.1} ms")))
 }
 
-fn age(age: Duration) -> String {
+pub(crate) fn age(age: Duration) -> String {
     match age.as_secs() {
         seconds @ ..120 => format!("{seconds} s"),
         seconds @ ..7200 => format!("{} min", seconds / 60),

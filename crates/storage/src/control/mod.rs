@@ -4,6 +4,7 @@
 //! record, such as ending a quarantine or a dead writer's turn, is read from the catalog too, so a
 //! new control node carries on with no other state.
 
+mod agenda;
 mod allocate;
 mod changes;
 mod commit;
@@ -64,8 +65,10 @@ pub(crate) struct Control {
     junk_since: parking_lot::Mutex<BTreeMap<(DiskId, u64), Instant>>,
     /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
-    /// When the rebalancing last ended a rest.
-    rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,
+    /// How many moves the last agenda could make at once for data that lacks a copy.
+    repairs_at_once: parking_lot::Mutex<usize>,
+    /// How many errands each member has been given, and not yet ended.
+    errands: parking_lot::Mutex<BTreeMap<Member, usize>>,
     /// The dead writer's turn in which this node is making copies equal.
     dead_turn: Watched<Option<Intent>>,
     /// A dead writer's turn cannot end, since its checksums are sound on no disk that is online.
@@ -103,7 +106,8 @@ impl Control {
             refused_repair: parking_lot::Mutex::default(),
             junk_since: parking_lot::Mutex::default(),
             unvouched: parking_lot::Mutex::default(),
-            rested_at: parking_lot::Mutex::default(),
+            repairs_at_once: parking_lot::Mutex::default(),
+            errands: parking_lot::Mutex::default(),
             dead_turn: Watched::new(None),
             dead_turn_lacks_a_copy: Watched::new(false),
             resyncs: parking_lot::Mutex::default(),

@@ -12,7 +12,7 @@
 //! | `ReleaseMove` | the new copies | the new ones | the old ones are free             |
 //!
 //! Until the switch, anything amiss ends the move the other way round, and the new copies are freed.
-//! A new control node does the same with a move that it finds, or finishes it if it has switched.
+//! A new control node does the same with each move that it finds, or finishes it if it has switched.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,17 +21,17 @@ use std::time::Duration;
 use conclave_cluster::{Awaited, Job, JobKind, View};
 use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::DiskId;
-use futures::future::{join_all, try_join_all};
+use conclave_types::{DiskId, Level};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
 use super::Control;
-use super::repair::is_rescue;
-use super::watch::RACES_BEFORE_HOLD;
+use super::watch::{Dealt, RACES_BEFORE_HOLD};
+use crate::fill::{Copied, Mandate, MayNeed, Slices, is_in_doubt};
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
-use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move, Options};
-use crate::mirror::{ChunkMask, Chunks, Span, Verifier};
-use crate::node::Node;
+use crate::metadata::map::{FileId, FileMap, Kind, Location, Move, Options};
+use crate::mirror::{ChunkMask, Chunks, Verifier};
 use crate::protocol::MemberRequest;
 use crate::{Copies, Error, File};
 
@@ -41,7 +41,7 @@ pub(super) const SWITCH_TURN: RequestId = RequestId::NOBODYS;
 /// The rate is kept over times this short, so that the disks see no long bursts.
 const BURSTS_PER_SECOND: u64 = 32;
 
-/// The control node may be the hub, whose redo waits behind whatever else it sends at once.
+/// Payments wait behind whatever else their member sends at once.
 const SLICE_BYTES: u64 = 256 << 10;
 /// The rest of a window's time is left for its watch, which is not kept long even at a low rate.
 const TRICKLE_SHARE: f64 = 0.7;
@@ -70,32 +70,15 @@ struct Piece {
     failed_reads: u32,
 }
 
-/// How some copying has gone, from best to worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Copied {
-    Intact,
-    /// Some block was damaged on every source.
-    WithDamage,
-    /// The copy that is to be freed has a block that could not be read aright. It may be the only good one.
-    Unread,
-    Not,
-}
-
-impl Copied {
-    fn worst(all: Vec<Result<Self, Error>>) -> Result<Self, Error> {
-        all.into_iter().try_fold(Self::Intact, |worst, one| Ok(worst.max(one?)))
-    }
-}
-
 const NEW_MAP: Awaited = Awaited::Named("the instances to take a new map");
 
 impl Control {
     /// Begins `planned`, which `changing` has kept possible, and sees it to one of its ends. Returns whether
     /// the data has moved. The new copies must be on disks that are online in `view`. The copy of a disk that is
-    /// `absent` is given up only if the others are vouched for.
+    /// `absent` is given up only if the others are vouched for. The rate counts from `rested_at`.
     pub(super) async fn make_move(
         &self,
-        view: &View,
+        (view, rested_at): (&View, &Mutex<Instant>),
         file: &FileMap,
         (planned, absent): (Move, Option<DiskId>),
         changing: MutexGuard<'_, ()>,
@@ -110,19 +93,19 @@ impl Control {
             job.during(NEW_MAP, self.tell_of_map(file.id)).await?;
             let _waiting = job.wait(Awaited::Disks);
             let (options, file) = (file.options, File::from_id(&self.node, file.id).await?);
-            let mover =
-                Mover { control: self, view, file, options, planned: &planned, absent, job };
+            let (control, planned) = (self, &planned);
+            let mover = Mover { control, view, file, options, planned, absent, job, rested_at };
             Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
-        job.during(NEW_MAP, self.finish_move()).await?;
+        job.during(NEW_MAP, self.finish_move(file.id)).await?;
         moved
     }
 
-    /// Leaves no move under way. It needs nothing but the catalog, so a new control node starts here.
-    pub(super) async fn finish_move(&self) -> Result<(), Error> {
+    /// Leaves `id` with no move under way. It needs nothing but the catalog, so a new control node starts here.
+    pub(super) async fn finish_move(&self, id: FileId) -> Result<(), Error> {
         let runtime = &self.node.runtime;
-        let moving = || self.catalog.read(|catalog| catalog.moving_file().cloned());
+        let moving = || self.find_id(id).map.filter(|file| file.moving.is_some());
         if let Some(file) = moving().filter(|file| file.is_switching()) {
             if !runtime.planted(Bug("MoveEndsEarly")) {
                 self.tell_of_map(file.id).await?;
@@ -131,7 +114,8 @@ impl Control {
             self.node.stamps.raise().await?;
             runtime.probe("storage: step move switched everywhere");
         }
-        if self.catalog.read(|catalog| catalog.has_intent(SWITCH_TURN)) {
+        let is_its_turn = |it: &Intent| it.request == SWITCH_TURN && it.file == id;
+        if self.catalog.read(|catalog| catalog.contents().intents.iter().any(is_its_turn)) {
             self.end_write(SWITCH_TURN).await?;
         }
         let changing = self.changing.lock().await;
@@ -143,11 +127,9 @@ impl Control {
             runtime.probe("storage: step move ended");
         }
         drop(changing);
-        let vacated =
-            |catalog: &Catalog| catalog.contents().vacated.as_ref().map(|(file, _)| *file);
-        if let Some(file) = self.catalog.read(vacated) {
-            self.tell_of_map(file).await?;
-            self.commit(Record::ReleaseMove).await?;
+        if let Some(release) = self.catalog.read(|catalog| catalog.release_of(id)) {
+            self.tell_of_map(id).await?;
+            self.commit(release).await?;
         }
         Ok(())
     }
@@ -170,6 +152,7 @@ struct Mover<'a> {
     planned: &'a Move,
     absent: Option<DiskId>,
     job: &'a Job,
+    rested_at: &'a Mutex<Instant>,
 }
 
 impl Mover<'_> {
@@ -191,6 +174,31 @@ impl Mover<'_> {
         Ok(true)
     }
 
+    /// The same, but it is first left to another member, whose rest is the move's.
+    async fn may_give_up_the_copied(
+        &self,
+        target: Location,
+        rows: Vec<u32>,
+    ) -> Result<bool, Error> {
+        if let Some(mandate) = self.mandate().filter(|_| self.absent.is_some()) {
+            let indexes = rows.iter().map(|&row| self.planned.rows.index_of(row)).collect();
+            let errand = MemberRequest::Vouch(mandate, indexes);
+            if let Dealt::Ended(true) =
+                self.control.deal_out(self.view, target.disk, errand).await?
+            {
+                return Ok(true);
+            }
+        }
+        self.may_give_up_the_absent(rows).await
+    }
+
+    /// Present if other members may help with this move.
+    fn mandate(&self) -> Option<Mandate> {
+        let map = self.control.find_id(self.file.id()).map.filter(|map| self.is_move_of(map))?;
+        let mandate = Mandate { file: map.id, generation: map.generation, epoch: self.view.epoch };
+        (self.view.level >= Level::V0_6 && self.options.kind == Kind::Database).then_some(mandate)
+    }
+
     /// Leaves `row` out of the next moves, so that the others get their turn.
     fn hold(&self, row: u32, disk: Option<DiskId>) {
         let (extent, now) =
@@ -206,12 +214,9 @@ impl Mover<'_> {
     || self.options.format.is_write_once() && piece.was_damaged
     }
 
-    /// A move can take minutes, so it gives way to the vote of a dead disk.
     async fn may_go_on(&self) -> Result<bool, Error> {
         let view = self.control.node.disks.view()?;
-        let is_vote_due = view.vote_slots().iter().any(|vote_slot| !vote_slot.online)
-            && self.control.votes_to_repair(&view).is_some_and(|votes| is_rescue(&view, &votes));
-        Ok(!is_vote_due && self.is_undisturbed().await?)
+        Ok(!self.control.is_vote_due(&view) && self.is_undisturbed().await?)
     }
 
     /// Returns whether every new copy was made equal to an old one.
@@ -225,9 +230,7 @@ impl Mover<'_> {
                 return Ok(false);
             }
             while !pieces.is_empty() {
-                let (began, Some(rate)) = (node.runtime.now(), self.control.move_rate()) else {
-                    return Ok(false);
-                };
+                let Some(rate) = self.control.move_rate() else { return Ok(false) };
                 let window = self.next_window(&mut pieces, rate);
                 let mut chunks = Chunks::default();
                 chunks.add(window.iter().map(|it| (target.extent + it.row, it.chunks)));
@@ -235,7 +238,7 @@ impl Mover<'_> {
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
                 let rows = window.iter().map(|piece| piece.row).collect();
-                if !self.may_give_up_the_absent(rows).await? || !self.may_go_on().await? {
+                if !self.may_give_up_the_copied(target, rows).await? || !self.may_go_on().await? {
                     return Ok(false);
                 }
                 let copied = copied?;
@@ -272,7 +275,7 @@ impl Mover<'_> {
                         self.job.advance(1);
                     }
                 }
-                self.job.during(Awaited::Turn, self.keep_pace(began, self.bytes_in(&window))).await;
+                self.job.during(Awaited::Turn, self.keep_pace(self.bytes_in(&window))).await;
             }
         }
         Ok(true)
@@ -286,7 +289,7 @@ impl Mover<'_> {
         rate: u64,
         priority: Priority,
     ) -> Result<Vec<Copied>, Error> {
-        let Node { runtime, disks, .. } = &*self.control.node;
+        let (node, disks) = (&self.control.node, &self.control.node.disks);
         let slices = window.iter().flat_map(|piece| {
             disks.grain.slices(piece.chunks, SLICE_BYTES).map(|chunks| (piece.row, chunks))
         });
@@ -296,14 +299,23 @@ impl Mover<'_> {
             true => Duration::from_secs_f64(seconds).min(TRICKLE_MAX) / slices.len() as u32,
             false => Duration::ZERO,
         };
-        let copy = |((row, chunks), place): (_, u32)| async move {
-            runtime.sleep(gap * place).await;
-            self.copy(target, row, chunks, priority).await
-        };
-        let copies = join_all(slices.clone().into_iter().zip(0..).map(copy)).await;
+        let slices = Slices { target, slices, gap };
+        // Whatever has gone amiss, before or now, is for this node to judge.
+        let is_new = |it: &Piece| it.races == 0 && it.failed_reads == 0 && !it.was_damaged;
+        if let Some(mandate) = self.mandate().filter(|_| window.iter().all(is_new)) {
+            let errand = MemberRequest::Fill(mandate, slices.clone());
+            match self.control.deal_out(self.view, target.disk, errand).await? {
+                Dealt::Ended(true) => return Ok(vec![Copied::Intact; window.len()]),
+                Dealt::Lost => return Ok(vec![Copied::Not; window.len()]),
+                Dealt::Ended(false) | Dealt::Declined => {}
+            }
+        }
+        let is_current = |map: &FileMap| self.is_move_of(map);
+        let may_need: MayNeed = &|disk, verifier, sources| self.may_need(disk, verifier, sources);
+        let copies = node.fill((&self.file, &is_current), &slices, may_need, priority).await;
         let outcome = |piece: &Piece| {
-            let own = slices.iter().zip(&copies).filter(|((row, _), _)| *row == piece.row);
-            Copied::worst(own.map(|(_, copied)| copied.clone()).collect())
+            let own = slices.slices.iter().zip(&copies).filter(|((row, _), _)| *row == piece.row);
+            Copied::worst(own.map(|(_, copied)| copied.clone()))
         };
         window.iter().map(outcome).collect()
     }
@@ -311,27 +323,30 @@ impl Mover<'_> {
     /// Rests until copying `bytes` has taken its time. The rate may be changed meanwhile.
     ///
     /// All time since the last rest counts, since the records of a short move take as long as its copying.
-    async fn keep_pace(&self, began: Instant, bytes: u64) {
-        let Control { node, catalog, rested_at, .. } = self.control;
-        let began = rested_at.lock().unwrap_or(began);
+    async fn keep_pace(&self, bytes: u64) {
+        let (Control { node, catalog, .. }, began) = (self.control, *self.rested_at.lock());
         while let Some(rate) = self.control.move_rate() {
             let due = began + Duration::from_secs_f64(bytes as f64 / rate as f64);
             let is_changed = |catalog: &Catalog| {
-                catalog.contents().goal.as_ref().is_none_or(|goal| goal.bytes_per_second != rate)
+                catalog
+                    .contents()
+                    .goal
+                    .as_ref()
+                    .is_none_or(|it| self.control.rates_of(it).0 != rate)
             };
             let changed = catalog.wait_for(|catalog| is_changed(catalog).then_some(()));
             if node.runtime.timeout_at(due, changed).await.is_err() {
                 break;
             }
         }
-        *rested_at.lock() = Some(node.runtime.now());
+        *self.rested_at.lock() = node.runtime.now();
     }
 
     /// The extents that `target` may lack: all but those that are a hole on every disk.
     async fn pieces(&self, target: Location) -> Result<VecDeque<Piece>, Error> {
         let (disks, mut pieces) = (&self.control.node.disks, VecDeque::new());
         let unless_hole = |row: u32| async move {
-            let mut copies = self.sources(target, row);
+            let mut copies = self.planned.sources(target, row);
             copies.push(target.plus(row));
             let piece = Piece {
                 row,
@@ -348,19 +363,6 @@ impl Mover<'_> {
             );
         }
         Ok(pieces)
-    }
-
-    fn replaced_by(&self, target: Location) -> Option<Location> {
-        let mut pairs = self.planned.gained().zip(self.planned.lost());
-        pairs.find(|(new, _)| *new == target).map(|(_, old)| old)
-    }
-
-    /// The old copies, starting with the one that `target` replaces. Where no checksum decides, that
-    /// keeps each copy as it was, while taking its mirror would make two of any damage.
-    fn sources(&self, target: Location, row: u32) -> Mirrors {
-        let mut sources = self.planned.from.clone();
-        sources.sort_by_key(|source| self.replaced_by(target) != Some(*source));
-        sources.iter().map(|source| source.plus(row)).collect()
     }
 
     /// Takes a burst's worth of pieces, or just one if writers are to hold back for it.
@@ -382,41 +384,9 @@ impl Mover<'_> {
         pieces.iter().map(|piece| self.control.node.disks.grain.bytes_in(piece.chunks)).sum()
     }
 
-    /// Returns only once every write that it sent has ended.
-    async fn copy(
-        &self,
-        target: Location,
-        row: u32,
-        chunks: ChunkMask,
-        priority: Priority,
-    ) -> Result<Copied, Error> {
-        let disks = &self.control.node.disks;
-        // Like any other I/O, this keeps the extents from going to another file.
-        let Some(access) = self.file.access().await.filter(|it| self.is_move_of(&it.map)) else {
-            return Ok(Copied::Not);
-        };
-        let index = self.planned.rows.index_of(row);
-        let old = self.replaced_by(target).map(|it| it.disk);
-        let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
-            let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
-            let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
-            Ok(match disks.fill(target.plus(row), (&span, &verifier), priority).await? {
-                Some(sources) if old.is_some_and(|it| self.may_need(it, &verifier, &sources)) => {
-                    Copied::Unread
-                }
-                Some(sources) if verifier.are_intact(&sources) => Copied::Intact,
-                Some(_) => Copied::WithDamage,
-                None => Copied::Not,
-            })
-        });
-        Copied::worst(join_all(copies).await)
-    }
-
     /// Whether `disk`, which gave the first of `sources`, may have the only good copy of a block that it did not read aright.
     fn may_need(&self, disk: DiskId, verifier: &Verifier, sources: &Copies) -> bool {
-        let is_in_doubt =
-            verifier.may_need_the_first(sources, true) || verifier.may_have_misread_zeros(sources);
-        if !self.view.is_online(disk) || !is_in_doubt {
+        if !self.view.is_online(disk) || !is_in_doubt(verifier, sources) {
             return false;
         }
         if verifier.may_need_the_first(sources, false) || self.control.leaving().contains(&disk) {
@@ -434,7 +404,7 @@ impl Mover<'_> {
         let (leaving, mut disks) =
             (self.control.leaving(), self.planned.from.iter().map(|it| it.disk));
         let unwanted = disks.find(|it| leaving.contains(it) && self.view.is_online(*it));
-        unwanted.or(self.replaced_by(target).map(|it| it.disk))
+        unwanted.or(self.planned.replaced_by(target).map(|it| it.disk))
     }
 
     /// Not if a truncation has taken the extents away.

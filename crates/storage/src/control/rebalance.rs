@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
-use conclave_types::{DiskId, Member};
+use conclave_types::{DiskId, Level, Member};
 use tokio::sync::MutexGuard;
 
 use super::Control;
@@ -18,10 +18,8 @@ use super::repair::{PAUSES_BEFORE_RETRY, is_rescue};
 use crate::headroom::{headroom_bytes, slack_bytes};
 use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::Geometry;
-use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
-use crate::metadata::space::disks_of;
-use crate::reshape::{Distribution, Goal, Outcome, Shift, votes_after};
-use crate::{Error, Mistake, NewDisk, Obstacle, Placement, Rebalancing, Reshape};
+use crate::reshape::{Distribution, Goal, Outcome, votes_after};
+use crate::{Error, Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 
 /// How long an order waits to see a disk either answer or go offline.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
@@ -112,10 +110,13 @@ impl Control {
             self.propose(Change::AddDisk { disk, address, failure_group, holds_data }).await?;
             node.runtime.probe("storage: step disk added");
         }
-        let bytes_per_second = (request.bytes_per_second)
+        let unnamed = match view.level >= Level::V0_6 {
+            true => 0,
+            false => node.settings.rebalance_bytes_per_second,
+        };
+        let bytes_per_second = (request.bytes_per_second.map(|rate| rate.max(1)))
             .or(before.as_ref().map(|goal| goal.bytes_per_second))
-            .unwrap_or(node.settings.rebalance_bytes_per_second)
-            .max(1);
+            .unwrap_or(unnamed);
         let dead = match request.remove {
             Some(disk) if self.is_dead(disk).await? => Some(disk),
             _ => None,
@@ -237,8 +238,21 @@ impl Control {
         self.goal().map(|goal| goal.leaving).unwrap_or_default()
     }
 
+    /// That of each move.
     pub(super) fn move_rate(&self) -> Option<u64> {
-        self.goal().map(|goal| goal.bytes_per_second)
+        self.catalog.read(|catalog| Some(self.rates_of(catalog.contents().goal.as_ref()?).0))
+    }
+
+    /// That of each move, and of all together.
+    pub(super) fn rates_of(&self, goal: &Goal) -> (u64, u64) {
+        let (settings, repairs) = (&self.node.settings, *self.repairs_at_once.lock() as u64);
+        let usual = settings.rebalance_bytes_per_second;
+        let all = match (goal.bytes_per_second, repairs) {
+            (0, 0) => usual,
+            (0, _) => usual.max(settings.resync_bytes_per_second).saturating_mul(repairs),
+            (named, _) => named,
+        };
+        ((all / repairs.max(1)).max(1), all)
     }
 
     pub(super) fn rebalancing(&self) -> Option<Rebalancing> {
@@ -250,10 +264,10 @@ impl Control {
             return Some(Rebalancing { obstacle, ..Rebalancing::default() });
         };
         Some(Rebalancing {
+            bytes_per_second: self.rates_of(&goal).1,
             leaving: goal.leaving,
             moved_bytes: goal.moved_extents * extent_size,
             total_bytes: goal.total_extents.max(goal.moved_extents) * extent_size,
-            bytes_per_second: goal.bytes_per_second,
             obstacle,
         })
     }
@@ -269,7 +283,9 @@ impl Control {
 
     pub(super) async fn rebalance(self: Arc<Self>) -> Result<(), Error> {
         let node = &self.node;
-        self.finish_move().await?;
+        for file in self.catalog.read(Catalog::moving_files) {
+            self.finish_move(file).await?;
+        }
         let (pause, mut repair_at) = (node.settings.retry_pause, node.runtime.now());
         let mut repaired_in = node.disks.view()?.epoch;
         loop {
@@ -353,10 +369,8 @@ impl Control {
         });
         let needed_back = self.unvouched.lock().values().next().map(|(disk, _)| *disk);
         let changing = self.changing.lock().await;
-        // Moving part of a lane makes its map longer.
-        let may_split = self.make_room(0).await.is_ok();
-        let distribution = self.distribution(geometry.clone());
-        if distribution.strays() == 0
+        let mut agenda = self.draw_up(&view, &goal, &geometry).await;
+        if agenda.distribution.strays() == 0
             && needed_back.is_none()
             && let Some(change) = conclusion(&view, &goal, &geometry)
             && (stuck_votes.is_none() || !matches!(change, Change::RemoveDisk(_)))
@@ -376,25 +390,10 @@ impl Control {
             self.catalog.wait_for(|catalog| is_clear(catalog).then_some(())).await;
             return Ok(self.propose(change).await?);
         }
-        // Files that come and go can unbalance the disks as fast as moves even them out.
-        let is_chasing =
-            distribution.strays() == 0 && goal.moved_extents > goal.total_extents / 2 * 3 + 1;
-        let next = distribution.next(|disk| view.is_online(disk)).filter(|_| !is_chasing);
-        if let Some((file, planned)) =
-            next.and_then(|shift| self.plan_move(&geometry, &shift, may_split))
-        {
-            let absent = Vec::from_iter(may_hold_a_last_copy(&view, &goal, &planned));
-            if let Some(&disk) =
-                absent.iter().find(|it| !self.is_overdue(&view, **it, settings.copy_patience))
-            {
-                return Err(Obstacle::Away(disk).into());
-            }
+        if let Some(step) = self.next_step(&mut agenda)? {
             drop(reshaping);
             *self.obstacle.lock() = None;
-            if !self.make_move(&view, &file, (planned, absent.first().copied()), changing).await? {
-                self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
-            }
-            return Ok(());
+            return Ok(self.follow(agenda, step, changing).await?);
         }
         if let Some(disk) = needed_back {
             // Not before all else has moved, or looking at these again could take all the time.
@@ -403,7 +402,7 @@ impl Control {
             return Err(Obstacle::LastCopy(disk).into());
         }
         if let Some(obstacle) =
-            stuck_votes.or_else(|| self.last_obstacle(&view, &geometry, &distribution))
+            stuck_votes.or_else(|| self.last_obstacle(&view, &geometry, &agenda.distribution))
         {
             return Err(obstacle.into());
         }
@@ -444,81 +443,10 @@ impl Control {
         }
         self.node.disks.catch_up().await.map(drop)
     }
-
-    /// Visits every lane that may be moved. The files of the vote disks move only with a vote.
-    fn for_each_lane(&self, mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors)) {
-        for file in self.list().iter().filter(|it| it.options.placement == Placement::Pairs) {
-            let unvouched = self.unvouched.lock();
-            let held = Vec::from_iter(
-                unvouched.range((file.id, 0)..=(file.id, u64::MAX)).map(|((_, index), _)| *index),
-            );
-            drop(unvouched);
-            for (rows, lane) in file.extents.lanes() {
-                let mut start = 0;
-                for end in held.iter().filter_map(|index| rows.row_of(*index)).chain([rows.count]) {
-                    if start < end {
-                        let part = Rows { first: rows.index_of(start), count: end - start, ..rows };
-                        visit(file, part, &lane.iter().map(|copy| copy.plus(start)).collect());
-                    }
-                    start = end + 1;
-                }
-            }
-        }
-    }
-
-    fn distribution(&self, geometry: Geometry) -> Distribution {
-        let mut lanes = Vec::new();
-        let space = self.catalog.read(|catalog| catalog.space().clone());
-        self.for_each_lane(|_, rows, lane| lanes.push((disks_of(lane), rows.count)));
-        Distribution::new(geometry, &space, lanes.into_iter())
-    }
-
-    /// Finds extents for as much of `shift` as lies in one lane, and fits in one gap of each disk.
-    fn plan_move(
-        &self,
-        geometry: &Geometry,
-        shift: &Shift,
-        may_split: bool,
-    ) -> Option<(Arc<FileMap>, Move)> {
-        let gap = |disk: DiskId, wanted: u32| {
-            self.catalog.read(|it| it.space().gap_for(disk, geometry.disks[&disk].extents, wanted))
-        };
-        let longest_gap = shift.gainers().map(|disk| gap(disk, u32::MAX).len() as u32).min();
-        let room = longest_gap.unwrap_or(u32::MAX);
-        let mut best: Option<(Arc<FileMap>, Rows, Mirrors)> = None;
-        self.for_each_lane(|file, rows, lane| {
-            let is_longer = best.as_ref().is_none_or(|(_, best, _)| best.count < rows.count);
-            let is_whole = rows.count <= room && !geometry.allows(&shift.from);
-            if disks_of(lane) == shift.from && is_longer && (may_split || is_whole) {
-                best = Some((file.clone(), rows, lane.clone()));
-            }
-        });
-        let (file, mut rows, from) = best?;
-        rows.count = rows.count.min(room);
-        if may_split {
-            rows.count = rows.count.min(shift.extents);
-        }
-        let place = |&disk: &DiskId| {
-            let kept = from.iter().find(|copy| copy.disk == disk).copied();
-            kept.unwrap_or_else(|| Location { disk, extent: gap(disk, rows.count).start })
-        };
-        let to = shift.to.iter().map(place).collect();
-        (rows.count > 0).then_some((file, Move { rows, from, to, has_switched: false }))
-    }
 }
 
 fn is_offline(view: &View, disk: DiskId) -> bool {
     !view.disks.get(&disk).is_some_and(Disk::in_group)
-}
-
-/// The disks whose copies `planned` would free unread, unless they were dead already when the operator asked for
-/// their removal. Their mirrors may have damage.
-fn may_hold_a_last_copy(view: &View, goal: &Goal, planned: &Move) -> impl Iterator<Item = DiskId> {
-    let is_given_up = |disk: &DiskId| goal.given_up.contains(disk) && !view.disks[disk].in_group();
-    planned
-        .lost()
-        .map(|copy| copy.disk)
-        .filter(move |disk| !view.is_online(*disk) && !is_given_up(disk))
 }
 
 /// What must change in the epoch record before data can move, if anything.

@@ -16,7 +16,7 @@ use crate::headroom::leave_headroom;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
 use crate::reshape::{Candidate, Overdue, repaired_votes};
-use crate::{BlockFormat, Error, File, Kind, Placement, Purpose, Reshape};
+use crate::{Error, File, Placement, Purpose, Reshape};
 
 /// After so many pauses, what could not be repaired is tried again.
 pub(super) const PAUSES_BEFORE_RETRY: u32 = 20;
@@ -83,6 +83,12 @@ impl Control {
             !view.disks[&it.disk].holds_data || self.catalog.read(take).is_ok()
         };
         among(candidates.iter().filter(keeps_headroom).map(|(_, it)| it).collect())
+    }
+
+    /// Moves can take minutes, so they give way to the vote of a dead disk.
+    pub(super) fn is_vote_due(&self, view: &View) -> bool {
+        view.vote_slots().iter().any(|vote_slot| !vote_slot.online)
+            && self.votes_to_repair(view).is_some_and(|votes| is_rescue(view, &votes))
     }
 
     /// Whether the files of the vote disks are on just those, as they are not while a vote moves.
@@ -193,7 +199,7 @@ impl Control {
 
     /// Whether the online copies of extent `index` lack nothing that an absent one may have.
     pub(super) async fn vouches_for(&self, file: &File, index: u64) -> Result<bool, Error> {
-        let is_vouched_for = match self.examine(file, index).await {
+        let is_vouched_for = match self.node.examine(file, index).await {
             // What the file has lost meanwhile needs no copy.
             Err(Error::NotFound(_) | Error::PastEnd { .. }) => true,
             Err(Error::Evicted) => return Err(Error::Evicted),
@@ -203,37 +209,5 @@ impl Control {
             self.node.runtime.probe("storage: an absent disk may have the last sound copy");
         }
         Ok(is_vouched_for || self.node.runtime.planted(Bug("TimerGivesUpLastCopy")))
-    }
-
-    async fn examine(&self, file: &File, index: u64) -> Result<bool, Error> {
-        let (node, priority, block) = (&self.node, Priority::Background, BLOCK_SIZE as u64);
-        let Some(access) = file.access().await else { return Ok(true) };
-        let (map, start) = (access.map.clone(), index * node.root.extent_size);
-        let bytes = start..map.size.next_multiple_of(block).min(start + node.root.extent_size);
-        if bytes.is_empty() {
-            return Ok(true);
-        }
-        if map.is_register() {
-            drop(access);
-            let heard =
-                file.read_editions(bytes.start / block..bytes.end / block, priority).await?;
-            return Ok(heard.iter().all(|it| it.is_certain));
-        }
-        let is_opaque = map.options.format == BlockFormat::Opaque;
-        let has_an_owner =
-            map.options.placement == Placement::Pairs && map.options.kind == Kind::Database;
-        if is_opaque || !has_an_owner {
-            for span in access.spans(bytes.clone()) {
-                let verifier = file.verifier(&access, (index, &span.bytes), priority).await?;
-                if !verifier.are_intact(&node.disks.read_copies(&[span], priority).await?[0]) {
-                    return Ok(false);
-                }
-            }
-        }
-        drop(access);
-        if !has_an_owner {
-            return Ok(true);
-        }
-        Ok(node.ask_owner(map, bytes).await.unwrap_or(is_opaque))
     }
 }

@@ -10,18 +10,19 @@ use std::time::Duration;
 use conclave_cluster::{Change, DiskState, ProposeError, Stamp, View};
 use conclave_disk::Priority;
 use conclave_runtime::Task;
-use conclave_types::{DiskId, Epoch, codec};
+use conclave_types::{DiskId, Epoch};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
 use super::Control;
-use super::watch::RACES_BEFORE_HOLD;
+use super::watch::{Dealt, RACES_BEFORE_HOLD};
 use crate::errand::{Doubts, Errand, Patch, Target};
 use crate::metadata::absences::Absence;
+use crate::metadata::catalog::Catalog;
 use crate::mirror::{Blocks, Changes, Chunks};
 use crate::node::Node;
-use crate::protocol::{MemberRequest, Request};
+use crate::protocol::MemberRequest;
 use crate::{Error, File, Placement, ResyncProgress};
 
 /// The most extents that one watch covers, and that are asked about at once whether they are holes.
@@ -139,9 +140,8 @@ impl Resync<'_> {
         // The disk may become the copy that is read, so it must not lack what a dead writer left.
         self.control.after_dead_turns().await;
         // Nor may a member still read from it what a move has taken away, and this has passed over.
-        catalog
-            .wait_for(|it| it.moving_file().is_none_or(|file| !file.is_switching()).then_some(()))
-            .await;
+        let is_switching = |it: &Catalog| it.contents().files.values().any(|it| it.is_switching());
+        catalog.wait_for(|it| (!is_switching(it)).then_some(())).await;
         self.propose(Change::Resynced { disk: self.disk, since: self.since }).await
     }
 
@@ -365,23 +365,15 @@ impl Resync<'_> {
 
     /// Returns whether it could, and only once every write has ended or its writer is fenced.
     async fn have_copied(&self, window: &[Suspect], priority: Priority) -> Result<bool, Stop> {
-        let (node, view) = (&self.control.node, self.view()?);
+        let view = self.view()?;
         if window.iter().all(|it| it.is_mirrored && *it.blocks == Blocks::ALL && it.races == 0) {
             let patches = window.iter().map(|it| (it.file.id(), it.patch)).collect();
             let errand = Errand { target: Target { disk: self.disk, since: self.since }, patches };
-            let request = codec::encode(&Request::ToMember(MemberRequest::Copy(errand)));
-            // From the disk's own zone, only the source has to cross.
-            let (mut members, zone) = (Vec::from_iter(view.on_duty()), view.zone_of(self.disk));
-            members.sort_by_cached_key(|it| {
-                (view.zones.of_node(it.node) != zone, node.runtime.random())
-            });
-            for member in members {
-                match node.ask(member, &request).await? {
-                    Some(Some(is_done)) => return Ok(is_done),
-                    // The watch sees that a member has gone, and has all of it copied again.
-                    None => return Ok(true),
-                    Some(None) => {}
-                }
+            match self.control.deal_out(&view, self.disk, MemberRequest::Copy(errand)).await? {
+                Dealt::Ended(is_done) => return Ok(is_done),
+                // The watch sees that a member has gone, and has all of it copied again.
+                Dealt::Lost => return Ok(true),
+                Dealt::Declined => {}
             }
         }
         let copies = join_all(window.iter().map(|it| self.copy(it, &view, priority))).await;

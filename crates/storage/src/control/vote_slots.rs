@@ -170,7 +170,7 @@ impl Control {
         self.commit(Record::Reseat { file: file.id, extents }).await?;
         drop(changing);
         self.node.runtime.probe("storage: step file reseated");
-        self.finish_move().await?;
+        self.finish_move(file.id).await?;
         Ok(true)
     }
 }

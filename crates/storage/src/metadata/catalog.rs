@@ -110,7 +110,7 @@ pub(crate) enum Record {
     EndWrite(RequestId),
     /// Begins, changes or ends a rebalancing.
     Aim(Option<Goal>),
-    /// The steps of a move, of which there is one at a time. `control::moves` explains them.
+    /// The steps of a move, of which each file has one at a time, and below level 6 only one file. `control::moves` explains them.
     BeginMove {
         file: FileId,
         planned: Move,
@@ -145,6 +145,8 @@ pub(crate) enum Record {
     SumsRenewed,
     /// From level 6 on.
     Reformat(FileId, BlockFormat),
+    /// Like `ReleaseMove`, for one of [`Contents::also_vacated`]. From level 6 on.
+    ReleaseMoveOf(FileId),
 }
 
 impl Record {
@@ -172,7 +174,7 @@ pub(crate) struct Contents {
     pub intents: Vec<Intent>,
     receipts: BTreeMap<NodeId, Receipts>,
     /// The copies that a move has given up, but that some member may still write.
-    pub vacated: Option<(FileId, Vec<Run>)>,
+    vacated: Option<(FileId, Vec<Run>)>,
     pub goal: Option<Goal>,
     pub estate: Option<Estate>,
     pub absences: Absences,
@@ -183,6 +185,10 @@ pub(crate) struct Contents {
     /// In a checkpoint it follows `attested`, if it is true.
     #[serde(skip)]
     pub has_new_sums: bool,
+    /// What other moves have given up while there was something `vacated`. From level 6 on.
+    /// In a checkpoint it follows `has_new_sums`, unless it is empty.
+    #[serde(skip)]
+    also_vacated: BTreeMap<FileId, Vec<Run>>,
 }
 
 impl Contents {
@@ -193,7 +199,9 @@ impl Contents {
 
     /// As a checkpoint.
     pub fn encode(&self) -> Vec<u8> {
-        if self.has_new_sums {
+        if !self.also_vacated.is_empty() {
+            codec::encode(&(self, &self.attested, self.has_new_sums, &self.also_vacated))
+        } else if self.has_new_sums {
             codec::encode(&(self, &self.attested, true))
         } else if self.attested.is_empty() {
             codec::encode(self)
@@ -207,7 +215,12 @@ impl Contents {
         if !rest.is_empty() {
             (contents.attested, rest) = codec::decode_prefix(rest)?;
         }
-        contents.has_new_sums = !rest.is_empty() && codec::decode(rest)?;
+        if !rest.is_empty() {
+            (contents.has_new_sums, rest) = codec::decode_prefix(rest)?;
+        }
+        if !rest.is_empty() {
+            contents.also_vacated = codec::decode(rest)?;
+        }
         Ok(contents)
     }
 
@@ -216,7 +229,8 @@ impl Contents {
         let files = self.files.values().map(|file| (file.id, file.extents.runs_from(0)));
         let shadows = |file: &Arc<FileMap>| Some((file.id, file.moving.as_ref()?.shadow_runs()));
         let shadows = self.files.values().filter_map(shadows);
-        files.chain(shadows).chain(self.quarantine.clone()).chain(self.vacated.clone())
+        let vacated = self.vacated.clone().into_iter().chain(self.also_vacated.clone());
+        files.chain(shadows).chain(self.quarantine.clone()).chain(vacated)
     }
 }
 
@@ -357,8 +371,19 @@ impl Catalog {
         later.map(|(_, id)| &self.contents.files[id])
     }
 
-    pub fn moving_file(&self) -> Option<&Arc<FileMap>> {
-        self.contents.files.values().find(|file| file.moving.is_some())
+    /// Those that have a move, or whose last one has yet to be released.
+    pub fn moving_files(&self) -> Vec<FileId> {
+        let Contents { files, vacated, also_vacated, .. } = &self.contents;
+        let moving = files.values().filter(|file| file.moving.is_some()).map(|file| file.id);
+        moving.chain(vacated.iter().map(|it| it.0)).chain(also_vacated.keys().copied()).collect()
+    }
+
+    /// The record that frees the copies that `file` has given up, if there are any.
+    pub fn release_of(&self, file: FileId) -> Option<Record> {
+        match &self.contents.vacated {
+            Some((first, _)) if *first == file => Some(Record::ReleaseMove),
+            _ => self.contents.also_vacated.get(&file).map(|_| Record::ReleaseMoveOf(file)),
+        }
     }
 
     pub fn is_shrinking(&self, file: FileId) -> bool {
@@ -430,24 +455,18 @@ impl Catalog {
             Record::SumsRenewed => self.contents.has_new_sums = true,
             Record::BeginMove { file, planned } => {
                 assert!(
-                    self.moving_file().is_none() && self.contents.vacated.is_none(),
+                    self.contents.files[file].moving.is_none() && self.release_of(*file).is_none(),
                     "storage invariant 7: a move begins before the last has ended"
                 );
                 self.take(*file, &planned.shadow_runs());
                 self.remap(*file).moving = Some(planned.clone());
             }
-            Record::SwitchMove { file, stamp } => {
-                let FileMap { extents, moving, tenure, options, .. } = self.remap(*file);
-                let moving = moving.as_mut().expect("a switch follows a beginning");
-                if !options.format.is_write_once() {
-                    tenure.note_move(moving, *stamp);
-                }
-                assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
-                extents.relocate(moving.rows, &moving.to);
-                moving.has_switched = true;
-                self.count_move(*file);
-            }
+            Record::SwitchMove { file, stamp } => self.switch_move(*file, *stamp),
             Record::EndMove { file } => self.end_move(*file),
+            Record::ReleaseMoveOf(file) => {
+                let runs = self.contents.also_vacated.remove(file);
+                self.space.give_back(&runs.expect("a release follows an end"));
+            }
             Record::ReleaseMove => {
                 let (_, runs) = self.contents.vacated.take().expect("a release follows an end");
                 self.space.give_back(&runs);
@@ -458,6 +477,18 @@ impl Catalog {
     fn attest(&mut self, file: FileId, news: &Attestation) {
         let most = self.extent_size / EXTENT_BYTES_PER_ATTESTED;
         self.contents.attested.note(file, news, most as usize);
+    }
+
+    fn switch_move(&mut self, file: FileId, stamp: Stamp) {
+        let FileMap { extents, moving, tenure, options, .. } = self.remap(file);
+        let moving = moving.as_mut().expect("a switch follows a beginning");
+        if !options.format.is_write_once() {
+            tenure.note_move(moving, stamp);
+        }
+        assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
+        extents.relocate(moving.rows, &moving.to);
+        moving.has_switched = true;
+        self.count_move(file);
     }
 
     fn count_move(&mut self, file: FileId) {
@@ -472,8 +503,14 @@ impl Catalog {
     }
 
     fn vacate(&mut self, file: FileId, runs: Vec<Run>) {
-        let earlier = self.contents.vacated.replace((file, runs));
-        assert!(earlier.is_none(), "storage invariant 1: the extents of a move would leak");
+        assert!(
+            self.release_of(file).is_none(),
+            "storage invariant 1: the extents of a move would leak"
+        );
+        match self.contents.vacated {
+            None => self.contents.vacated = Some((file, runs)),
+            Some(_) => _ = self.contents.also_vacated.insert(file, runs),
+        }
     }
 
     fn take(&mut self, file: FileId, runs: &[Run]) {

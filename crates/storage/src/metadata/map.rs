@@ -185,6 +185,18 @@ impl Move {
         self.from.iter().copied().filter(|copy| !self.to.contains(copy))
     }
 
+    pub fn replaced_by(&self, target: Location) -> Option<Location> {
+        self.gained().zip(self.lost()).find(|(new, _)| *new == target).map(|(_, old)| old)
+    }
+
+    /// The old copies of `row`, starting with the one that `target` replaces. Where no checksum decides, that
+    /// keeps each copy as it was, while taking its mirror would make two of any damage.
+    pub fn sources(&self, target: Location, row: u32) -> Mirrors {
+        let mut sources = self.from.clone();
+        sources.sort_by_key(|source| self.replaced_by(target) != Some(*source));
+        sources.iter().map(|source| source.plus(row)).collect()
+    }
+
     /// Where the copies start that are written but not read.
     fn shadows(&self) -> Mirrors {
         if self.has_switched { self.lost().collect() } else { self.gained().collect() }

@@ -4,7 +4,7 @@
 //! Data that may not stay where it is goes first. After that, each shift lowers the sum over all
 //! disks of used² / capacity, which is least when all are equally full. So the shifts come to an end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_types::DiskId;
 
@@ -67,6 +67,12 @@ impl Distribution {
         self.lanes.iter().filter(|(lane, _)| !self.geometry.allows(lane)).map(|(_, it)| it).sum()
     }
 
+    /// Those that have a copy of such an extent.
+    pub fn disks_with_strays(&self) -> impl Iterator<Item = DiskId> {
+        let strays = self.lanes.keys().filter(|lane| !self.geometry.allows(lane));
+        BTreeSet::from_iter(strays.flatten().copied()).into_iter()
+    }
+
     pub fn strays_with_two_copies(&self) -> u64 {
         let is_stray = |lane: &Lane| lane.len() == 2 && !self.geometry.allows(lane);
         self.lanes.iter().filter(|(lane, _)| is_stray(lane)).map(|(_, it)| it).sum()
@@ -83,15 +89,30 @@ impl Distribution {
 
     /// The next shift, if any is needed or worthwhile, onto pairs and disks that are `online`.
     pub fn next(&self, online: impl Fn(DiskId) -> bool) -> Option<Shift> {
+        self.next_among(online, |_| true)
+    }
+
+    /// The same, of those that `are_free` to begin. Nothing is evened out while one that is needed must wait.
+    pub fn next_among(
+        &self,
+        online: impl Fn(DiskId) -> bool,
+        are_free: impl Fn(&Shift) -> bool,
+    ) -> Option<Shift> {
         let (mut strays, settled): (Vec<&Lane>, Vec<&Lane>) =
             self.lanes.keys().partition(|lane| !self.geometry.allows(lane));
         // Data that has lost a copy is the most urgent.
         strays.sort_by_key(|lane| lane.iter().filter(|disk| online(**disk)).count());
         let cheapest = |shifts: Vec<Shift>| {
-            shifts.into_iter().min_by(|one, other| self.cost(one).total_cmp(&self.cost(other)))
+            shifts
+                .into_iter()
+                .filter(&are_free)
+                .min_by(|one, other| self.cost(one).total_cmp(&self.cost(other)))
         };
         if let Some(shift) = strays.iter().find_map(|lane| cheapest(self.options(lane, &online))) {
             return Some(shift);
+        }
+        if strays.iter().any(|lane| !self.options(lane, &online).is_empty()) {
+            return None;
         }
         let mut disks: Vec<DiskId> = self.used.keys().copied().collect();
         disks.sort_by(|one, other| self.fullness(*other).total_cmp(&self.fullness(*one)));
@@ -104,13 +125,15 @@ impl Distribution {
 
     /// Counts `shift` as made.
     pub fn apply(&mut self, shift: &Shift) {
-        let extents = u64::from(shift.extents);
-        *self.lanes.get_mut(&shift.from).expect("a shift starts from a lane") -= extents;
+        let left = self.lanes.get_mut(&shift.from).expect("a shift starts from a lane");
+        // A file may have grown since its lanes were counted.
+        let extents = u64::from(shift.extents).min(*left);
+        *left -= extents;
         *self.lanes.entry(shift.to.clone()).or_default() += extents;
         self.lanes.retain(|_, extents| *extents > 0);
         for (disk, used) in &mut self.used {
-            *used += if shift.to.contains(disk) { shift.extents } else { 0 };
-            *used -= if shift.from.contains(disk) { shift.extents } else { 0 };
+            *used += if shift.to.contains(disk) { extents as u32 } else { 0 };
+            *used -= if shift.from.contains(disk) { extents as u32 } else { 0 };
         }
     }
 
@@ -174,8 +197,6 @@ impl Distribution {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::metadata::space::disks_of;
     use crate::reshape::pairs;

@@ -27,7 +27,7 @@ pub struct Reshape {
     pub remove: Option<DiskId>,
     /// A disk that is being removed, and is to stay after all.
     pub keep: Option<DiskId>,
-    /// The default is the rate of the rebalancing under way, or else that of the settings.
+    /// Of all moves together. The default is the rate of the rebalancing under way, or else that of the settings.
     pub bytes_per_second: Option<u64>,
     /// Only find out whether it would be refused, and how much it would move.
     pub dry_run: bool,
@@ -143,6 +143,7 @@ pub(crate) struct Goal {
     pub given_up: BTreeSet<DiskId>,
     /// The only mirror pairs that are to remain. Every disk that stays is in one.
     pub pairs: Vec<[DiskId; 2]>,
+    /// Of all moves together. From level 6 on it is zero if nobody has named a rate.
     pub bytes_per_second: u64,
     /// These count each copy that is made, or whose data is deleted while it is being made.
     pub moved_extents: u64,
