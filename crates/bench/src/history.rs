@@ -23,7 +23,7 @@ use crate::Bench;
 use crate::calendar::booked_at;
 use crate::client::Integer::{self, Big, Int};
 use crate::ledger::Ledger;
-use crate::load::{copy, put};
+use crate::load::{Loader, put};
 use crate::sample::Sample;
 use crate::share::Share;
 use crate::workload::{
@@ -330,13 +330,13 @@ impl Bench {
         let ((table, names, kinds), workload) = (pass.table.columns(), self.workload);
         let time = if self.options.dated { ", booked_at" } else { "" };
         let columns = kinds.len() + usize::from(self.options.dated);
-        let mut connection = self.connect(instance).await?;
+        let mut loader = Loader::new(self, instance, sent);
         for slice in slices {
             let mut account = (pass.cuts[slice].rank(), openings[slice]);
-            let mut write = |item: Item, data: &mut Vec<u8>| {
+            let write = |item: Item, account: &mut (u64, Sum), data: &mut Vec<u8>| {
                 let row: &[i64] = match pass.table {
                     Table::Transfers => &item.transfer(workload).columns(),
-                    Table::Entries => &pass.enter(item, workload, &mut account),
+                    Table::Entries => &pass.enter(item, workload, account),
                 };
                 kinds.iter().zip(row).for_each(|(&kind, &number)| put(data, kind, number));
                 if self.options.dated {
@@ -351,7 +351,7 @@ impl Bench {
                     rest.partition_point(|&it| pass.table.ledger_of(it, workload) == ledger);
                 let (target, rows) =
                     (format!("{table}{ledger} ({names}{time})"), rest[..count].iter().copied());
-                copy(&mut connection, (&target, columns), rows, sent, &mut write).await?;
+                loader.copy((&target, columns), rows, &mut account, write).await?;
                 rest = &rest[count..];
             }
         }

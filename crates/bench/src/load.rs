@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 
 use crate::calendar::RETENTION;
-use crate::client::Connection;
 use crate::client::Integer::{self, Big, Int};
+use crate::client::{Connection, Failure};
+use crate::desk::Answer;
 use crate::history::Sums;
 use crate::share::Share;
 use crate::workload::{OPENING_BALANCE, Workload};
@@ -35,6 +37,8 @@ const NOT_ITS_OWN: &str = "and no bench made it, as far as this one can tell. Dr
     and procedures, or send transfers into it with --steps run,verify";
 /// Their sums take 1 GiB.
 const ACCOUNTS_AT_ONCE: u64 = 1 << 26;
+/// How often one `COPY` is sent, if instances keep failing.
+const ATTEMPTS: usize = 10;
 const CHUNK_BYTES: usize = 64 << 10;
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const COPY_TRAILER: &[u8] = b"\xff\xff";
@@ -173,6 +177,8 @@ impl Bench {
 
         let (accounts, skew) = (workload.accounts, case.skew());
         let mark = format!("INSERT INTO {mark} VALUES ({accounts}, {history}, {skew})");
+        // The instance of the first connection may have failed meanwhile.
+        let mut first = self.connect(0).await?;
         first.run(&mark, |_| ()).await?;
         // PostgreSQL would otherwise do these during the run. A server may refuse either.
         let vacuums = ledgers.iter().map(|ledger| format!("VACUUM ANALYZE accounts{ledger}"));
@@ -193,8 +199,8 @@ impl Bench {
             for first in firsts.skip(share.number as usize).step_by(share.count as usize) {
                 let ids = first..end.min(first + ACCOUNTS_AT_ONCE);
                 let sums = self.sum_up(ids.clone(), (self.history, self.history)).await?;
-                let mut connection = self.connect(share.number as usize).await?;
-                copy_accounts(&mut connection, self.workload, (ids, &sums), &rows).await?;
+                copy_accounts(&mut Loader::new(self, share.number as usize, &rows), ids, &sums)
+                    .await?;
             }
             Ok(())
         };
@@ -202,16 +208,12 @@ impl Bench {
     }
 }
 
-async fn copy_accounts(
-    connection: &mut Connection,
-    workload: Workload,
-    (ids, sums): (Range<u64>, &Sums),
-    rows: &AtomicU64,
-) -> Result<()> {
+async fn copy_accounts(loader: &mut Loader<'_>, ids: Range<u64>, sums: &Sums) -> Result<()> {
+    let workload = loader.bench.workload;
     let ledgers = workload.ledgers();
     let each = u64::from(workload.accounts) / ledgers.len() as u64;
     for (number, ledger) in (0..).zip(ledgers) {
-        let write = |id: u64, data: &mut Vec<u8>| {
+        let write = |id: u64, (): &mut (), data: &mut Vec<u8>| {
             let sum = sums.of(id);
             put(data, Big, id as i64);
             put_bytes(data, format!("holder {id}").as_bytes());
@@ -219,19 +221,76 @@ async fn copy_accounts(
             put(data, Big, sum.count);
         };
         let own = ids.start.max(1 + number * each)..ids.end.min(1 + (number + 1) * each);
-        copy(connection, (&format!("accounts{ledger}"), 4), own, rows, write).await?;
+        loader.copy((&format!("accounts{ledger}"), 4), own, &mut (), write).await?;
     }
     Ok(())
 }
 
-/// Copies a row for each item. `write` puts so many `columns`.
-pub(crate) async fn copy<T>(
+/// A connection that loads rows, and another in its place if its instance fails.
+pub(crate) struct Loader<'a> {
+    bench: &'a Bench,
+    instance: usize,
+    connection: Option<Connection>,
+    rows: &'a AtomicU64,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(bench: &'a Bench, instance: usize, rows: &'a AtomicU64) -> Self {
+        Self { bench, instance, connection: None, rows }
+    }
+
+    /// Copies a row for each item, exactly once. `write` puts so many columns, and keeps its `state` from one row to the next.
+    pub async fn copy<T, S: Copy>(
+        &mut self,
+        target @ (table, _): (&str, usize),
+        items: impl Iterator<Item = T> + Clone,
+        state: &mut S,
+        write: impl Fn(T, &mut S, &mut Vec<u8>),
+    ) -> Result<()> {
+        let (first, mut may_have_landed) = (*state, false);
+        for attempt in 1.. {
+            let mut connection = match self.connection.take() {
+                Some(connection) => connection,
+                None => self.bench.connect(self.instance).await?,
+            };
+            let mut sent = 0;
+            *state = first;
+            let write = |item, data: &mut Vec<u8>| {
+                sent += 1;
+                write(item, state, data);
+            };
+            let Err(failure) = copy(&mut connection, target, items.clone(), self.rows, write).await
+            else {
+                self.connection = Some(connection);
+                break;
+            };
+            let reason = failure.to_string();
+            match failure.into() {
+                // No other `COPY` has any of these keys, and one is all or nothing.
+                Answer::DuplicateKey if may_have_landed => break,
+                answer @ (Answer::Conflict | Answer::Unavailable | Answer::Unknown)
+                    if attempt < ATTEMPTS =>
+                {
+                    may_have_landed |= matches!(answer, Answer::Unknown);
+                }
+                _ => bail!("cannot load {table}: {reason}"),
+            }
+            self.bench.options.say(format_args!("loading some rows again, after: {reason}"));
+            self.rows.fetch_sub(sent, Relaxed);
+            self.instance += 1;
+            self.bench.runtime.sleep(Duration::from_secs(1)).await;
+        }
+        Ok(())
+    }
+}
+
+async fn copy<T>(
     connection: &mut Connection,
     (table, columns): (&str, usize),
     items: impl Iterator<Item = T>,
     rows: &AtomicU64,
     mut write: impl FnMut(T, &mut Vec<u8>),
-) -> Result<()> {
+) -> Result<(), Failure> {
     let mut items = items.peekable();
     if items.peek().is_none() {
         return Ok(());
@@ -252,7 +311,7 @@ pub(crate) async fn copy<T>(
         }
         rows.fetch_add(count, Relaxed);
     };
-    connection.copy_in(table, fill).await.with_context(|| format!("cannot load {table}"))
+    connection.copy_in(table, fill).await
 }
 
 #[inline]
