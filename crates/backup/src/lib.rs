@@ -83,7 +83,7 @@ pub use restore::{Bookmark, Restoration, restore};
 pub use series::Series;
 pub use service::{LargeWork, Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
-pub use take::{Source, take, time_of_day};
+pub use take::{Source, take, take_for_reader, time_of_day};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,15 +1,16 @@
 //! Backing up a cluster through its admin service, and restoring in place of a format.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use conclave_backup::{Contents, Progress, Refusal, Request, Source};
 use conclave_plan::catalog::Catalog;
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::NodeId;
 use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
+use futures::future::{BoxFuture, join_all, select_ok};
 use parking_lot::Mutex;
 
 use crate::admin::{Session, ask_for_report};
@@ -18,6 +19,9 @@ use crate::formatting::{Aim, Formatting};
 use crate::{Deployment, Settings};
 
 const REPORT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long the instances that read the data for a backup are not chosen anew.
+const READERS_LIFE: Duration = Duration::from_secs(30);
 
 /// Attaching takes up to five round trips, and the other cluster may be seconds away.
 const FAR_PATIENCE: Duration = Duration::from_secs(15);
@@ -33,7 +37,15 @@ pub struct Cluster {
     /// How long the last session took to attach.
     attach_time: Mutex<Duration>,
     idle: Mutex<Vec<Session>>,
+    readers: tokio::sync::Mutex<Readers>,
     pub(crate) idle_at_control: Mutex<Vec<Session>>,
+}
+
+/// The instances that take turns at reading runs and pages, each with its idle sessions.
+#[derive(Default)]
+struct Readers {
+    chosen_at: Option<Instant>,
+    turns: VecDeque<(NodeId, Vec<Session>)>,
 }
 
 impl Cluster {
@@ -46,6 +58,7 @@ impl Cluster {
             instance: None,
             attach_time: Mutex::default(),
             idle: Mutex::default(),
+            readers: Default::default(),
             idle_at_control: Mutex::default(),
         }
     }
@@ -75,6 +88,28 @@ impl Cluster {
         self.attach(self.choose().await).await
     }
 
+    /// With the instance whose turn it is to read, unless none is fit.
+    async fn session_for_data(&self) -> Result<(Option<NodeId>, Session), crate::admin::Error> {
+        let (mut readers, now) = (self.readers.lock().await, self.runtime.now());
+        if readers.chosen_at.is_none_or(|then| now - then > READERS_LIFE) {
+            let answers = self.deployment.config.instances.iter().map(|it| self.if_fit(it));
+            let fit = join_all(Vec::from_iter(answers)).await.into_iter().flatten();
+            *readers =
+                Readers { chosen_at: Some(now), turns: fit.map(|id| (id, Vec::new())).collect() };
+        }
+        let Some((id, mut idle)) = readers.turns.pop_front() else {
+            drop(readers);
+            return Ok((None, self.session().await?));
+        };
+        let session = idle.pop();
+        readers.turns.push_back((id, idle));
+        drop(readers);
+        match session {
+            Some(session) => Ok((Some(id), session)),
+            None => Ok((Some(id), self.attach(Some(id)).await?)),
+        }
+    }
+
     /// A command may outlive all the instances that it knew at its start.
     pub(crate) async fn attach(&self, id: Option<NodeId>) -> Result<Session, crate::admin::Error> {
         let Self { runtime, deployment, .. } = self;
@@ -96,35 +131,54 @@ impl Cluster {
         }
     }
 
-    /// The one that was asked for, or else any but the hub, whose processors are the scarce ones.
     async fn choose(&self) -> Option<NodeId> {
-        let is_fit = async |instance: &InstanceConfig| {
-            let report = ask_for_report(&self.runtime, &self.deployment, instance);
-            let report = self.runtime.timeout(REPORT_PATIENCE, report).await;
-            let report = report.ok().and_then(Result::ok).filter(|it| it.serving).ok_or(())?;
-            let mut homes = report.activity.into_iter().flat_map(|it| it.transactions.homes);
-            let is_home = homes.any(|home| Some(home.member) == report.member);
-            let is_wanted = self.instance.map_or(!is_home, |wanted| wanted == instance.id);
-            is_wanted.then_some(instance.id).ok_or(())
-        };
-        let answers = self.deployment.config.instances.iter().map(|it| Box::pin(is_fit(it)));
+        let answers = self.deployment.config.instances.iter().map(|it| Box::pin(self.if_fit(it)));
         select_ok(answers).await.ok().map(|(id, _)| id)
+    }
+
+    /// That is the one that was asked for, or else any but the hub, whose processors are the scarce ones.
+    async fn if_fit(&self, instance: &InstanceConfig) -> Result<NodeId, ()> {
+        let report = ask_for_report(&self.runtime, &self.deployment, instance);
+        let report = self.runtime.timeout(REPORT_PATIENCE, report).await;
+        let report = report.ok().and_then(Result::ok).filter(|it| it.serving).ok_or(())?;
+        let mut homes = report.activity.into_iter().flat_map(|it| it.transactions.homes);
+        let is_home = homes.any(|home| Some(home.member) == report.member);
+        let is_wanted = self.instance.map_or(!is_home, |wanted| wanted == instance.id);
+        is_wanted.then_some(instance.id).ok_or(())
+    }
+
+    async fn exchange(
+        &self,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Result<Bytes, Refusal>, crate::admin::Error> {
+        let (reader, mut session) = match request {
+            Request::Run { .. } | Request::Pages(_) => self.session_for_data().await?,
+            _ => (None, self.session().await?),
+        };
+        let answer = session.back_up(request, patience).await?;
+        if reader.is_none() {
+            self.idle.lock().push(session);
+        } else if let Some((_, idle)) =
+            self.readers.lock().await.turns.iter_mut().find(|it| Some(it.0) == reader)
+        {
+            idle.push(session);
+        }
+        Ok(answer)
     }
 }
 
 impl Source for Cluster {
     fn ask(&self, request: Request, patience: Duration) -> BoxFuture<'_, Result<Bytes, Refusal>> {
-        let for_now = |error: crate::admin::Error| {
-            let (crate::admin::Error::Failed(why) | crate::admin::Error::Unknown(why)) = error;
+        async move {
+            let why = match self.exchange(request, patience).await {
+                Ok(answer) => return answer,
+                Err(crate::admin::Error::Failed(why) | crate::admin::Error::Unknown(why)) => why,
+            };
             // The others probably lead to the same instance.
             self.idle.lock().clear();
-            if why == Session::OUTDATED { Refusal::ForGood(why) } else { Refusal::ForNow(why) }
-        };
-        async move {
-            let mut session = self.session().await.map_err(for_now)?;
-            let answer = session.back_up(request, patience).await.map_err(for_now)?;
-            self.idle.lock().push(session);
-            answer
+            self.readers.lock().await.chosen_at = None;
+            Err(if why == Session::OUTDATED { Refusal::ForGood(why) } else { Refusal::ForNow(why) })
         }
         .boxed()
     }

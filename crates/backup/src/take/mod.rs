@@ -59,6 +59,18 @@ pub async fn take(
     settings: &Settings,
     progress: &Watched<Progress>,
 ) -> Result<Manifest> {
+    take_for_reader(runtime, (source, None), store, settings, progress).await
+}
+
+/// The same, and the stream is kept for a `reader` from before the backup's instant. That begins only with its last pass,
+/// since copying the runs ahead may take longer than the stream can be kept.
+pub async fn take_for_reader(
+    runtime: &Runtime,
+    (source, reader): (Arc<dyn Source>, Option<&str>),
+    store: Arc<dyn Store>,
+    settings: &Settings,
+    progress: &Watched<Progress>,
+) -> Result<Manifest> {
     let (settings, progress) = (settings.clone(), progress.clone());
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
     let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
@@ -69,6 +81,10 @@ pub async fn take(
             Some(draft) if draft.next_page > 0 => draft,
             _ => job.begin(inherits).await?,
         };
+        if let Some(reader) = reader {
+            let order = Order::Subscribe { reader: reader.to_owned(), start: Default::default() };
+            job.ask_stream::<Link>(conclave_stream::Request::Order(order)).await?;
+        }
         let attempt = Arc::new(Attempt { job: job.clone(), draft: Mutex::new(draft) });
         match attempt.clone().run().await {
             Err(Error::Overtaken) if restarts < job.settings.restarts => {

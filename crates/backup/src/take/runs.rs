@@ -32,6 +32,7 @@ impl Job {
     /// Goes over the listed runs for as long as each pass halves what is left. Nothing is kept for it,
     /// and no redo has to be followed yet, so it may take days.
     pub(super) async fn copy_runs_ahead(&self) -> Result<()> {
+        self.runtime.probe("backup: runs are copied ahead");
         let mut left_before = u64::MAX;
         loop {
             let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;

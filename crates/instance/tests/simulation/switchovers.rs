@@ -622,6 +622,41 @@ fn a_batch_that_was_given_up_beside_the_readers_binds_no_shorter_one() {
     .assert_reached(&["standby: new trees were filled beside the readers"]);
 }
 
+/// Meanwhile the primary commits several times what it could keep.
+#[test]
+fn a_standby_is_created_however_long_its_runs_take() {
+    simulate(0..4, async |world: World| {
+        let small = |it: &mut Settings| {
+            (it.stream.spool_bytes, it.storage.extent_size) = (256 << 10, 64 << 10)
+        };
+        let first = drains::start_with(&world, 2, small).await;
+        world.heal();
+        run(
+            &first,
+            1,
+            "CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide VALUES (1)",
+        )
+        .await;
+        let mut settings = Settings::varied(&world, 2048);
+        small(&mut settings);
+        let layout = Layout { instances: 3, disks: 3, ..Layout::default() };
+        let second = SimulatedCluster::second(&world, layout, settings.clone());
+        let sites = Sites { world: world.clone(), first, second };
+        let mut creating = std::pin::pin!(create(&sites.first, &sites.second, settings));
+        let command = sites.until("backup: runs are copied ahead", &mut creating).await;
+        for turn in 0..100 {
+            run(&sites.first, 1, &format!("UPDATE wide SET body = repeat('{turn}', 10000)")).await;
+            world.sleep(100 * MILLISECOND).await;
+        }
+        command.resume();
+        creating.await;
+        let status = sites.first.status().await.stream.unwrap();
+        assert_eq!(status.of_kind(Kind::Standby).next().unwrap().1.last_break, None);
+        let _relay = sites.relay();
+        demand_equality(&sites.first, &sites.second).await;
+    });
+}
+
 #[test]
 fn a_standby_that_falls_too_far_behind_is_broken_and_stops_no_commit() {
     simulate(0..2, async |world: World| {
