@@ -1,27 +1,19 @@
 //! Verifying the runs, and what the leaves say of them, while flushes and compactions go on.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use conclave_runs::{self as runs, Run, RunId};
-use conclave_transaction::{Error, Result, TreeId};
+use conclave_runs::{self as runs, RunId, RunMeta};
+use conclave_transaction::{Result, TreeId};
 use conclave_tree::Marks;
-use futures::{StreamExt, stream};
 
 use crate::Compactor;
 
-/// How much of every copy is read at once.
-const BATCH_BLOCKS: u64 = 256;
-
 #[derive(Debug, Default)]
 pub struct RunsReport {
-    pub runs: u64,
-    pub bytes: u64,
-    /// Including tombstones, and rows that newer ones hide.
-    pub entries: u64,
+    pub listed: Vec<(TreeId, RunMeta)>,
     /// Files that are still being written, or wait to be deleted.
     pub unlisted: u64,
-    pub problems: Vec<Problem>,
+    pub problems: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -37,35 +29,51 @@ impl Problem {
 }
 
 impl Compactor {
-    /// Checks the runs that are listed now. One that is replaced meanwhile is passed over: the
-    /// compaction has compared what it read with what it wrote.
-    pub async fn check(&self, repair: bool) -> Result<RunsReport> {
-        let (database, mut report) = (self.database(), RunsReport::default());
+    /// Finds the runs that are listed now, for [`Self::check_run`].
+    pub async fn runs_to_check(&self, repair: bool) -> Result<RunsReport> {
+        let database = self.database();
         if repair {
             self.sweep().await?;
         }
-        report.problems.extend(self.runs_without_files().await?.into_iter().map(Problem::lasting));
+        let problems = self.runs_without_files().await?;
         let (mut unlisted, mut listed) =
             (BTreeSet::from_iter(database.runs().files().await?), Vec::new());
         for (tree, manifest) in database.read_manifests().await? {
             for (_, run) in manifest.levels.runs() {
                 unlisted.remove(&run.meta().id);
-                report.bytes += run.meta().bytes();
-                report.entries += run.meta().digest.entries;
-                listed.push((tree, run.clone()));
+                listed.push((tree, run.meta().clone()));
             }
         }
-        (report.runs, report.unlisted) = (listed.len() as u64, unlisted.len() as u64);
-        let start = |(tree, run)| self.runtime().spawn_owned(check_run(tree, run, repair));
-        let mut checks = stream::iter(listed).map(start).buffered(database.forest().check_tasks());
-        while let Some(problem) = checks.next().await {
-            report.problems.extend(problem.map_err(|_| Error::Unavailable)??);
-        }
         // A slow compaction may yet list what it wrote before the damage was done.
-        for run in unlisted.into_iter().filter(|_| repair) {
+        for &run in unlisted.iter().filter(|_| repair) {
             database.runs().repair_unlisted(run).await?;
         }
-        Ok(report)
+        Ok(RunsReport { listed, unlisted: unlisted.len() as u64, problems })
+    }
+
+    /// One that has been replaced is passed over: the compaction has compared what it read with what it wrote.
+    pub async fn check_run(
+        &self,
+        tree: TreeId,
+        run: RunMeta,
+        repair: bool,
+    ) -> Result<Option<Problem>> {
+        let id = run.id;
+        let describe = |flaw: &str| format!("run {id} of tree {tree}: {flaw}");
+        Ok(match self.database().runs().check(run, repair).await {
+            Ok(flaws) if !flaws.lost.is_empty() => {
+                let flaw = format!("{} blocks have no sound copy", flaws.lost.len());
+                Some(Problem::lasting(describe(&flaw)))
+            }
+            Ok(flaws) => (flaws.damaged > 0).then(|| {
+                let description =
+                    describe(&format!("{} blocks have a damaged copy", flaws.damaged));
+                Problem { description, is_repaired: repair }
+            }),
+            Err(runs::Error::Deleted(_)) => None,
+            Err(runs::Error::Damaged(_, flaw)) => Some(Problem::lasting(describe(&flaw))),
+            Err(error) => return Err(error.into()),
+        })
     }
 
     /// Describes each run that had no file at a time when it was listed.
@@ -116,29 +124,5 @@ impl Compactor {
                 marks.trimmed
             )
         }))
-    }
-}
-
-async fn check_run(tree: TreeId, run: Arc<Run>, repair: bool) -> Result<Option<Problem>> {
-    let describe = |flaw: &str| format!("run {} of tree {tree}: {flaw}", run.meta().id);
-    let check = async {
-        let (mut damaged, mut lost) = (0, 0);
-        for first in (0..run.meta().blocks).step_by(BATCH_BLOCKS as usize) {
-            let flaws = run.check_copies(first..first + BATCH_BLOCKS, repair).await?;
-            (damaged, lost) = (damaged + flaws.damaged, lost + flaws.lost.len());
-        }
-        if lost > 0 {
-            return Ok(Some(Problem::lasting(describe(&format!(
-                "{lost} blocks have no sound copy"
-            )))));
-        }
-        run.verify().await?;
-        let description = describe(&format!("{damaged} blocks have a damaged copy"));
-        Ok((damaged > 0).then_some(Problem { description, is_repaired: repair }))
-    };
-    match check.await {
-        Err(runs::Error::Deleted(_)) => Ok(None),
-        Err(runs::Error::Damaged(_, flaw)) => Ok(Some(Problem::lasting(describe(&flaw)))),
-        outcome => Ok(outcome?),
     }
 }

@@ -658,12 +658,14 @@ fn a_repair_repairs_a_run_that_is_not_listed_yet() {
         let offset = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
         cluster.drive(copy.disk.0).corrupt(offset);
 
-        nodes[1].compactor.check(true).await.unwrap();
+        nodes[1].compactor.runs_to_check(true).await.unwrap();
         let after = database.read_manifest(tree).await.unwrap().generation();
         let coverage = Coverage { after, keys: KeyRange::all() };
         assert_eq!(database.publish_flush(tree, &coverage, &[run]).await, Ok(Some(after.next())));
-        let report = nodes[1].compactor.check(false).await.unwrap();
-        assert!(report.runs == 1 && report.problems.is_empty(), "{report:?}");
+        let report = nodes[1].compactor.runs_to_check(false).await.unwrap();
+        assert!(report.listed.len() == 1 && report.problems.is_empty(), "{report:?}");
+        let problem = nodes[1].compactor.check_run(tree, report.listed[0].1.clone(), false).await;
+        assert!(matches!(problem, Ok(None)), "{problem:?}");
     });
 }
 

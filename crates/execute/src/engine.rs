@@ -283,11 +283,6 @@ impl Engine {
         self.0.sequences.store_exact_places().await;
     }
 
-    /// Checks every row against its table, and every index against its table. Returns what is wrong.
-    pub async fn check(&self) -> Result<Vec<String>, SqlError> {
-        self.serving(crate::check::check(self)).await
-    }
-
     /// The stored definitions whose meaning is not that of the same text in a query.
     pub async fn former_meanings(&self) -> Result<Vec<String>, SqlError> {
         Ok(self.serving(self.current_catalog()).await?.former_meanings())

@@ -83,7 +83,7 @@ pub mod answers;
 mod busiest;
 mod cancel;
 pub mod change;
-mod check;
+pub mod check;
 pub mod deadline;
 pub mod define;
 mod engine;

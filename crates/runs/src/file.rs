@@ -105,15 +105,7 @@ impl RunFile {
     }
 
     pub async fn read_section(&self, section: Section, priority: Priority) -> Result<Box<[u8]>> {
-        let blocks = self.read(section.blocks(), priority).await?;
-        let mut skip = (section.start % PAYLOAD_SIZE as u64) as usize;
-        let mut bytes = Vec::with_capacity(section.length as usize);
-        for payload in payloads(&blocks) {
-            let payload = &payload[std::mem::take(&mut skip)..];
-            let wanted = section.length as usize - bytes.len();
-            bytes.extend_from_slice(&payload[..wanted.min(payload.len())]);
-        }
-        Ok(bytes.into())
+        Ok(section_of(&self.read(section.blocks(), priority).await?, section))
     }
 
     /// Reads every copy, and returns the blocks that are sound on any. Repairing needs no lock: a
@@ -154,6 +146,18 @@ impl RunFile {
         let write = self.file.write(place * BLOCK, Bytes::copy_from_slice(block), priority);
         write.await.map_err(|error| storage_error(self.id, error))
     }
+}
+
+/// The first of `blocks` must be the section's.
+pub(crate) fn section_of(blocks: &[u8], section: Section) -> Box<[u8]> {
+    let mut skip = (section.start % PAYLOAD_SIZE as u64) as usize;
+    let mut bytes = Vec::with_capacity(section.length as usize);
+    for payload in payloads(blocks).take(section.blocks().count()) {
+        let payload = &payload[std::mem::take(&mut skip)..];
+        let wanted = section.length as usize - bytes.len();
+        bytes.extend_from_slice(&payload[..wanted.min(payload.len())]);
+    }
+    bytes.into()
 }
 
 fn extent_of(blocks: &Range<u64>) -> (u64, usize) {

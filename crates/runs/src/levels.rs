@@ -75,6 +75,9 @@ impl Store {
     }
 }
 
+/// A tree with more runs is divided only between those.
+const DIRECTORIES_READ_MAX: usize = 256;
+
 impl Levels {
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
@@ -230,7 +233,7 @@ impl Levels {
         let Some(layer) = self.layers.iter().max_by_key(bytes) else { return Ok(Vec::new()) };
         let mut keys = Vec::new();
         for run in layer.iter() {
-            if layer.len() >= count {
+            if layer.len() >= count.min(DIRECTORIES_READ_MAX) {
                 keys.push(run.meta().keys.low.clone());
             } else {
                 keys.extend(run.directory().await?.segments.iter().map(|it| it.keys.low.clone()));

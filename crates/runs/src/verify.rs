@@ -4,14 +4,16 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use conclave_storage::Priority;
-use conclave_types::{KeyBuffer, KeyRange, key_after};
+use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, key_after};
 
-use crate::file::{Flaws, payloads};
+use crate::file::{Flaws, RunFile, payloads, section_of};
 use crate::filter::{self, KeyHash};
-use crate::layout::{Digest, Segment};
+use crate::layout::{Digest, Section, Segment};
 use crate::list::{List, Malformed};
-use crate::run::Directory;
-use crate::{Error, Result, Run, ends};
+use crate::{Error, Result, Run, RunMeta, Store, ends};
+
+/// How much of every copy is read at once.
+const BATCH_BLOCKS: u64 = 256;
 
 /// Everything of one segment.
 struct Contents<'a> {
@@ -28,6 +30,72 @@ impl From<Malformed> for &'static str {
     }
 }
 
+impl Store {
+    /// Reads every copy of a run, once. If no block is lost, it also checks that every row can be found through the directory, the
+    /// index, the prefix ends and the filter, since a false "absent" admits a duplicate; and that the rows are those that were written.
+    pub async fn check(&self, meta: RunMeta, repairs: bool) -> Result<Flaws> {
+        self.runtime().probe("runs: a run is checked");
+        let (run, mut flaws) = (Run::new(self, meta), Flaws::default());
+        let (meta, file) = (run.meta(), &run.open_file().await?);
+        let damaged = |problem: &str| Error::Damaged(meta.id, problem.to_owned());
+        // Reading the directory would repair it unseen.
+        let end = meta.directory.blocks().start;
+        compare(file, end..meta.blocks, repairs, &mut flaws).await?;
+        let (mut digest, mut next) = (Digest::default(), 0);
+        if flaws.lost.is_empty() {
+            let segments = &run.directory().await?.segments;
+            let span = segments.first().zip(segments.last());
+            if span.map(|(a, b)| KeyRange::new(&a.keys.low, &b.keys.high)).as_ref()
+                != Some(&meta.keys)
+                || !segments.is_sorted_by(|one, other| one.keys.high <= other.keys.low)
+            {
+                return Err(damaged("its segments do not divide its keys"));
+            }
+            for segment in segments {
+                let blocks = blocks_of(segment);
+                if blocks.start != std::mem::replace(&mut next, blocks.end) {
+                    return Err(damaged("its segments do not divide its blocks"));
+                }
+                let bytes = compare(file, blocks, repairs, &mut flaws).await?;
+                if flaws.lost.is_empty() {
+                    digest += run.verify_segment(segment, &bytes).await?;
+                }
+            }
+        }
+        for first in (next..end).step_by(BATCH_BLOCKS as usize) {
+            compare(file, first..end.min(first + BATCH_BLOCKS), repairs, &mut flaws).await?;
+        }
+        match digest == meta.digest || !flaws.lost.is_empty() {
+            true => Ok(flaws),
+            false => Err(damaged("its rows are not those written")),
+        }
+    }
+}
+
+/// Its rows, and all that leads to them.
+fn blocks_of(segment: &Segment) -> Range<u64> {
+    segment.blocks.start..segment.planes(0..segment.plane_count()).blocks().end
+}
+
+/// Returns the best that the copies of `blocks` have, and adds what is wrong with them to `flaws`.
+async fn compare(
+    file: &RunFile,
+    blocks: Range<u64>,
+    repairs: bool,
+    flaws: &mut Flaws,
+) -> Result<Vec<u8>> {
+    let mut all = Vec::with_capacity(blocks.clone().count() * BLOCK_SIZE);
+    for first in blocks.clone().step_by(BATCH_BLOCKS as usize) {
+        let batch = first..blocks.end.min(first + BATCH_BLOCKS);
+        let (bytes, found) = file.compare_copies(batch, repairs, Priority::Background).await?;
+        all.extend_from_slice(&bytes);
+        (flaws.checked, flaws.damaged) =
+            (flaws.checked + found.checked, flaws.damaged + found.damaged);
+        flaws.lost.extend(found.lost);
+    }
+    Ok(all)
+}
+
 impl Run {
     /// Reads every copy of these blocks, as far as the run has them.
     pub async fn check_copies(&self, blocks: Range<u64>, repairs: bool) -> Result<Flaws> {
@@ -39,58 +107,34 @@ impl Run {
         Ok(file.compare_copies(blocks, repairs, Priority::Background).await?.1)
     }
 
-    /// Checks that every row can be found through the directory, the index, the prefix ends and the
-    /// filter, since a false "absent" admits a duplicate; and that the rows are those that were written.
-    pub async fn verify(&self) -> Result<()> {
-        let (directory, meta) = (self.directory().await?, self.meta());
-        let damaged = |problem: &str| Error::Damaged(meta.id, problem.to_owned());
-        let segments = &directory.segments;
-        let span = segments.first().zip(segments.last());
-        if span.map(|(a, b)| KeyRange::new(&a.keys.low, &b.keys.high)).as_ref() != Some(&meta.keys)
-            || !segments.is_sorted_by(|one, other| one.keys.high <= other.keys.low)
-        {
-            return Err(damaged("its segments do not divide its keys"));
-        }
-        let mut digest = Digest::default();
-        for segment in segments {
-            digest += self.verify_segment(directory, segment).await?.map_err(damaged)?;
-        }
-        if digest == meta.digest { Ok(()) } else { Err(damaged("its rows are not those written")) }
-    }
-
-    /// The same for the segments that begin among these blocks, each by itself. Returns how many blocks
+    /// Checks, as [`Store::check`] does, the segments that begin among these blocks, each by itself. Returns how many blocks
     /// were repaired on the way, since the last segment may reach beyond them.
     pub async fn verify_part(&self, blocks: Range<u64>) -> Result<u64> {
         let directory = self.directory().await?;
         let repaired = || directory.file.repaired.load(Ordering::Relaxed);
         let before = repaired();
         for segment in directory.segments.iter().filter(|it| blocks.contains(&it.blocks.start)) {
-            let verdict = self.verify_segment(directory, segment).await?;
-            verdict.map_err(|problem| Error::Damaged(self.meta().id, problem.to_owned()))?;
+            let (blocks, mut bytes) = (blocks_of(segment), Vec::new());
+            let step = self.store.settings().read_ahead_blocks;
+            for start in blocks.clone().step_by(step) {
+                let some = start..blocks.end.min(start + step as u64);
+                bytes.extend_from_slice(&self.read(directory, some, Priority::Background).await?);
+            }
+            self.verify_segment(segment, &bytes).await?;
         }
         Ok(repaired() - before)
     }
 
-    async fn verify_segment(
-        &self,
-        directory: &Directory,
-        segment: &Segment,
-    ) -> Result<Result<Digest, &'static str>> {
-        let read = |section| self.read_section(&directory.file, section, Priority::Background);
-        let mut blocks = Vec::new();
-        for start in segment.blocks.clone().step_by(self.store.settings().read_ahead_blocks) {
-            let end =
-                segment.blocks.end.min(start + self.store.settings().read_ahead_blocks as u64);
-            blocks
-                .extend_from_slice(&self.read(directory, start..end, Priority::Background).await?);
-        }
-        let (index, planes) =
-            (read(segment.index()).await?, read(segment.planes(0..segment.plane_count())).await?);
-        let ends =
-            if segment.ends_bytes > 0 { read(segment.ends()).await? } else { Box::default() };
-        let contents =
-            Contents { segment, blocks: &blocks, index: &index, ends: &ends, planes: &planes };
-        Ok(self.store.runtime().aside(async { contents.verify() }).await)
+    /// `bytes` are all its blocks.
+    async fn verify_segment(&self, segment: &Segment, bytes: &[u8]) -> Result<Digest> {
+        let at = |block: u64| (block - segment.blocks.start) as usize * BLOCK_SIZE;
+        let cut = |section: Section| section_of(&bytes[at(section.blocks().start)..], section);
+        let [index, ends, planes] =
+            [segment.index(), segment.ends(), segment.planes(0..segment.plane_count())].map(cut);
+        let blocks = &bytes[..at(segment.blocks.end)];
+        let contents = Contents { segment, blocks, index: &index, ends: &ends, planes: &planes };
+        let verdict = self.store.runtime().aside(async { contents.verify() }).await;
+        verdict.map_err(|problem| Error::Damaged(self.meta().id, problem.to_owned()))
     }
 }
 

@@ -161,7 +161,8 @@ async fn runs_hold_what_a_map_holds(world: World) {
     }
     tree.compare(&world).await;
     for (_, run) in tree.levels.runs() {
-        run.verify().await.unwrap();
+        let flaws = tree.store.check(run.meta().clone(), false).await.unwrap();
+        assert_eq!((flaws.checked, flaws.damaged, flaws.lost), (run.meta().blocks, 0, vec![]));
     }
 }
 

@@ -48,6 +48,7 @@ use std::time::Duration;
 
 use conclave_execute::Identity;
 use conclave_execute::activity::{Activity, Listing};
+pub use conclave_execute::check;
 use conclave_execute::executor::{HeldCursors, Interrupts, Origin};
 use conclave_execute::locks::advisory::{AdvisoryLocks, release_is_blocked};
 use conclave_execute::locks::held::TransactionLocks;

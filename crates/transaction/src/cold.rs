@@ -204,6 +204,13 @@ impl Database {
         Ok(keys)
     }
 
+    /// The same, among the keys that callers may use.
+    pub async fn dividers_of_rows(&self, tree: TreeId, count: usize) -> Result<Vec<Vec<u8>>> {
+        let mut keys = self.dividers(tree, count).await?;
+        keys.retain(|key| !key.is_empty() && key[..] < [crate::RESERVED][..]);
+        Ok(keys)
+    }
+
     fn note_deleted(&self, run: conclave_runs::RunId) -> Option<conclave_runs::RunId> {
         self.0.runtime.probe("transaction: a run was deleted under its reader");
         Some(run)

@@ -216,6 +216,12 @@ impl Cursor {
         Self::over(tree, rest, direction, intent)
     }
 
+    /// For a reader that will take all of it. On a snapshot each batch costs rounds of messages, so even the first is large.
+    pub fn through(tree: TreeId, low: &[u8], high: Option<&[u8]>) -> Self {
+        let cursor = Self::new(tree, low, high, Direction::Forward, Intent::Read);
+        Self { read_ahead: cursor.max_read_ahead, ..cursor }
+    }
+
     /// The keys that begin with `prefix`.
     pub fn prefix(tree: TreeId, prefix: &[u8], direction: Direction, intent: Intent) -> Self {
         Self::new(tree, prefix, Some(&end_of_prefix(prefix)), direction, intent)

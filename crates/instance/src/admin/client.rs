@@ -152,9 +152,18 @@ impl Session {
         attach(deployment.config.instance(id).ok_or_else(unknown)?).await
     }
 
-    /// Verifies the disk group and the database, for as long as that takes.
+    /// Has this instance alone verify the disk group and the database, for as long as that takes.
     pub async fn check(&mut self, repair: bool) -> Result<CheckReport, Error> {
         self.call(Request::Check { repair }, Duration::MAX).await
+    }
+
+    /// From level 6 on.
+    pub(crate) async fn check_part(
+        &mut self,
+        request: crate::check::Request,
+        patience: Duration,
+    ) -> Result<Result<Vec<u8>, Error>, Error> {
+        self.call(Request::CheckPart(request), patience).await
     }
 
     /// See [`conclave_pages::Pages::trust_damaged_marks`].

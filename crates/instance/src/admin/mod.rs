@@ -130,6 +130,7 @@ enum Request {
     RaiseLevel { level: Level, instances: BTreeSet<NodeId> },
     Standby(conclave_standby::Order),
     SetZones(conclave_cluster::Zones),
+    CheckPart(crate::check::Request),
 }
 
 /// Holds the encoding of the request's own kind of answer.
@@ -145,6 +146,12 @@ mod tests {
     fn the_questions_for_a_takeover_and_for_statements_keep_their_bytes() {
         assert_eq!(conclave_types::codec::encode(&Opening::Takeover), [4]);
         assert_eq!(conclave_types::codec::encode(&Opening::Statements), [5]);
+    }
+
+    #[test]
+    fn a_part_of_a_check_keeps_its_bytes() {
+        let request = Request::CheckPart(crate::check::Request::Survey { repair: true });
+        assert_eq!(conclave_types::codec::encode(&request), [19, 1, 1]);
     }
 
     #[test]

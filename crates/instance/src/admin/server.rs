@@ -119,7 +119,8 @@ impl Service {
             (Opening::Attach, Phase::Serving(stack)) if stack.membership.in_contact() => {
                 connection.writer.send(&true).await?;
                 stack.runtime.clone().spawn(async move {
-                    let _ = Attachment { stack, file: None }.serve(connection).await;
+                    let _ =
+                        Attachment { stack, file: None, snapshot: None }.serve(connection).await;
                     drop(place);
                 });
                 Ok(())
@@ -200,6 +201,8 @@ fn membership_in(phase: &Phase) -> Option<&Membership> {
 struct Attachment {
     stack: Stack,
     file: Option<File>,
+    /// That of a table which is being checked.
+    snapshot: Option<conclave_transaction::ExportedSnapshot>,
 }
 
 impl Attachment {
@@ -228,7 +231,10 @@ impl Attachment {
                 let trusted = self.stack.pages.trust_damaged_marks().await;
                 done(trusted.map_err(|error| Error::Unknown(error.to_string()))?)
             }
-            Request::Check { repair } => done(check::run(&self.stack, repair).await?),
+            Request::Check { repair } => done(check::run_here(&self.stack, repair).await?),
+            Request::CheckPart(it) => {
+                done(check::answer(&self.stack, it, &mut self.snapshot).await)
+            }
             Request::ProvideRing { node, bytes } => {
                 done(self.stack.pages.provide_ring(node, bytes).await?)
             }

@@ -21,6 +21,7 @@ mod batches;
 mod blockers;
 mod bounds;
 mod calm;
+mod checks;
 mod clearing;
 mod client;
 mod connecting;

@@ -299,9 +299,15 @@ impl Run {
         }
     }
 
+    /// In odd seeds all instances share it.
     async fn try_to_check(&self, repair: bool) -> Option<CheckReport> {
-        let session = Session::attach(&self.runtime, &self.cluster.deployment, None).await;
-        let report = session.ok()?.check(repair).await;
+        let (runtime, deployment) = (&self.runtime, &self.cluster.deployment);
+        let report = if self.world.seed() % 2 == 1 {
+            conclave_instance::check::run(runtime, deployment, (repair, None), &Watched::default())
+                .await
+        } else {
+            Session::attach(runtime, deployment, None).await.ok()?.check(repair).await
+        };
         report.inspect_err(|error| tracing::info!(%error, "a check did not finish")).ok()
     }
 }

@@ -2,11 +2,44 @@
 
 use conclave_plan::catalog::{Catalog, read_version};
 use conclave_routing::Router;
-use conclave_session::Settings;
+use conclave_session::check::{Checkers, Failure, Findings, Opened, Opening, Part, TableCheck};
+use conclave_session::{Engine, Settings};
 use conclave_simulator::simulate;
-use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId, testing};
+use conclave_transaction::{
+    Cursor, Direction, ExportedSnapshot, Intent, Transaction, TreeId, testing,
+};
 
 use crate::connection::Connection;
+
+struct Alone<'a>(&'a Engine);
+
+impl Checkers for Alone<'_> {
+    type Held = ExportedSnapshot;
+
+    fn width(&self) -> usize {
+        2
+    }
+
+    async fn open(&self, opening: Opening) -> Result<Option<(Self::Held, Opened)>, Failure> {
+        self.0.open_check(opening).await
+    }
+
+    async fn check(&self, part: Part) -> Result<Findings, Failure> {
+        self.0.check_part(part).await
+    }
+}
+
+/// Returns what is wrong with all tables.
+pub async fn check(engine: &Engine) -> Result<Vec<String>, String> {
+    let describe =
+        |(Failure::SnapshotLost(why) | Failure::Unreadable(why) | Failure::Other(why))| why;
+    let (runtime, checkers, mut problems) = (engine.runtime(), &Alone(engine), Vec::new());
+    for table in &engine.tables_to_check().await.map_err(describe)? {
+        let check = TableCheck { runtime, checkers, table, sound: None, report: &|_, _| () };
+        problems.extend(check.run().await?);
+    }
+    Ok(problems)
+}
 
 #[test]
 fn a_row_that_is_changed_without_its_index_is_found() {
@@ -22,7 +55,7 @@ fn a_row_that_is_changed_without_its_index_is_found() {
         let mut connection = Connection::new(engine.clone(), "conclave", true);
         connection.run("CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE CHECK (n > id))").await;
         connection.run("INSERT INTO t VALUES (1, 2), (2, 3)").await;
-        assert_eq!(engine.check().await, Ok(Vec::new()));
+        assert_eq!(check(&engine).await, Ok(Vec::new()));
 
         let mut transaction = database.begin();
         let all =
@@ -32,7 +65,7 @@ fn a_row_that_is_changed_without_its_index_is_found() {
         transaction.put(tree, rows.get(1).unwrap().0, rows.get(0).unwrap().1).unwrap();
         transaction.commit().await.unwrap();
 
-        let problems = engine.check().await.unwrap();
+        let problems = check(&engine).await.unwrap();
         assert!(problems[0].contains("violates check constraint \"t_check\""), "{problems:?}");
         assert!(problems[1].contains("index t_n_key does not match"), "{problems:?}");
     });
@@ -66,7 +99,7 @@ fn orphans_and_wrong_generated_values_are_found_even_during_a_rename() {
                 CREATE TABLE z (id int REFERENCES a); INSERT INTO z VALUES (1), (1), (2), (NULL)",
             )
             .await;
-        assert_eq!(engine.check().await, Ok(Vec::new()));
+        assert_eq!(check(&engine).await, Ok(Vec::new()));
 
         let mut transaction = database.begin();
         let tree = first_tree(&mut transaction).await;
@@ -77,7 +110,7 @@ fn orphans_and_wrong_generated_values_are_found_even_during_a_rename() {
         transaction.commit().await.unwrap();
 
         // The check lists the tables first, and is then held up until one has been renamed.
-        let mut check = std::pin::pin!(engine.check());
+        let mut check = std::pin::pin!(self::check(&engine));
         for _ in 0..2 {
             assert!(futures::future::poll_immediate(&mut check).await.is_none());
             world.sleep(std::time::Duration::from_millis(10)).await;
@@ -114,8 +147,8 @@ fn assert_format_is_refused(format: u8) {
         transaction.put(TreeId::ROOT, &[0], &[&[format][..], &[0; 12]].concat()).unwrap();
         transaction.commit().await.unwrap();
 
-        let error = engine.check().await.unwrap_err();
-        assert!(error.message.starts_with(&format!("the catalog has format {format},")), "{error}");
+        let error = check(&engine).await.unwrap_err();
+        assert!(error.starts_with(&format!("the catalog has format {format},")), "{error}");
         let mut connection = Connection::new(engine, "conclave", true);
         assert_eq!(connection.refusal("CREATE TABLE t (id int)").await, "XX001");
     });
@@ -158,7 +191,7 @@ fn rows_that_are_stored_for_another_retention_are_found_and_stop_no_instance() {
                 .run(&format!("CREATE TABLE t (id int PRIMARY KEY, day int NOT NULL) {options}"))
                 .await;
             client.run("INSERT INTO t SELECT generate_series(1, 20000), 9").await;
-            assert_eq!(engine.check().await, Ok(Vec::new()));
+            assert_eq!(check(&engine).await, Ok(Vec::new()));
 
             let (mut transaction, mut horizons) = (engine.database().begin(), Horizons::default());
             let tree = first_tree(&mut transaction).await;
@@ -169,7 +202,7 @@ fn rows_that_are_stored_for_another_retention_are_found_and_stop_no_instance() {
             transaction.put_aged(tree, rows.get(0).unwrap().0, &[9], age.map(RowAge)).unwrap();
             transaction.commit().await.unwrap();
 
-            let problems = engine.check().await.unwrap();
+            let problems = check(&engine).await.unwrap();
             assert!(problems.iter().any(|it| it.starts_with("table t")), "{age:?}: {problems:?}");
             client.run("ALTER TABLE t ADD fee int DEFAULT 0").await;
             for query in [BY_KEY, "SELECT day, fee FROM t WHERE id * id = 1"] {

@@ -102,7 +102,7 @@ async fn pair(world: &World) -> (Cluster<Engine>, Connection, Connection) {
 }
 
 async fn assert_sound(cluster: &Cluster<Engine>, node: u16) {
-    assert_eq!(cluster.next_life(node).await.layers.check().await, Ok(Vec::new()));
+    assert_eq!(check::check(&cluster.next_life(node).await.layers).await, Ok(Vec::new()));
 }
 
 /// Requires that `waiter` has no answer for two seconds, and gets one once `release` has been run.

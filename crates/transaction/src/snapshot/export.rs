@@ -12,7 +12,7 @@ use conclave_types::{Epoch, Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
-use crate::{Database, Error, Result, Transaction};
+use crate::{Database, Error, Result, Transaction, TreeId};
 
 /// Names one borrowing.
 pub(super) type Loan = (Member, u64);
@@ -25,8 +25,13 @@ pub(super) struct Exports {
 }
 
 impl Exports {
-    pub fn lend(&mut self, id: SnapshotId, loan: Loan) -> Reply {
-        let Some(snapshot) = self.offered.get(&id).and_then(Weak::upgrade) else {
+    /// Only if it covers all that is `wanted`.
+    pub fn lend(&mut self, id: SnapshotId, loan: Loan, wanted: &Coverage) -> Reply {
+        let covers = |snapshot: &Arc<Snapshot>| match wanted {
+            Coverage::All => matches!(snapshot.coverage, Coverage::All),
+            Coverage::Trees(trees) => trees.iter().all(|&tree| snapshot.covers(tree)),
+        };
+        let Some(snapshot) = self.offered.get(&id).and_then(Weak::upgrade).filter(covers) else {
             return Reply::GivenUp;
         };
         let (members, lives) = (snapshot.view.members.clone(), snapshot.view.latest_lives.clone());
@@ -124,7 +129,25 @@ impl Database {
 
     /// A snapshot of all trees at some instant during the call.
     pub async fn export_snapshot(&self) -> Result<ExportedSnapshot> {
-        let snapshot = self.unless_blocked(self.0.snapshots.open(Coverage::All)).await?;
+        self.export(Coverage::All).await
+    }
+
+    /// The same of only these trees and the root, for [`Self::begin_on`].
+    pub async fn export_snapshot_of(&self, trees: &[TreeId]) -> Result<ExportedSnapshot> {
+        self.export(Coverage::of(trees)).await
+    }
+
+    /// A transaction that reads these trees on the snapshot of this name. It is a `Conflict` if there is none any more.
+    /// Below level 6 the snapshot must be this member's.
+    pub async fn begin_on(&self, name: &str, trees: &[TreeId]) -> Result<Transaction> {
+        let snapshot = Snapshot::borrow(self, name, Coverage::of(trees)).await?;
+        let mut transaction = self.begin();
+        transaction.move_onto(Some(snapshot.ok_or(Error::Conflict)?.into())).await?;
+        Ok(transaction)
+    }
+
+    async fn export(&self, coverage: Coverage) -> Result<ExportedSnapshot> {
+        let snapshot = self.unless_blocked(self.0.snapshots.open(coverage)).await?;
         let offered = &mut self.0.snapshots.keeping.exports.lock().offered;
         offered.retain(|_, it| it.strong_count() > 0);
         offered.insert(snapshot.id, Arc::downgrade(&snapshot));
@@ -134,12 +157,20 @@ impl Database {
 
 impl Snapshot {
     /// The exported one of this name, if there is one.
-    pub async fn borrow(database: &Database, name: &str) -> Result<Option<Self>> {
+    pub async fn borrow(
+        database: &Database,
+        name: &str,
+        coverage: Coverage,
+    ) -> Result<Option<Self>> {
         let (shared, view) = (&database.0, database.membership().view());
         let Some(id) = id_named(name).filter(|id| view.contains(id.opener)) else {
             return Ok(None);
         };
         let loan = (database.me(), shared.runtime.random());
+        let request = match &coverage {
+            Coverage::All => Request::Borrow(loan),
+            Coverage::Trees(trees) => Request::BorrowTrees(loan, trees.clone()),
+        };
         // It is made first, so that the loan is ended even if the answer is never heard.
         let mut snapshot = Self {
             runtime: shared.runtime.clone(),
@@ -147,7 +178,7 @@ impl Snapshot {
             view,
             id,
             loan: Some(loan),
-            coverage: Coverage::All,
+            coverage,
             cut: Era::default(),
             quiet_trees: QuietTrees::default(),
             is_too_old: AtomicBool::new(false),
@@ -156,7 +187,7 @@ impl Snapshot {
             inquests: shared.snapshots.inquests.clone(),
             verdicts: Default::default(),
         };
-        match snapshot.ask(id.opener, &Request::Borrow(loan)).await {
+        match snapshot.ask(id.opener, &request).await {
             Ok(Reply::Lent { cut, members, lives }) => {
                 let view: &mut View = Arc::make_mut(&mut snapshot.view);
                 (view.members, view.latest_lives, snapshot.cut) = (members, lives, cut);

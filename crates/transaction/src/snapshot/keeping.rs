@@ -285,10 +285,15 @@ impl Keeping {
                         .map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
                 });
             }
-            Request::Borrow((borrower, _)) if self.membership.view().has_evicted(borrower) => {
+            Request::Borrow((borrower, _)) | Request::BorrowTrees((borrower, _), _)
+                if self.membership.view().has_evicted(borrower) =>
+            {
                 Reply::GivenUp
             }
-            Request::Borrow(loan) => self.exports.lock().lend(id, loan),
+            Request::Borrow(loan) => self.exports.lock().lend(id, loan, &Coverage::All),
+            Request::BorrowTrees(loan, trees) => {
+                self.exports.lock().lend(id, loan, &Coverage::Trees(trees))
+            }
             Request::GiveBack(loan) => {
                 self.exports.lock().end_loans(|it| it == loan);
                 Reply::Done

@@ -177,6 +177,8 @@ enum Request {
     /// Of the opener.
     Borrow(Loan),
     GiveBack(Loan),
+    /// Like `Borrow`, for only these trees. From level 6 on.
+    BorrowTrees(Loan, Vec<TreeId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -602,6 +604,12 @@ impl Drop for Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_loan_of_some_trees_keeps_its_bytes() {
+        let member = Member { node: conclave_types::NodeId(1), incarnation: Incarnation(2) };
+        assert_eq!(codec::encode(&Request::BorrowTrees((member, 3), Vec::new())), [10, 1, 2, 3, 0]);
+    }
 
     #[test]
     fn fuzz_messages() {

@@ -51,7 +51,9 @@ impl Transaction {
 
     /// Makes an exported snapshot its anchor, for good. Returns false if none has this name.
     pub async fn import_snapshot(&mut self, name: &str) -> Result<bool> {
-        let Some(snapshot) = Snapshot::borrow(&self.database, name).await? else {
+        let Some(snapshot) =
+            Snapshot::borrow(&self.database, name, crate::snapshot::Coverage::All).await?
+        else {
             return Ok(false);
         };
         self.anchor = Some(Anchor {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::Anchor;
 use crate::bulk_transaction::Footprint;
 use crate::snapshot::{Coverage, Departure, Snapshot};
-use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
+use crate::{KEY_LENGTH_MAX, Result, Transaction};
 
 /// Keeps a snapshot for a reader that its transaction has left behind there.
 #[derive(Clone)]
@@ -94,28 +94,6 @@ impl Transaction {
         let opening = self.database.open_snapshot(self.coverage.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
-    }
-
-    /// Transactions on this one's snapshot, each with a cursor over a part of `tree`, so that it can
-    /// be read on several threads. The second result is how many to run at a time.
-    pub async fn divide(&mut self, tree: TreeId) -> Result<(Vec<(Self, Cursor)>, usize)> {
-        assert!(self.is_on_snapshot(), "only a snapshot can be shared");
-        let (forest, mut parts) = (&self.database.0.forest, Vec::new());
-        // More parts than tasks, since they are not equal.
-        let mut keys = self.database.dividers(tree, 8 * forest.check_tasks()).await?;
-        keys.retain(|key| key[..] < [RESERVED][..]);
-        keys.insert(0, Vec::new());
-        for (index, low) in keys.iter().enumerate() {
-            let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
-            reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
-            reader.heed_horizons(&self.horizons);
-            let high = high.map(Vec::as_slice);
-            let mut cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
-            // All of it will be read, and each batch costs rounds of messages.
-            cursor.read_ahead = cursor.max_read_ahead;
-            parts.push((reader, cursor));
-        }
-        Ok((parts, forest.check_tasks()))
     }
 
     pub fn keep_snapshot(&self) -> Option<KeptSnapshot> {
