@@ -1,7 +1,8 @@
 //! Reading runs of nodes without taking their locks.
 
 use conclave_pages::{Mode, PageCopy, PageId};
-use futures::future::try_join_all;
+use conclave_types::{HashMap, HashSet};
+use futures::future::{join_all, try_join, try_join_all};
 
 use crate::announce::Boundary;
 use crate::find::{Descent, Search};
@@ -15,6 +16,11 @@ const PURSUED_BATCH_MIN: usize = 16;
 
 /// A longer row of missing nodes, if it is the only one, is left to a pursuit or a newer parent.
 const LINKS_INTO_ONE_HOLE: usize = 6;
+
+/// A row with so many holes is of a tree that has grown faster than its parents.
+const HOLES_BEFORE_GUESSING: usize = 4;
+/// So many pages after the one that a link names are guessed to follow it.
+const GUESSES_PER_LINK: u64 = 32;
 
 /// How a reader that needs only copies gets leaves that are elsewhere.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,28 +185,61 @@ impl Forest {
     }
 
     /// Adds the nodes that their parent lacks between those of a `row`, at all such places together. One after
-    /// another, each batch would take so long that a writer could add more than a batch meanwhile.
+    /// another, each batch would take so long that a writer could add more than a batch meanwhile. Even so the longest
+    /// hole would take a wave for each link. So a wave also brings the pages that the links probably lead to.
     async fn fill_holes(
         &self,
         stretch: Stretch<'_>,
         row: &mut Vec<PageCopy>,
         count: usize,
     ) -> Result<()> {
-        for wave in 0..count {
-            let holes = stretch.holes(row);
-            let inner_holes = holes.iter().filter(|hole| hole.index < row.len()).count();
-            if holes.is_empty() || (wave >= LINKS_INTO_ONE_HOLE && inner_holes <= 1) {
-                break;
+        let (mut at_hand, mut waves) = (HashMap::<PageId, PageCopy>::default(), 0);
+        let (mut asked, mut has_guessed_well) = (HashSet::default(), true);
+        for _ in 0..count {
+            let mut holes = stretch.holes(row);
+            if holes.iter().any(|hole| at_hand.contains_key(&hole.page)) {
+                holes.retain(|hole| at_hand.contains_key(&hole.page));
+                has_guessed_well = true;
+            } else {
+                let inner_holes = holes.iter().filter(|hole| hole.index < row.len()).count();
+                if holes.is_empty() || (waves >= LINKS_INTO_ONE_HOLE && inner_holes <= 1) {
+                    break;
+                }
+                self.0.runtime.probe("tree: unlisted nodes were borrowed together");
+                let mut guesses = Vec::new();
+                if has_guessed_well && (waves > 0 || holes.len() >= HOLES_BEFORE_GUESSING) {
+                    asked.extend(
+                        row.iter().map(PageCopy::page).chain(holes.iter().map(|it| it.page)),
+                    );
+                    for hole in &holes {
+                        let new = self.pages_after(hole.page).take_while(|&it| asked.insert(it));
+                        guesses.extend(new.take((2 * count).saturating_sub(guesses.len())));
+                    }
+                    has_guessed_well = guesses.is_empty();
+                }
+                let borrows = Vec::from_iter(holes.iter().map(|hole| self.borrow_page(hole.page)));
+                // A guess that cannot be read is left to the reader that turns out to need it.
+                let guesses =
+                    Vec::from_iter(guesses.into_iter().map(|page| self.borrow_page(page)));
+                let guessing = async { Ok(join_all(guesses).await) };
+                let (linked, guessed) = try_join(try_join_all(borrows), guessing).await?;
+                let copies = linked.into_iter().chain(guessed.into_iter().flatten());
+                at_hand.extend(copies.map(|copy| (copy.page(), copy)));
+                waves += 1;
             }
-            self.0.runtime.probe("tree: unlisted nodes were borrowed together");
-            let borrows = Vec::from_iter(holes.iter().map(|hole| self.borrow_page(hole.page)));
-            for (hole, copy) in holes.into_iter().zip(try_join_all(borrows).await?).rev() {
+            for hole in holes.into_iter().rev() {
+                let Some(copy) = at_hand.remove(&hole.page) else { continue };
                 self.crossed(hole.boundary, hole.left, hole.page);
                 row.insert(hole.index, copy);
             }
             row.truncate(count);
         }
         Ok(())
+    }
+
+    /// A tree that grows fast is given its pages in order, so these may be the nodes that follow `page`.
+    pub(crate) fn pages_after(&self, page: PageId) -> impl Iterator<Item = PageId> + use<> {
+        (page.0 + 1..self.pages().capacity().min(page.0 + 1 + GUESSES_PER_LINK)).map(PageId)
     }
 
     /// Takes the nodes of `stretch` from the end of `fetched`, and borrows those that are missing between.

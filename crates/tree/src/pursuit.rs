@@ -106,8 +106,11 @@ impl Forest {
     /// where the one before it ends, and was current at some instant during the call. There may be none.
     pub(crate) async fn pursue(&self, page: PageId, node: Node<'_>) -> Vec<PageCopy> {
         let Some((_, first)) = node.next() else { return Vec::new() };
-        let Some(Answer::Pages(mut guesses)) = self.ask(Question::PagesFrom(first)).await else {
-            return Vec::new();
+        let mut guesses = match self.ask(Question::PagesFrom(first)).await {
+            Some(Answer::Pages(pages)) => pages,
+            // Their writer has no room for them any more.
+            _ if node.level() == 0 => [first].into_iter().chain(self.pages_after(first)).collect(),
+            _ => return Vec::new(),
         };
         guesses.truncate(PAGES_MAX);
         // A guess that cannot be read is left to the reader that turns out to need it.

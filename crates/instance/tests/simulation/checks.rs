@@ -27,7 +27,7 @@ async fn start(world: &World, has_index: bool) -> SimulatedCluster {
     run(
         &cluster,
         1,
-        &format!("CREATE TABLE notes (id int PRIMARY KEY, bank int, body text); {index}"),
+        &format!("DROP TABLE counts; CREATE TABLE notes (id int PRIMARY KEY, bank int, body text); {index}"),
     )
     .await;
     let stack = cluster.stack(1).unwrap();
@@ -158,7 +158,7 @@ async fn resume_after_a_bad_row(world: World) {
     transaction.commit().await.unwrap();
     let (report, _) = resume(&cluster).await;
     assert!(!report.sound, "the bookmark has hidden a bad row");
-    assert!(report.problems[0].description.contains("after its last column"), "{report:?}");
+    assert!(report.problems[0].description.contains("longer than its table"), "{report:?}");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Long reads on a snapshot must not cost a round of messages for each row.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use conclave_instance::Settings;
@@ -115,15 +114,6 @@ async fn beside_a_growing_table<T>(
 
 async fn beside_batches_of<T>(
     rows: usize,
-    place: (&World, &SimulatedCluster),
-    read: impl Future<Output = T>,
-) -> T {
-    beside_batches_within(2 * BOUND, rows, place, read).await
-}
-
-async fn beside_batches_within<T>(
-    limit: Duration,
-    rows: usize,
     (world, cluster): (&World, &SimulatedCluster),
     read: impl Future<Output = T>,
 ) -> T {
@@ -140,7 +130,7 @@ async fn beside_batches_within<T>(
     };
     let read = async {
         world.sleep(100 * MILLISECOND).await;
-        world.within(limit, read).await
+        world.within(2 * BOUND, read).await
     };
     tokio::select! {
         biased;
@@ -160,45 +150,27 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
-/// Runs two checks while a quarter of the splits are never posted. Each must end within `limit`, and find all sound.
-/// Returns how long the slower took.
-async fn check_a_table_that_outgrows_the_caches(world: World, limit: Duration) -> Duration {
-    world.force_buggify(UNPOSTED, 0.25);
-    let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
-    let (cluster, _) = start_with(&world, (20, 600), behind).await;
-    let check = async |id| {
-        let (runtime, node) = (world.runtime(), Some(conclave_types::NodeId(id)));
-        let mut session = Session::attach(&runtime, &cluster.deployment, node).await.unwrap();
-        world.sleep(4 * SECOND).await;
-        let began = runtime.now();
-        let report = runtime.timeout(limit, session.check(false)).await;
-        assert!(world.probe_count(UNPOSTED) > 0, "every split was posted");
-        assert!(report.expect("it is still chasing").unwrap().sound);
-        runtime.now() - began
-    };
-    let checks = futures::future::join_all([1, 2].map(check));
-    let times = beside_batches_within(limit + BOUND, 40, (&world, &cluster), checks).await;
-    times.into_iter().max().unwrap()
-}
-
-/// About one seed in five misses `BOUND`, and any change of schedule makes that another one. So this counts them.
+/// A quarter of the splits are never posted.
 #[test]
 fn a_check_catches_up_with_a_table_that_outgrows_the_caches() {
-    let late = &AtomicUsize::new(0);
     simulate(0..16, |world| async move {
-        let time = check_a_table_that_outgrows_the_caches(world, 4 * BOUND).await;
-        println!("the slower check took {time:?}");
-        late.fetch_add(usize::from(time > BOUND), Ordering::Relaxed);
-    });
-    let late = late.load(Ordering::Relaxed);
-    assert!(late <= 7, "{late} of 16 seeds took over {BOUND:?}");
-}
-
-#[test]
-#[should_panic(expected = "it is still chasing")]
-fn known_issue_a_check_keeps_its_pace_where_parents_lack_a_quarter_of_the_leaves() {
-    simulate(0..16, |world| async move {
-        check_a_table_that_outgrows_the_caches(world, BOUND).await;
+        world.force_buggify(UNPOSTED, 0.25);
+        let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
+        let (cluster, _) = start_with(&world, (20, 600), behind).await;
+        let check = async |id| {
+            let (runtime, node) = (world.runtime(), Some(conclave_types::NodeId(id)));
+            let mut session = Session::attach(&runtime, &cluster.deployment, node).await.unwrap();
+            world.sleep(4 * SECOND).await;
+            let began = runtime.now();
+            let report = runtime.timeout(5 * SECOND, session.check(false)).await;
+            println!("seed {}: a check took {:?}", world.seed(), runtime.now() - began);
+            report
+        };
+        let checks = futures::future::join_all([1, 2].map(check));
+        for report in beside_a_growing_table((&world, &cluster), checks).await {
+            assert!(world.probe_count(UNPOSTED) > 0, "every split was posted");
+            assert!(report.expect("it is still chasing").unwrap().sound);
+        }
     });
 }
 
@@ -236,7 +208,9 @@ async fn rows_are_added_in_the_middle_of_a_slow_report(world: World, unposted: f
     assert_eq!(world.probe_count(UNPOSTED) > 0, unposted > 0.0);
     cluster.node(1).overload(10 * MILLISECOND);
     let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+    let began = world.elapsed();
     let reply = beside_batches_of(200, (&world, &cluster), report).await;
+    println!("seed {}: the report took {:?}", world.seed(), world.elapsed() - began);
     assert_eq!(reply.results, [[[ROWS + beyond]]]);
 }
 
@@ -251,10 +225,8 @@ fn a_slow_report_passes_leaves_that_their_parents_lack() {
     simulate(0..2, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.25));
 }
 
-/// With a quarter unposted, some seeds run out of time too.
 #[test]
-#[should_panic(expected = "did not happen within 10s")]
-fn known_issue_a_slow_report_keeps_its_pace_where_parents_lack_most_leaves() {
+fn a_slow_report_keeps_its_pace_where_parents_lack_most_leaves() {
     simulate(0..4, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.75));
 }
 
