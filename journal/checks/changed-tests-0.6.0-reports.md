@@ -9,3 +9,11 @@ It now runs all 16 with the same load. Each must be sound and end within 20 s, a
 
 **`known_issue_a_slow_report_ends_before_last_leaves…`** no longer failed. On 0.5.0's code one of 16 seeds does. It is an ordinary test now, with the same seeds and limit.
 `known_issue_a_slow_report_keeps_its_pace…` still shows that bug.
+
+## Since [readers guess the missing leaves](../decisions/953-readers-guess-unlisted-leaves.md)
+
+`a_check_catches_up…` again gives each check 5 s, as in 0.5.0, with the same load, and now in all 16 seeds. It takes the place of `known_issue_a_check_keeps_its_pace…`.
+`a_slow_report_keeps_its_pace…` is an ordinary test, with the same seeds and limit.
+
+Other tests that changed with [the check in parts](../decisions/952-a-check-in-parts.md): in odd seeds the whole-stack runs have all instances share their checks, with the same verdict.
+Those of `session`, `compaction` and `runs` call the new steps in place of `Engine::check`, `Compactor::check` and `Run::verify`, and assert the same.
