@@ -41,6 +41,7 @@ const CONNECTIONS_PER_HOST: usize = 3;
 const ALL_CONNECTIONS_PER_HOST: usize = 8;
 /// Loads into a table that is still small take turns. So these rows go first, by themselves.
 const FIRST_SLICE_ROWS: usize = 1 << 14;
+const PENDING_SUMS: usize = if cfg!(test) { 64 } else { 1 << 15 };
 const RANK_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// How many leading bits of a reference, which has 62, go into a rank after the bank's.
 const REFERENCE_RANK_BITS: u32 = RANK_BITS - BANKS.ilog2() - 1;
@@ -104,17 +105,38 @@ impl Sums {
         Sum { gain: gain.load(Relaxed), count: count.load(Relaxed) }
     }
 
-    /// Adds the transfer of `sequence`, which is in the first period, and those that repeat it, as far as they
+    /// Adds the transfers of `sequences`, which are in the first period, and those that repeat them, as far as they
     /// precede the `end` of each account.
-    fn add(&self, workload: Workload, sequence: u64, end: impl Fn(u64) -> u64) {
-        for (account, gain) in workload.transfer(Serial::of_history(sequence)).postings() {
-            let place = (account as u64).checked_sub(self.first_account);
-            if let Some(sum) = place.and_then(|place| self.sums.get(place as usize)) {
+    fn add(
+        &self,
+        workload: Workload,
+        sequences: impl Iterator<Item = u64>,
+        end: impl Fn(u64) -> u64,
+    ) {
+        // All threads would fight over the sums of the busy accounts.
+        let mut pending = vec![(0, Sum::default()); PENDING_SUMS];
+        let hand_in = |(place, sum): (usize, Sum)| {
+            if sum.count > 0 {
+                self.sums[place].0.fetch_add(sum.gain, Relaxed);
+                self.sums[place].1.fetch_add(sum.count, Relaxed);
+            }
+        };
+        for sequence in sequences {
+            for (account, gain) in workload.transfer(Serial::of_history(sequence)).postings() {
+                let place = (account as u64).wrapping_sub(self.first_account) as usize;
+                if place >= self.sums.len() {
+                    continue;
+                }
+                let own = &mut pending[place % PENDING_SUMS];
+                if own.0 != place {
+                    hand_in(std::mem::replace(own, (place, Sum::default())));
+                }
                 let times = end(account as u64).saturating_sub(sequence).div_ceil(HISTORY_PERIOD);
-                sum.0.fetch_add(gain * times as i64, Relaxed);
-                sum.1.fetch_add(times as i64, Relaxed);
+                own.1.gain += gain * times as i64;
+                own.1.count += times as i64;
             }
         }
+        pending.into_iter().for_each(hand_in);
     }
 }
 
@@ -230,11 +252,8 @@ impl Bench {
             let sums = sums.clone();
             self.on_thread(move |bench| async move {
                 let end_of = |account| if account == sums.first_account { first_end } else { end };
-                for sequence in
-                    (first as u64..first_end.max(end).min(HISTORY_PERIOD)).step_by(threads)
-                {
-                    sums.add(bench.workload, sequence, end_of);
-                }
+                let sequences = first as u64..first_end.max(end).min(HISTORY_PERIOD);
+                sums.add(bench.workload, sequences.step_by(threads), end_of);
                 Ok(())
             })
         };
@@ -443,7 +462,7 @@ mod tests {
         let workload = Workload::new(Case::Banks, 1000);
         let end = |account| HISTORY_PERIOD * 5 / 2 - account * 300;
         let (sums, mut expected) = (Sums::new(100..700), vec![Sum::default(); 1001]);
-        (0..HISTORY_PERIOD).for_each(|sequence| sums.add(workload, sequence, end));
+        sums.add(workload, 0..HISTORY_PERIOD, end);
         for sequence in 0..end(0) {
             let postings = workload.transfer(Serial::of_history(sequence)).postings();
             for (account, gain) in postings.into_iter().filter(|it| sequence < end(it.0 as u64)) {
