@@ -19,6 +19,11 @@ So a table with indexes begins again when its snapshot is lost. Any other takes 
 
 **Measured** on 8 shared cores, with five instances of four threads. Processor seconds include about 0.07 for each idle instance and second.
 
-CHECKS
+| one run each | s | instances' processor s | the busiest has |
+|---|---|---|---|
+| 0.17 GB, before; after | 1.6; 0.8 | 2.1; 2.7 | 1.7; 0.6 |
+| 1.7 GB, before; after | 10.9; **5.2** | 20.1; 23.0 | 16.9; 4.9 |
+
+So it is spread, and no cheaper: 12 TB are still about 45 core-hours. Six hours need 8 threads, and two need 23, which are half of the threads of six instances with 8 cores.
 
 **In the way.** One instance checks the pages and the trees. Tables are checked one after another, though each by all. A foreign key is still a lookup for each row.

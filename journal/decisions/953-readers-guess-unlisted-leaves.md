@@ -7,10 +7,10 @@ As ever, a page counts only for the keys that it says it covers.
 
 | simulated seconds | before | only pages between those of the batch | also after each link, and in a pursuit that nobody answers |
 |---|---|---|---|
-| the slower of two checks, a quarter unposted, 16 seeds | over 5 in four seeds, up to 12.8 | 1.0 to 4.0 | PACE_CHECK |
-| a report on an overloaded instance, three quarters unposted, 4 seeds | over 10 | 3.8 to 10.4 | PACE_REPORT |
+| two checks at once, a quarter unposted, 16 seeds | over 5 in four seeds, up to 12.8 | 1.0 to 4.0 | **0.9 to 3.7** |
+| a report on an overloaded instance, three quarters unposted, 4 seeds | over 10 | 3.8 to 10.4 | **4.1 to 6.0** |
 
 The first try passed the tests, but by luck. The hole at the end of a batch has no page above it, and a search still went link by link where the writer had evicted the leaves.
-The checks also have [their new parts](952-a-check-in-parts.md) in both columns.
+In the last two columns the checks also have [their new parts](952-a-check-in-parts.md), so the gain is that of both.
 
 **In the way.** Pages that are used again come in no order, and inner nodes never do. There a reader still follows the links.
