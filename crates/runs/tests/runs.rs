@@ -299,7 +299,7 @@ fn runs_from_after_an_upgrade_have_sharper_filters_beside_the_older_ones() {
         false_positives(&world, &tree).await;
         assert_eq!(tree.store.statistics().reads, reads, "a plane that no run has was read");
         for (_, run) in tree.levels.runs() {
-            run.verify().await.unwrap();
+            assert!(tree.store.check(run.meta().clone(), false).await.unwrap().lost.is_empty());
         }
         assert!(tree.model.keys().all(|key| !tree.levels.excludes(key)));
     });
