@@ -20,8 +20,8 @@ Keeping one for each era is simpler, but each report begins an era, and a busy a
 | payments since the snapshot | | spills | scan, s | the same on a new snapshot | the hub reads, MB | its processor, s |
 |---|---|---|---|---|---|---|
 | 0.3 million | before | 3 | 3.7, 2.6, 2.7 | 2.7, 2.1, 2.0 | 63 | 1.1 to 1.3 |
-| | after | 3 | 2.0, 2.3 | 1.7, 2.2 | 9 | 0.4 to 0.5 |
+| | after | 3 | 2.0, 2.3, 2.1 | 1.7, 2.2, 2.0 | 9 | 0.4 to 0.5 |
 | 3 million | before | 34 | 27.4, 20.0, 24.4 | 3.6, 2.5, 2.8 | 1,277 to 1,341 | 16 to 18 |
-| | after | 4 | **2.8, 3.3** | 2.2, 2.4 | 98 | 1.4 to 1.7 |
+| | after | 4 | **2.8, 3.3, 2.8** | 2.2, 2.4, 2.2 | 98 | 1.4 to 1.7 |
 
 **The limit** is one read of the images that the scan must undo: 6 million of 16 bytes, which is what is read now. **In the way:** a lookup by key still costs a block of each spill.

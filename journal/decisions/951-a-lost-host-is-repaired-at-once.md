@@ -22,7 +22,7 @@ An errand names the generation of the file's map, and not the move: a new contro
 | 0.17 GB, before; after | 3.7; 0.9 | 2.9; 2.0 | 1.2; 0.6 |
 | 1.7 GB, before; after | 21.2; **4.1** | 12.9; 6.1 | 5.7; 2.1 |
 
-Three moves in place of one, and 160 MiB/s in place of 64, would give 7.5 times. They were not timed apart.
+Three moves in place of one, and 160 MiB/s in place of 64, would give 7.5 times. They were not timed apart. Beside the repair, 4,000 payments a second had a p99 of 6.6 ms, against 5.6 without.
 
 **At 12 TB** (arithmetic): the mirrors that are left cannot hold all, so some data gets two new copies, one after the other. A disk takes about 1.4 times its contents over 160 MiB/s.
 With eight disks on each of five hosts, and eight instances, that is 1.4 hours. With four it is 2.8, and the rate must be raised.

@@ -25,5 +25,6 @@ So a table with indexes begins again when its snapshot is lost. Any other takes 
 | 1.7 GB, before; after | 10.9; **5.2** | 20.1; 23.0 | 16.9; 4.9 |
 
 So it is spread, and no cheaper: 12 TB are still about 45 core-hours. Six hours need 8 threads, and two need 23, which are half of the threads of six instances with 8 cores.
+Beside the check, 4,000 payments a second had a p99 of 10.8 ms, against 5.6 without. Its eight tasks then had all eight cores.
 
 **In the way.** One instance checks the pages and the trees. Tables are checked one after another, though each by all. A foreign key is still a lookup for each row.

@@ -285,15 +285,8 @@ impl Keeping {
                         .map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
                 });
             }
-            Request::Borrow((borrower, _)) | Request::BorrowTrees((borrower, _), _)
-                if self.membership.view().has_evicted(borrower) =>
-            {
-                Reply::GivenUp
-            }
-            Request::Borrow(loan) => self.exports.lock().lend(id, loan, &Coverage::All),
-            Request::BorrowTrees(loan, trees) => {
-                self.exports.lock().lend(id, loan, &Coverage::Trees(trees))
-            }
+            Request::Borrow(loan) => self.lend(id, loan, Coverage::All),
+            Request::BorrowTrees(loan, trees) => self.lend(id, loan, Coverage::Trees(trees)),
             Request::GiveBack(loan) => {
                 self.exports.lock().end_loans(|it| it == loan);
                 Reply::Done
@@ -306,6 +299,13 @@ impl Keeping {
             }
         };
         ready(reply).boxed()
+    }
+
+    fn lend(&self, id: SnapshotId, loan: super::Loan, wanted: Coverage) -> Reply {
+        match self.membership.view().has_evicted(loan.0) {
+            true => Reply::GivenUp,
+            false => self.exports.lock().lend(id, loan, &wanted),
+        }
     }
 
     fn prepare(
