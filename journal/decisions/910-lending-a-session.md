@@ -36,3 +36,6 @@ The processors waited for the host for 84, 33 and 14 s in the three rounds.
 | `current_setting`, after a local `set_config` | 41.7; 39.5; 35.8 | **1.21** |
 
 The last misses the target of 1.15. A setting copies the whole configuration, and its instruction is interpreted.
+
+**A payment that needs nothing of its session** now carries it too. With 1,000 single connections on 8 cores of a busy machine, old and new in turn, it took the hub 31.1 and 28.8 µs, 23.5 and 27.6, 22.7 and 28.4,
+31.0 and 33.7, 32.3 and 32.0, and 35.9 and 33.6. That is 4% more in sum, within the noise. [On 32 cores](912-the-hub-was-not-made-cheaper.md) the two quieter rounds had 4 and 9% more. In a profile, the function that finds the session has 0.24%.
