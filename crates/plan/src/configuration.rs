@@ -89,6 +89,9 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
     // nobody. It is off because two open transactions can then both be told that they have changed a row. Turn
     // it on for roles that act on nothing before their commit. See journal/decisions/280-locks-that-exclude.md.
+    // With `defer_updates` it settles about twice as many blind payments on hot rows. It is off since the rows that an
+    // answered insert commits may then differ from those that it first worked out (journal 933).
+    ("defer_inserts", "off", Kind::Flag, false),
     ("defer_updates", "off", Kind::Flag, false),
     ("default_statistics_target", "100", Kind::Hint, false),
     ("default_table_access_method", "heap", Kind::Only(&["heap"]), false),
@@ -599,6 +602,11 @@ impl Configuration {
             (is_read_only, is_in_recovery, is_for_maintenance),
             (default_isolation, may_read_committed, defers_updates),
         )
+    }
+
+    /// A hub knows it only of a session that has been lent.
+    pub fn defers_inserts(&self) -> bool {
+        self.defers_updates && self.shown.get("defer_inserts").is_some_and(|it| it == "on")
     }
 
     /// For a transaction that begins `now`.

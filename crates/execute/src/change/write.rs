@@ -284,7 +284,8 @@ impl RowWriter<'_, '_> {
         }
         let typed = new.map(|row| self.executor.check_row(table, row)).transpose()?;
         old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
-        let is_deferred = self.executor.locking().defers_lock(self.returns_rows);
+        let is_deferred = self.executor.locking().defers_lock(self.returns_rows)
+            && (old.is_some() || self.executor.defers_inserts());
         self.executor.work.note_row(table, (old, new), is_deferred);
         if new.is_some() {
             self.executor.work.insist_on_change_log();

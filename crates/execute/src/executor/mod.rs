@@ -394,6 +394,7 @@ impl<'a> Executor<'a> {
             uses.tables.iter().for_each(|table| self.locking().note_reading(table));
         }
         self.note_uses_for_promise(uses);
+        self.work.note_uses_for_deferral(uses);
         if self.work.transaction.is_on_snapshot() && !uses.tables.is_empty() {
             // Each of a routine's statements may wait for all the members.
             self.check_interrupts()?;

@@ -87,8 +87,13 @@ impl Locking<'_, '_> {
         let Some(lock) = self.as_others_name(table, lock) else { return };
         let is_shown = is_returned && self.executor.depth == 0;
         if self.defers_lock(is_returned)
-            && (lock.kind == LockKind::Row || mode == LockMode::REMOVES_KEY)
+            && (lock.kind == LockKind::Row
+                || mode == LockMode::REMOVES_KEY
+                || self.executor.defers_inserts())
         {
+            if lock.kind == LockKind::Row {
+                self.executor.work.note_deferred_row(table.storage_id());
+            }
             self.executor.work.transaction.notes_mut().defer(Note {
                 lock,
                 mode,

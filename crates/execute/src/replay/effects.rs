@@ -26,6 +26,7 @@ pub struct Effects {
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
     pub(crate) unlocked_queries: Vec<crate::locks::intents::UnlockedQuery>,
+    pub(super) deferral: super::deferral::Deferral,
     pub finished_portals: FinishedPortals,
     /// How many locks it had noted when it came to its `COMMIT`.
     pub(crate) locks_before_commit: Option<usize>,

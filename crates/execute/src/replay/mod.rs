@@ -3,6 +3,7 @@
 pub(crate) mod calls;
 pub(crate) mod candidates;
 pub mod cursors;
+mod deferral;
 pub mod effects;
 pub mod order;
 pub mod promise;

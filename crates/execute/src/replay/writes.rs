@@ -2,8 +2,8 @@
 //!
 //! No answer need show that. So each run of an open transaction sums up hashes of all that it changes or locks, and one that
 //! repeats answered statements must come to the same sum. A change has the same hash in bulk as row by row, and in any
-//! order. **Nothing switches the sum off.** It lacks only the changes of rows that `defer_updates` has left
-//! unlocked, until a value is next drawn.
+//! order. **Nothing switches the sum off.** It lacks only the changes of rows that `defer_updates` and
+//! `defer_inserts` have left unlocked, until a value is next drawn.
 
 use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Flow, RetryCause, Stop};
@@ -98,7 +98,7 @@ impl Work {
             return;
         }
         let mut writes = Writes::of_change(table, old, new);
-        if is_deferred && old.is_some() {
+        if is_deferred {
             writes.deferred = std::mem::take(&mut writes.changes);
         }
         self.attempt.effects.order.writes.include(writes);

@@ -164,6 +164,14 @@ impl Script {
         series: &mut Series<'_, '_>,
     ) -> Flow<()> {
         loop {
+            // A deferred update's row may have changed again during the replay, which then fails for what never was.
+            if matches!(stop, Stop::Retry(RetryCause::Diverged))
+                && self.work.transaction.notes().has_deferred_rows()
+                && Box::pin(self.work.transaction.has_torn_reads()).await
+            {
+                engine.runtime().probe("sql: a replay diverged on torn reads");
+                stop = Stop::Retry(RetryCause::Conflict);
+            }
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
             engine.retry_counts().count_cause(cause);
             match cause {

@@ -10,6 +10,7 @@ mod bulk_transactions;
 mod check;
 mod connection;
 mod cursors;
+mod deferred_inserts;
 mod identities;
 mod intents;
 mod interruptions;

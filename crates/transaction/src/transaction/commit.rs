@@ -34,6 +34,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// Whether its reads so far no longer stand, and so may never have fitted one instant.
+    pub async fn has_torn_reads(&mut self) -> bool {
+        !self.is_on_snapshot()
+            && self.propose(Goal::Check).await.is_err_and(|it| it == Error::Conflict)
+    }
+
     /// For an answer that rests on no new read.
     pub async fn confirm_membership(&mut self) -> Result<()> {
         self.await_confirmation(None, EarlyProof::default()).await
