@@ -1032,6 +1032,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [953. Readers guess the leaves that their parents lack](decisions/953-readers-guess-unlisted-leaves.md)
 - [954. Loading, and a standby, for terabytes](decisions/954-loading-and-copying-terabytes.md)
 - [930. The proof of membership runs beside an open transaction's work](decisions/930-the-proof-runs-beside-the-work.md)
+- [931. Threads for open transactions, and what stands in their way](decisions/931-threads-for-open-transactions.md)
 - [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
 - [960. A look-up in the catalog describes one object](decisions/960-catalog-look-ups.md)
 - [961. Regular expressions](decisions/961-regular-expressions.md)
@@ -1042,6 +1043,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [972. One address, and clients that notice a loss of power](decisions/972-one-address.md)
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
+- [933. Inserts that are deferred with their updates](decisions/933-deferred-inserts.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)

@@ -12,7 +12,7 @@ gave up its permit and called another.
 - **A durable record that was appended after the request arrived is a proof.** That serves the next holder of a hot row, who waits for the last holder's commit anyway.
 - **Rounds overlap if the vote disks are far:** when none of the last few thousand took under 0.4 ms. The quickest is used because load slows most rounds, and more rounds would add to that load.
 - **A hub says that it has released,** and the origin then forgets the locks that this hub masters, unless a roll call has come since.
-- **A statement no longer makes the pool wake threads early,** and threads poll only if the process's own processors are idle.
+- **A statement wakes fewer threads** ([931](931-threads-for-open-transactions.md), which has all the figures), and threads poll only if the process's own processors are idle.
 
 ## Why an early proof is enough
 

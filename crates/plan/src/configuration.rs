@@ -89,7 +89,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
     // nobody. It is off because two open transactions can then both be told that they have changed a row. Turn
     // it on for roles that act on nothing before their commit. See journal/decisions/280-locks-that-exclude.md.
-    // With `defer_updates` it settles about twice as many blind payments on hot rows. It is off since the rows that an
+    // With `defer_updates` it settles about three times as many blind payments on hot rows. It is off since the rows that an
     // answered insert commits may then differ from those that it first worked out (journal 933).
     ("defer_inserts", "off", Kind::Flag, false),
     ("defer_updates", "off", Kind::Flag, false),

@@ -144,7 +144,7 @@ impl Runtime {
     }
 
     /// Says that clients wait on many round trips in a row. For the next few milliseconds threads are
-    /// then woken as soon as there is work for them, though that costs more processor time.
+    /// then woken sooner, though that costs more processor time.
     pub fn hurry(&self) {
         self.host.hurry();
     }

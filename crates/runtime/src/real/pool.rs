@@ -33,8 +33,8 @@ use super::threads::own_idle_time;
 const PATIENCE: Duration = Duration::from_micros(400);
 /// Each so many that wait for one thread make it less patient. They take about that long to run.
 const CROWD: usize = 32;
-/// The patience in a hurry, which lasts so long.
-const HURRIED_PATIENCE: Duration = Duration::from_micros(20);
+/// The patience in a hurry, which lasts so long. With less, so many threads wake that they slow each other (journal 931).
+const HURRIED_PATIENCE: Duration = Duration::from_micros(100);
 const HURRY: Duration = Duration::from_millis(5);
 /// How often busy workers look at the sockets and timers.
 const DRIVER_INTERVAL: Duration = Duration::from_micros(100);

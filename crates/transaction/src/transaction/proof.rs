@@ -33,6 +33,7 @@ impl EarlyProof {
 impl Transaction {
     /// Must follow the arrival of each request that is to end with [`Self::confirm_request`].
     pub fn begin_request(&mut self, is_left_to_origin: bool) {
+        self.database.0.runtime.hurry();
         // The disks of earlier releases may end a read after its member's fence.
         let log_end = (self.level() >= Level::V0_6).then(|| self.database.0.pages.log_end());
         self.locking.proof = EarlyProof { log_end, is_left_to_origin };
