@@ -96,6 +96,8 @@ pub(crate) struct Sighting {
     pub unfenced_for: Duration,
     /// It alone takes seconds to answer, and its data path is not seen to do better.
     pub straggles: bool,
+    /// It has failed, and has not just shown that its link is quick.
+    pub is_unproven: bool,
 }
 
 /// The part of a disk's header that decisions use.

@@ -16,6 +16,12 @@ fn run(round: &Round) -> Verdict {
 }
 
 #[test]
+fn payments_go_on_beside_a_slow_pair() {
+    let verdict = run(&Round { placement: Placement::OnHub, ..Round::new(Fault::OF_A_SLOW_PAIR) });
+    assert!(verdict.findings.is_empty(), "{verdict}");
+}
+
+#[test]
 fn every_promise_holds_through_one_fault_of_each_kind() {
     let mut round = Round::new(&[
         Fault::KillHub,

@@ -1,6 +1,6 @@
 //! What each file of the disk group is for, and so which layer can judge its blocks.
 
-use conclave_pages::{DATA_FILE, STRANDED_PREFIX, WITNESS_FILE, ring_of_file};
+use conclave_pages::{DATA_FILE, OFFLOAD_PREFIX, STRANDED_PREFIX, WITNESS_FILE, ring_of_file};
 use conclave_runs::RunId;
 use conclave_storage::{FileMap, Kind};
 use conclave_types::NodeId;
@@ -12,6 +12,7 @@ pub enum Role {
     /// One of `conclave fs`.
     Plain,
     Pages,
+    OffloadedPages,
     Witness,
     StrandedRedo,
     Redo(NodeId),
@@ -29,6 +30,7 @@ impl Role {
             (Kind::Database, DATA_FILE) => Some(Self::Pages),
             (Kind::Database, WITNESS_FILE) => Some(Self::Witness),
             (Kind::Database, BOOKMARK_FILE) => Some(Self::ScrubBookmark),
+            (Kind::Database, _) if name.starts_with(OFFLOAD_PREFIX) => Some(Self::OffloadedPages),
             (Kind::Database, _) if name.starts_with(STRANDED_PREFIX) => Some(Self::StrandedRedo),
             (Kind::Database, _) if name.starts_with(conclave_stream::FILE_PREFIX) => {
                 Some(Self::Stream)

@@ -24,6 +24,8 @@ pub enum Event {
     Left { page: PageId, version: Version, durable: Lsn },
     /// A disk write of the page, on behalf of `owner`, began or ended.
     Writing { page: PageId, owner: Member, is_in_flight: bool },
+    /// Such a write is waited for no longer, or has ended since.
+    Straggling { page: PageId, is_in_flight: bool },
     /// This version of the page is on every mirror, or else the page has been given up for lost.
     Stored { page: PageId, version: Version },
     /// The records of `log` that end at or before `end` are about to be discarded.

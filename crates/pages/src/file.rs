@@ -1,6 +1,7 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
@@ -9,6 +10,7 @@ use conclave_types::BLOCK_SIZE;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
+use crate::offload::OffloadFiles;
 use crate::page::{self, Body, DATA_FILE, PageId, Tag, Tags, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
@@ -60,6 +62,7 @@ pub(crate) struct DataFile {
     group: DiskGroup,
     file: File,
     witness: Witness,
+    offload: OffloadFiles,
     growing: tokio::sync::Mutex<()>,
     /// What these pages are to hold, should a load find them lost. It takes out those that it stores.
     pub stand_ins: parking_lot::Mutex<BTreeMap<PageId, Box<Body>>>,
@@ -93,6 +96,7 @@ impl DataFile {
             group: group.clone(),
             file,
             witness,
+            offload: OffloadFiles::new(context, group),
             growing: Default::default(),
             stand_ins: Default::default(),
         })
@@ -100,6 +104,17 @@ impl DataFile {
 
     pub fn witness(&self) -> &Witness {
         &self.witness
+    }
+
+    pub fn offload(&self) -> &OffloadFiles {
+        &self.offload
+    }
+
+    /// Whether writes of `page` should be off-loaded. None is until the database has its name, since a block there keeps no tag.
+    pub fn is_slow_at(&self, page: PageId) -> bool {
+        self.file.is_slow_at(offset_of(page))
+            && !self.tags().contains(Tag::NAMELESS)
+            && !self.context.runtime.planted(conclave_runtime::Bug("SlowPairIsWaitedFor"))
     }
 
     /// How many pages exist, by the word of the control node.
@@ -139,18 +154,40 @@ impl DataFile {
             self.read_copies(first, count, priority),
             self.witness.read(first.0..first.0 + count, priority),
         );
-        let (copies, mut testimony) = (copies?, testimony?);
-        let is_ahead = |index: u64| {
-            let page = PageId(first.0 + index);
-            let mut labels = copies.of_block(index as usize).map(page::label_of);
-            labels.any(|(id, version)| id == page && version > testimony.mark(page).version)
-        };
-        if (0..count).any(is_ahead) {
-            // A write may have come between the two reads.
-            let again = self.witness.read(first.0..first.0 + count, priority);
-            testimony = Box::pin(again).await?;
+        let (copies, testimony, offloaded) = (copies?, testimony?, Vec::new());
+        let mut stored = Stored { tags: self.tags(), first, copies, offloaded, testimony };
+        let pages = || (first.0..first.0 + count).map(PageId);
+        let doubtful = pages().filter(|page| !stored.page(*page).is_last_write());
+        let extents = BTreeSet::from_iter(doubtful.map(|page| self.offload.extent_of(page)));
+        if !extents.is_empty() {
+            let read = self.read_offloaded(extents, first.0..first.0 + count, priority);
+            stored.offloaded = Box::pin(read).await?;
         }
-        Ok(Stored { tags: self.tags(), first, copies, testimony })
+        if pages().any(|page| stored.has_a_copy_ahead(page)) {
+            // A write may have come between the reads.
+            let again = self.witness.read(first.0..first.0 + count, priority);
+            stored.testimony = Box::pin(again).await?;
+        }
+        Ok(stored)
+    }
+
+    async fn read_offloaded(
+        &self,
+        extents: BTreeSet<u64>,
+        pages: Range<u64>,
+        priority: Priority,
+    ) -> Result<Vec<(PageId, Copies)>, conclave_storage::Error> {
+        let mut found = Vec::new();
+        for extent in extents {
+            for name in self.offload.list(Some(extent)).await? {
+                self.context.runtime.probe("pages: a read looked in an off-load file");
+                let held = self.offload.pages_in(extent);
+                let wanted = held.start.max(pages.start)..held.end.min(pages.end);
+                let read = self.offload.read((name, self.tags().written), wanted.clone(), priority);
+                found.extend(read.await?.map(|copies| (PageId(wanted.start), copies)));
+            }
+        }
+        Ok(found)
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {
@@ -158,7 +195,6 @@ impl DataFile {
     }
 
     /// Marks the blocks of `pages`, which are in order, and then puts them on every mirror.
-    /// A block without a mark could not be told from an earlier database's, once it is set aside.
     pub async fn store(
         &self,
         pages: &[PageId],
@@ -166,13 +202,27 @@ impl DataFile {
         priority: Priority,
     ) -> Result<(), Error> {
         let blocks = Bytes::from(blocks);
-        let writes = join_neighbours(pages, blocks.clone());
+        self.store_by(&blocks, self.write(join_neighbours(pages, blocks.clone()), priority)).await
+    }
+
+    /// Only for blocks that have their marks.
+    pub async fn write(&self, writes: Vec<(u64, Bytes)>, priority: Priority) -> Result<(), Error> {
         self.context.counters.disk_writes.add(writes.len());
-        self.context.counters.pages_written.add(pages.len());
-        if !pages.is_empty() {
-            self.witness.record(&marks_of(&blocks)).await?;
+        Ok(self.file.write_many(writes, priority).await?)
+    }
+
+    /// Marks `blocks`, and then has them written by `write`.
+    /// A block without a mark could not be told from an earlier database's, once it is set aside.
+    pub async fn store_by(
+        &self,
+        blocks: &[u8],
+        write: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        self.context.counters.pages_written.add(blocks.len() / BLOCK_SIZE);
+        if !blocks.is_empty() {
+            self.witness.record(&marks_of(blocks)).await?;
         }
-        self.file.write_many(writes, priority).await?;
+        write.await?;
         for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
             self.context.observe(|| Event::Stored { page, version });
         }

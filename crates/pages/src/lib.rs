@@ -11,6 +11,7 @@
 //! |---|---|---|
 //! | `witness` | `Witness` | knowing, on other disks, each page's last write |
 //! | `stored` | `Stored` | judging a page's copies by that |
+//! | `offload` | `OffloadFiles` | where pages go while their pair of disks is slow |
 //! | `file` | `DataFile` | where pages lie on disk |
 //! | `stranded` | `StrandedRedo` | keeping redo for which there is no page just now |
 //! | `cache` | `BufferCache` | using and changing the pages that are here |
@@ -35,7 +36,8 @@
 //! 2. **A version leaves its instance, for a peer or a disk, only once its redo is durable.** So the
 //!    logs hold, without gaps, every version that anyone else has seen, and no number is used twice.
 //! 3. **Only a page's owner has it written, once at a time, and stays its owner until the write has
-//!    ended.** A late write can therefore never land on a newer one. A dead owner's are fenced.
+//!    ended.** A late write can therefore never land on a newer one. A dead owner's are fenced. Only a write to
+//!    another place may overlap one that is waited for no longer (`disk::divert`).
 //! 4. **A page without an owner is current on every mirror, or else is a suspect of its directory
 //!    partition.** An owner drops a page only when it is clean, and passes on the duty to write it
 //!    otherwise. A page becomes a suspect when its owner or its partition's lock master dies, or any member
@@ -60,6 +62,8 @@
 //!     whichever logs they are in, and whoever has died between them. (`clock`)
 //! 12. **A recovery finds every change of a lost page that no finished write holds.** It is in a dead log, or a living
 //!     member has passed it on, and has a past image or has its log read (`locks::past`). Any other is at or below the mark.
+//! 13. **A write counts once it is on every mirror of one place:** the data file, or an off-load file. Whoever does not find the
+//!     marked write in the first reads all the others. One of those goes only after a later write of each of its pages is stamped.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of warm spare copies; anything else.
@@ -75,6 +79,7 @@ mod event;
 mod file;
 mod instance;
 mod locks;
+mod offload;
 mod page;
 mod peers;
 mod queue;
@@ -106,6 +111,7 @@ pub use file::format;
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay, Offer, Precedence, WaitLimits};
+pub use offload::{OFFLOAD_PREFIX, offloaded_pages};
 pub use page::{Apply, BODY_SIZE, Body, DATA_FILE, Mode, PageCopy, PageId, Prefetch, Version};
 pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;

@@ -65,6 +65,9 @@ counters! {
     pages_written,
     /// Writes to the data file, each of one or more neighbouring pages.
     disk_writes,
+    /// Pages that were written to another pair, since their own was slow.
+    #[serde(skip)]
+    offloaded_pages,
     evicted_pages,
     /// Pages with a damaged copy that was replaced from its mirror.
     repaired_pages,

@@ -15,12 +15,50 @@ pub(crate) struct Stored {
     pub tags: Tags,
     pub first: PageId,
     pub copies: Copies,
+    /// What off-load files have, each from some page on. They are read only where the data file leaves a doubt.
+    pub offloaded: Vec<(PageId, Copies)>,
     pub testimony: Testimony,
 }
 
 impl Stored {
+    /// The copies of `page` in each place that was read, the data file first.
+    fn places(&self, page: PageId) -> impl Iterator<Item = (&Copies, usize)> + Clone {
+        let all = [(self.first, &self.copies)].into_iter();
+        let all = all.chain(self.offloaded.iter().map(|(first, copies)| (*first, copies)));
+        all.filter_map(move |(first, copies)| {
+            let index = page.0.checked_sub(first.0)? as usize;
+            (index < copies.current[0].len() / BLOCK_SIZE).then_some((copies, index))
+        })
+    }
+
+    /// A place whose mirrors all have the last write speaks alone. Otherwise every copy has a say.
     pub fn page(&self, page: PageId) -> StoredPage<'_> {
-        StoredPage::among((self.tags, self.first, &self.copies), page, self.testimony.mark(page))
+        let (mark, mut places) = (self.testimony.mark(page), self.places(page));
+        let among =
+            |copies, is_complete| StoredPage::of((self.tags, page), copies, is_complete, mark);
+        let mut each =
+            self.places(page).map(|(it, index)| among(it.of_block(index).collect(), it.complete));
+        let home = each.next().expect("the page was read");
+        if self.offloaded.is_empty() || home.is_last_write() {
+            return home;
+        }
+        each.find(StoredPage::is_last_write).unwrap_or_else(|| {
+            // Zeros in an off-load file do not say that the page is blank.
+            let others = places.clone().skip(1).flat_map(|(copies, index)| copies.of_block(index));
+            let others = others.filter(|copy| *copy != ZEROS && *copy != MISSED);
+            among(home.copies.into_iter().chain(others).collect(), places.all(|it| it.0.complete))
+        })
+    }
+
+    pub fn has_a_copy_ahead(&self, page: PageId) -> bool {
+        let copies = self.places(page).flat_map(|(copies, index)| copies.of_block(index));
+        let mut labels = copies.map(page::label_of);
+        labels.any(|(id, version)| id == page && version > self.testimony.mark(page).version)
+    }
+
+    /// Whether no copy is away.
+    pub fn is_complete(&self) -> bool {
+        self.copies.complete && self.offloaded.iter().all(|(_, copies)| copies.complete)
     }
 }
 
@@ -43,10 +81,18 @@ impl<'a> StoredPage<'a> {
         page: PageId,
         mark: Mark,
     ) -> Self {
+        let blocks = copies.of_block((page.0 - first.0) as usize).collect();
+        Self::of((tags, page), blocks, copies.complete, mark)
+    }
+
+    fn of(
+        (tags, page): (Tags, PageId),
+        mut copies: SmallVec<[&'a [u8]; 3]>,
+        is_complete: bool,
+        mark: Mark,
+    ) -> Self {
         // Whether a disk has missed a write, the mark tells.
-        let plain = |copy| if copy == MISSED { &ZEROS[..] } else { copy };
-        let (index, is_complete) = ((page.0 - first.0) as usize, copies.complete);
-        let mut copies: SmallVec<[_; 3]> = copies.of_block(index).map(plain).collect();
+        copies.iter_mut().filter(|copy| **copy == MISSED).for_each(|copy| *copy = &ZEROS);
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(tags, page, copy)).collect();
@@ -114,6 +160,11 @@ impl<'a> StoredPage<'a> {
     /// The best copy, unless a later write has ended.
     pub fn current(&self) -> Option<(Version, &'a Body)> {
         self.best().filter(|(version, _)| *version >= self.floor())
+    }
+
+    /// Whether all its copies are current.
+    pub fn is_last_write(&self) -> bool {
+        self.is_unanimous() && self.current().is_some()
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -208,6 +208,8 @@ struct PageState {
     stored: Version,
     /// Who is writing it, and for which owner.
     writer: Option<(Member, Member)>,
+    /// Whose write of it may yet land, although it has counted as ended.
+    straggler: Option<Member>,
 }
 
 impl Checker {
@@ -243,11 +245,13 @@ impl Checker {
             Event::Access { page, .. }
             | Event::Stored { page, .. }
             | Event::Left { page, .. }
+            | Event::Straggling { page, .. }
             | Event::Writing { page, .. } => page,
         };
         let mut state = self.pages.remove(&page).unwrap_or_default();
         state.access.retain(|&holder, _| !self.is_evicted(holder));
         state.writer.take_if(|(writer, _)| self.is_evicted(*writer));
+        state.straggler.take_if(|writer| self.is_evicted(*writer));
         state.check(member, page, event);
         self.pages.insert(page, state);
     }
@@ -276,6 +280,10 @@ impl PageState {
                     mode == Mode::Shared || self.writer.is_none_or(|(_, owner)| owner == member),
                     "page {page} changed owners while it was being written"
                 );
+                assert!(
+                    mode == Mode::Shared || self.straggler.is_none_or(|it| it == member),
+                    "page {page} changed owners while a write of it straggled"
+                );
             }
             Event::Changed { version, position, .. } => {
                 assert_eq!(
@@ -293,6 +301,10 @@ impl PageState {
                     "version {version} of page {page} left {member} ahead of its redo"
                 );
                 self.published = self.published.max(version);
+            }
+            Event::Straggling { is_in_flight, .. } => {
+                let before = std::mem::replace(&mut self.straggler, is_in_flight.then_some(member));
+                assert!(before.is_some() != is_in_flight, "two writes of page {page} straggled");
             }
             Event::Writing { is_in_flight: false, .. } => self.writer = None,
             Event::Writing { is_in_flight: true, owner, .. } => {

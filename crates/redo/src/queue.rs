@@ -11,7 +11,7 @@ use crate::ahead::Ahead;
 /// Lag is counted in looks, so that a writer that has been paused does not blame its disks.
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A disk is given up once it is so many looks behind the others, or so many if its queue is full.
+/// A disk is given up once it is so many looks behind the others, or so many if its queue is half full. The log stops when it is full.
 const LOOKS_BEHIND: u32 = 8;
 const LOOKS_BEHIND_IF_FULL: u32 = 2;
 

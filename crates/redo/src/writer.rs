@@ -314,7 +314,7 @@ impl Writer {
             if queue.answered + 1 < *durable {
                 self.log.runtime.probe("redo: a log has gone on without a vote disk");
             }
-            if queue.look(*durable, queue.answered + most <= *end) {
+            if queue.look(*durable, queue.answered + most / 2 <= *end) {
                 self.log.runtime.probe("redo: a vote disk lags too far");
                 self.log.ring.group.report_lagging(queue.vote_slot.disk);
             }

@@ -237,3 +237,9 @@ fn the_renewal_of_sums_follows_the_attested_versions() {
     assert_eq!(hex(&checkpoint), hex(&codec::encode(contents)) + "0001");
     assert_eq!(Contents::decode(&checkpoint).unwrap(), *contents);
 }
+
+#[test]
+fn a_report_of_slow_disks() {
+    let report = crate::protocol::ControlRequest::SlowDisks(vec![DiskId(4), DiskId(9)]);
+    assert_eq!(hex(&codec::encode(&report)), "10020409");
+}

@@ -158,6 +158,19 @@ impl DiskGroup {
         self.node.disks.give_up_laggards();
     }
 
+    /// Whether some pair has both its disks online, and is not [slow](File::is_slow_at).
+    pub fn has_a_quick_pair(&self) -> bool {
+        let is_quick = |view: &View, pair: &[DiskId]| {
+            pair.iter().all(|it| view.is_online(*it)) && !self.node.disks.are_slow(pair.to_vec())
+        };
+        self.view().is_ok_and(|view| view.mirror_sets.iter().any(|pair| is_quick(&view, pair)))
+    }
+
+    /// From the return on, new extents avoid the pairs that this member finds slow, if others have room.
+    pub async fn report_slow_disks(&self) -> Result<(), Error> {
+        self.node.report_slow_disks().await
+    }
+
     /// A vote slot arrives without its copies of the rings, so a few moves in a row could blank a log. Each therefore
     /// waits for `hook` on every member, which returns once its logs are whole on every vote slot that is online.
     pub fn before_a_vote_slot_moves(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use conclave_cluster::{Membership, Need, View};
 use conclave_mesh::Channel;
 use conclave_runtime::{Runtime, Watched};
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -84,6 +84,8 @@ impl Running {
             _ = node.stamps.run(&node.membership, &node.disks, node.settings.stamp_interval) => {}
             _ = node.disks.watch_for_silence() => {}
             _ = node.disks.renew_receipts() => {}
+            _ = node.disks.try_slow_disks() => {}
+            _ = node.keep_reporting_slow_disks() => {}
         }
     }
 }
@@ -154,6 +156,25 @@ impl Node {
             self.tell_all(view, MemberRequest::HandOver { disk, handover });
         }
         Ok(())
+    }
+
+    /// The control node chooses where new extents go, and may itself have no cause to use those disks.
+    pub async fn report_slow_disks(&self) -> Result<(), Error> {
+        let (view, slow) = (self.disks.view()?, Vec::from_iter(self.disks.slow_disks()));
+        if slow.is_empty() || view.level < Level::V0_6 || view.control == self.membership.me() {
+            return Ok(());
+        }
+        self.ask_control(ControlRequest::SlowDisks(slow)).await
+    }
+
+    async fn keep_reporting_slow_disks(&self) -> Result<(), Error> {
+        loop {
+            self.disks.some_are_slow().await;
+            if self.report_slow_disks().await == Err(Error::Evicted) {
+                return Err(Error::Evicted);
+            }
+            self.runtime.sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// Not while the old vote slot may be the one that can tell where a dead member's log ends.

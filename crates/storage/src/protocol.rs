@@ -58,6 +58,8 @@ pub(crate) enum ControlRequest {
     Attested(FileId, Range<u64>),
     /// `()`; see [`File::reformat`](crate::File::reformat). From level 6 on.
     Reformat { file: FileId, from: BlockFormat, to: BlockFormat },
+    /// `()`. New extents are to avoid these disks, until the control node finds them quick. From level 6 on.
+    SlowDisks(Vec<DiskId>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -111,6 +111,10 @@ async fn answer_as_control(
         ControlRequest::Leave(estate) => reply(control.leave_estate(estate).await),
         ControlRequest::Miss(absence, blocks) => reply(control.note_miss(absence, blocks).await),
         ControlRequest::Attest(file, news) => reply(control.attest(from, file, news).await),
+        ControlRequest::SlowDisks(disks) => {
+            control.note_slow(disks);
+            reply(Ok(()))
+        }
         _ if let Err(error) = control.settle().await => reply::<()>(Err(error)),
         ControlRequest::Attested(file, blocks) => reply(Ok(control.attested(file, blocks))),
         ControlRequest::Change { request, name, change } => {

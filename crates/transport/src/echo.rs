@@ -16,6 +16,24 @@ impl Connection {
         self.reader.next().await.map(drop)
     }
 
+    /// The same with half a megabyte, whose time shows the speed of the path.
+    pub async fn sound_in_a_burst(&mut self) -> Result<(), Error> {
+        const FRAMES: usize = 50;
+        let send = async {
+            for _ in 0..FRAMES {
+                self.writer.send(&Bytes::from_static(&PADDING)).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let receive = async {
+            for _ in 0..FRAMES {
+                self.reader.next().await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; send, receive).map(drop)
+    }
+
     /// Sends back all that comes.
     pub async fn echo(mut self) -> Result<Infallible, Error> {
         loop {

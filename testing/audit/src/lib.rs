@@ -252,7 +252,7 @@ impl Round {
                     .then_some(faults::VOTE_PATIENCE_SECONDS),
                 move_copies_after_seconds: has(Fault::LoseDisksInTurn).then_some(12),
                 checkpoint_interval_seconds: self
-                    .has_any(Fault::OF_A_LONE_COPY)
+                    .has_any(&[Fault::OF_A_LONE_COPY, Fault::OF_A_SLOW_PAIR].concat())
                     .then_some(CHECKPOINT_SECONDS),
                 ..Tuning::default()
             },

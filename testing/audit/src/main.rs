@@ -210,6 +210,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         Fault::STORMS,
         Fault::OF_THE_STANDBY,
         Fault::OF_THE_OFFICE,
+        Fault::OF_A_SLOW_PAIR,
         &only_if_named,
     ]
     .concat();
@@ -235,6 +236,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         (&storms, Placement::OnHub),
         (&again, Placement::Spread),
         (&of_the_standby, Placement::OnHub),
+        (Fault::OF_A_SLOW_PAIR, Placement::OnHub),
         (&of_the_office, Placement::Spread),
         (&of_the_office, Placement::OnHub),
         (&of_homes, Placement::Homes),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_disk::DataProbe;
 use conclave_runtime::Task;
@@ -11,6 +12,9 @@ use conclave_types::DiskId;
 use super::Agent;
 use crate::knowledge::FarEnd;
 use crate::record::Token;
+
+const BURST_PATIENCE: Duration = Duration::from_secs(10);
+const BURST_PAUSE: Duration = Duration::from_secs(1);
 
 /// The task of each trial that is under way.
 pub(super) type Trials = BTreeMap<FarEnd, Task<()>>;
@@ -30,21 +34,35 @@ impl Agent {
         for end in wanted {
             trials.entry(end).or_insert_with(|| match end {
                 FarEnd::Disk(disk) => self.runtime.spawn_owned(self.clone().try_data_path(disk)),
+                FarEnd::FailedDisk(disk) => self.runtime.spawn_owned(self.clone().try_speed(disk)),
                 FarEnd::Peer(token) => self.runtime.spawn_owned(self.clone().try_mesh(token)),
             });
         }
     }
 
-    async fn try_data_path(self: Arc<Self>, disk: DiskId) {
-        let Some(record) = self.record.get().filter(|it| it.view.disks.contains_key(&disk)) else {
-            return;
-        };
+    fn probe_for(&self, disk: DiskId) -> Option<DataProbe> {
+        let record = self.record.get().filter(|it| it.view.disks.contains_key(&disk))?;
         let (credentials, endpoint) =
             (&self.config.credentials, self.endpoint(disk, Some(&record.view)));
-        let mut probe =
-            DataProbe::new(&self.runtime, credentials, &endpoint, &self.settings().disk);
+        Some(DataProbe::new(&self.runtime, credentials, &endpoint, &self.settings().disk))
+    }
+
+    async fn try_data_path(self: Arc<Self>, disk: DiskId) {
+        let Some(mut probe) = self.probe_for(disk) else { return };
         loop {
             self.run_probe(FarEnd::Disk(disk), probe.sound()).await;
+        }
+    }
+
+    async fn try_speed(self: Arc<Self>, disk: DiskId) {
+        let Some(mut probe) = self.probe_for(disk) else { return };
+        loop {
+            let took = probe.time_a_burst(BURST_PATIENCE).await.unwrap_or(BURST_PATIENCE);
+            self.know(|knowledge| knowledge.burst_answered(disk, took));
+            // The members take turns by chance, since they share the disk's link.
+            self.runtime
+                .sleep(BURST_PAUSE.mul_f64(self.runtime.random_in(5..15) as f64 / 10.0))
+                .await;
         }
     }
 

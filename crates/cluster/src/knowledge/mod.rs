@@ -6,6 +6,7 @@ mod lateness;
 mod link;
 mod pace;
 mod probation;
+mod proof;
 mod receipts;
 mod relapses;
 mod summary;
@@ -99,6 +100,8 @@ struct DiskWatch {
     link: Link,
     lateness: Lateness,
     trial: Option<Trial>,
+    /// When it last showed its speed, unless it has failed to since.
+    proved_at: Option<Instant>,
     shown: Option<Shown>,
     /// The last for each of the last two stamps.
     polls: [receipts::Poll; 2],
@@ -475,6 +478,7 @@ impl DiskWatch {
             link: Link::new(now),
             lateness: Lateness::default(),
             trial: None,
+            proved_at: None,
             shown: None,
             polls: Default::default(),
             met_at: now,

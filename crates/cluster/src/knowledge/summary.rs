@@ -338,6 +338,11 @@ impl Knowledge {
                     .min(reached_for)
                     .saturating_sub(watch.link.allowance),
                 straggles: self.is_alone_in_lateness(watch) && !contact.path.works(),
+                is_unproven: record
+                    .view
+                    .disks
+                    .get(&id)
+                    .is_some_and(|it| self.is_unproven(it, watch)),
             }
         };
         let mut evidence = DiskEvidence {

@@ -36,6 +36,8 @@ const ROUND_TRIPS: u32 = 3;
 pub(crate) enum FarEnd {
     Disk(DiskId),
     Peer(Token),
+    /// Only its speed is of interest (`proof`).
+    FailedDisk(DiskId),
 }
 
 /// Until when this node's own work gives it cause for trials.
@@ -142,6 +144,7 @@ impl Knowledge {
         let Some(record) = self.record.clone() else { return Vec::new() };
         let mut wanted = self.data_paths_to_try(&record);
         wanted.extend(self.mesh_paths_to_try(&record));
+        wanted.extend(self.speeds_to_try(&record));
         let disks = self.disks.iter_mut().map(|(&id, it)| (FarEnd::Disk(id), &mut it.trial));
         let peers = self.lives.iter_mut().map(|(&id, it)| (FarEnd::Peer(id), &mut it.trial));
         for (end, trial) in disks.chain(peers) {
@@ -225,6 +228,7 @@ impl Knowledge {
         match end {
             FarEnd::Disk(disk) => self.review_allowance(disk),
             FarEnd::Peer(_) => self.alarmed |= is_first,
+            FarEnd::FailedDisk(_) => {}
         }
         // An admission may be waiting for this.
         self.alarmed |= is_first && self.settled.is_none();
@@ -234,6 +238,7 @@ impl Knowledge {
         match end {
             FarEnd::Disk(disk) => self.disks.get_mut(&disk)?.trial.as_mut(),
             FarEnd::Peer(token) => self.lives.get_mut(&token)?.trial.as_mut(),
+            FarEnd::FailedDisk(_) => None,
         }
     }
 

@@ -265,7 +265,7 @@ impl Review<'_> {
         if same_server && disk.failures > 0 {
             let rest =
                 self.settings.failed_disk_rest * (1 << (disk.failures - 1).min(REST_DOUBLINGS));
-            if unchanged_for < rest {
+            if unchanged_for < rest || self.evidence.sighting(id).is_unproven {
                 return None;
             }
         }

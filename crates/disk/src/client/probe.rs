@@ -1,5 +1,7 @@
 //! Trying the way that blocks take to a disk, which can fail or work apart from that of heartbeats.
 
+use std::time::Duration;
+
 use conclave_runtime::Runtime;
 use conclave_transport::{Connection, Credentials, Purpose};
 
@@ -41,6 +43,16 @@ impl DataProbe {
         }
         self.connection = Some(kept);
         Ok(())
+    }
+
+    /// Has them echo a burst, and returns how long that took. It fails if that is longer than `patience`.
+    pub async fn time_a_burst(&mut self, patience: Duration) -> Result<Duration, Error> {
+        self.sound().await?;
+        let mut connection = self.connection.take().expect("it has just been sounded");
+        let (runtime, began) = (&self.dialer.runtime, self.dialer.runtime.now());
+        runtime.timeout(patience, connection.sound_in_a_burst()).await.or(Err(Error::Silent))??;
+        self.connection = Some(connection);
+        Ok(runtime.now() - began)
     }
 
     async fn sound_anew(&mut self) -> Result<(), Error> {

@@ -136,6 +136,7 @@ fn pages(page: &mut Exposition, pages: &conclave_pages::Statistics) {
     page.one("conclave_pages_read_total", "Pages read from the disks.", pages.pages_read);
     page.one("conclave_pages_written_total", "Pages written to the disks.", pages.pages_written);
     page.one("conclave_pages_evicted_total", "Pages dropped to make room.", pages.evicted_pages);
+    page.one("conclave_pages_offloaded_total", "Pages written to another pair of disks, since their own was slow.", pages.offloaded_pages);
     page.one("conclave_pages_repaired_total", "Pages found with a damaged copy, and repaired.", pages.repaired_pages);
     page.one("conclave_pages_rebuilt_total", "Lost pages rebuilt from the logs.", pages.rebuilt_pages);
     page.one("conclave_checkpoints_total", "Checkpoints completed.", pages.checkpoints);

@@ -27,6 +27,13 @@ pub(super) async fn is_whole(
 ) -> Result<bool> {
     Ok(match Role::of(file) {
         Ok(Role::Pages) => database.forest().pages().are_current_on_disk(blocks).await?,
+        Ok(Role::OffloadedPages) => {
+            let pages = database.forest().pages();
+            match conclave_pages::offloaded_pages(pages.group(), &file.name, blocks.start) {
+                Some(held) => pages.are_current_on_disk(held).await?,
+                None => false,
+            }
+        }
         // Any other soon will be listed, or else will be deleted.
         Ok(Role::Run(id)) => match needed_run(database, id).await? {
             Some(run) => run.check_copies(blocks, false).await?.lost.is_empty(),

@@ -38,6 +38,8 @@ fn kind_of(file: &FileMap) -> &'static str {
         }
         // The tests of `conclave_pages` can strand a page.
         Role::StrandedRedo => "stranded",
+        // And they can slow a pair.
+        Role::OffloadedPages => "offloaded",
         Role::ScrubBookmark => "dispensable",
     }
 }

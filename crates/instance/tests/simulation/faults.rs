@@ -305,6 +305,24 @@ impl Faults {
         self.run.rush(50 * MILLISECOND);
     }
 
+    /// Both disks of one pair after another take seconds over each block, and any other fault comes meanwhile.
+    pub async fn strike_pairs(&self) {
+        for _ in 0..EPISODES {
+            let view = self.run.any_stack().await.membership.view();
+            let pair = self.world.choose(&view.mirror_sets).iter();
+            let disks = Vec::from_iter(pair.map(|disk| self.run.cluster.disk(disk.0)));
+            let limit = |speed| disks.iter().for_each(|it| self.world.limit_link_speed(it, speed));
+            limit(*self.world.choose(&[30_000, 100_000]));
+            self.run.rush(200 * MILLISECOND);
+            self.world.sleep(self.world.random_duration(2 * SECOND..6 * SECOND)).await;
+            if self.world.chance(0.7) {
+                self.any_passing_fault().await;
+            }
+            limit(1 << 40);
+            self.run.sleep_up_to(8 * SECOND).await;
+        }
+    }
+
     /// Waits for as long as it takes to catch an instance at `step`, and has just this `fault` come then.
     pub async fn strike_step(&self, step: &'static str, fault: u64) {
         let victim = self.catch(step, 2 * PATIENCE).await;

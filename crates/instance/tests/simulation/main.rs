@@ -97,6 +97,16 @@ fn every_promise_is_kept_in_more_seeds() {
     simulate(32..103, scenario);
 }
 
+#[test]
+fn every_promise_is_kept_while_pairs_of_disks_crawl() {
+    let scene = async |world: World| {
+        let mut shape = shape::Shape::draw(&world);
+        shape.layout.disks = 6;
+        run::scenario_with(world, shape, faults::Faults::strike_pairs).await;
+    };
+    simulate(0..10, scene).assert_reached(&["pages: an off-load file has been written back"]);
+}
+
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.
 fn assert_caught(bug: Bug, symptoms: &[&str]) {
     catch_bug_by(bug, symptoms, 0..400, scenario);

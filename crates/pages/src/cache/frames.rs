@@ -58,6 +58,8 @@ pub(crate) struct Frame {
     contention: AtomicU8,
     /// See `bias`. Set under the shared latch, and cleared under the exclusive one.
     pub(super) has_biases: AtomicBool,
+    /// Whether a write of the page may yet land, although it has counted as ended.
+    is_pinned: AtomicBool,
     /// The earliest round in which a change was made that no write has picked up. Changes only
     /// under the exclusive latch.
     dirty_since: AtomicU64,
@@ -106,6 +108,7 @@ impl Frame {
             changes_unsaved: AtomicU16::new(0),
             contention: AtomicU8::new(0),
             has_biases: AtomicBool::new(false),
+            is_pinned: AtomicBool::new(false),
             dirty_since: AtomicU64::new(NEVER),
             writing_since: AtomicU64::new(NEVER),
             contents: RwLock::default(),
@@ -158,6 +161,14 @@ impl Frame {
 
     pub fn is_writing(&self) -> bool {
         self.writing_since.load(SeqCst) != NEVER
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.is_pinned.load(SeqCst)
+    }
+
+    pub fn set_pinned(&self, is_pinned: bool) {
+        self.is_pinned.store(is_pinned, SeqCst);
     }
 
     /// The earliest round with a change that may not be on disk.

@@ -1,6 +1,7 @@
 //! Moving pages between the cache and the data file: reading those that the locks ask for (`load`),
 //! writing dirty ones (`write`), and choosing which to drop (`evict`).
 
+mod divert;
 mod evict;
 mod load;
 mod write;

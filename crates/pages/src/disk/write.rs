@@ -34,11 +34,11 @@ impl Batch {
 }
 
 pub(crate) struct PageWriter {
-    context: Context,
-    cache: Arc<BufferCache>,
+    pub(super) context: Context,
+    pub(super) cache: Arc<BufferCache>,
     redo: Redo,
-    file: Arc<DataFile>,
-    locks: Arc<Locks>,
+    pub(super) file: Arc<DataFile>,
+    pub(super) locks: Arc<Locks>,
     batch_written: Notify,
 }
 
@@ -73,7 +73,7 @@ impl PageWriter {
         self: &Arc<Self>,
         mut pages: Vec<PageId>,
         priority: Priority,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<PageId>, Error> {
         pages.sort_unstable();
         let batch = self.copy_dirty(pages.into_iter());
         let (pages, behind) = (batch.ids(), batch.behind);
@@ -93,11 +93,11 @@ impl PageWriter {
             }
         };
         observe(true);
-        self.file.store(&pages, blocks, priority).await?;
+        self.store(&pages, blocks, priority).await?;
         observe(false);
         self.context.checkpoint.advance(behind);
         self.end_writes(&pages);
-        Ok(())
+        Ok(pages)
     }
 
     /// The first step of a write. [`PageWriter::end_writes`] must follow.
@@ -153,6 +153,20 @@ impl PageWriter {
             afterwards();
             Ok(())
         });
+    }
+
+    /// The same, but the future gives those of `pages` that the write has taken.
+    pub fn write_now(
+        self: &Arc<Self>,
+        pages: Vec<PageId>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Vec<PageId>, Error>> + use<> {
+        let (writer, (done, written)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.context.spawn(async move {
+            done.send(writer.write_batch(pages, priority).await?).ok();
+            Ok(())
+        });
+        async { written.await.map_err(|_| Error::Evicted) }
     }
 
     /// Starts writing `pages`, with a permit from `batches` for each batch in flight.

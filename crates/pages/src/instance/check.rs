@@ -385,7 +385,7 @@ impl Pages {
             match claim.acquire(&[(page, Mode::Exclusive)]).await {
                 Err(Error::Corrupt(_)) => return Ok(false),
                 // Its good copy may be on a disk that is away.
-                Err(Error::Unavailable) if !self.0.file.read_page(page).await?.copies.complete => {
+                Err(Error::Unavailable) if !self.0.file.read_page(page).await?.is_complete() => {
                     return Ok(false);
                 }
                 other => other?,

@@ -30,7 +30,7 @@ impl Pages {
     /// Whether a page that reads as blank may have contents on a disk that is away. It cannot if no
     /// log has ever held a record.
     pub async fn may_be_elsewhere(&self, page: PageId) -> Result<bool, Error> {
-        if self.0.file.read_page(page).await?.copies.complete {
+        if self.0.file.read_page(page).await?.is_complete() {
             return Ok(false);
         }
         let lives = self.0.redo.lives().await?;

@@ -11,6 +11,7 @@ mod generation;
 mod handover;
 mod impasse;
 mod naming;
+mod write_back;
 
 use std::sync::Arc;
 
@@ -179,6 +180,7 @@ impl Pages {
                 let pages = Self(instance.clone());
                 pages.advise_resyncs();
                 pages.name_if_nameless();
+                instance.context.spawn(pages.clone().write_back_offloaded());
                 Ok(pages)
             }
         }

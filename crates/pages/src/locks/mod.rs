@@ -199,6 +199,13 @@ impl Locks {
         self.holder(page).advance(self, page);
     }
 
+    /// Keeps a page that is being written here beyond the end of that write, or lets it leave again.
+    pub fn set_pinned(&self, page: PageId, is_pinned: bool) {
+        let frame = self.cache.find(page);
+        frame.expect("pages invariant 3: a page stays while it is written").set_pinned(is_pinned);
+        self.holder(page).advance(self, page);
+    }
+
     /// Tries again to find the page a frame.
     pub fn feed(&self, page: PageId) {
         self.holder(page).feed(self, page);

@@ -126,6 +126,12 @@ impl Recall {
     ) -> bool {
         let (locks, page, frame) = (visit.locks, visit.page, visit.frame());
         let mut contents = frame.contents.write();
+        if mode == Mode::Exclusive && frame.is_pinned() {
+            // That may last for seconds, so the writers here go on meanwhile.
+            locks.context.runtime.probe("pages: a recall waited for a straggler");
+            visit.set_access(&mut contents, visit.held.lock);
+            return false;
+        }
         visit.set_access(&mut contents, Some(Mode::Shared));
 
         let durable = locks.redo.durable_position();
@@ -162,7 +168,10 @@ impl Recall {
     /// Whether the duty to write the page can go to another instance now.
     fn may_pass_duty(&mut self, visit: &Visit<'_>) -> bool {
         let (locks, frame) = (visit.locks, visit.frame());
-        if frame.is_writing() && !locks.context.runtime.planted(Bug("ShipWhileWriting")) {
+        // In this order: a page is pinned before its write ends.
+        if (frame.is_writing() || frame.is_pinned())
+            && !locks.context.runtime.planted(Bug("ShipWhileWriting"))
+        {
             locks.context.runtime.probe("pages: a recall waited for a write");
             return false;
         }

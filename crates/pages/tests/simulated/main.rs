@@ -14,6 +14,7 @@ mod rig;
 mod scenarios;
 mod set_aside;
 mod slow_disk;
+mod slow_pair;
 mod stranded;
 mod tears;
 mod warm_spares;

@@ -128,7 +128,11 @@ impl Control {
         Ok(extents)
     }
 
-    /// A pair that lacks a disk keeps one copy. So it is the last resort, and none for rows that have two.
+    pub fn note_slow(&self, disks: Vec<DiskId>) {
+        self.node.disks.note_slow(disks);
+    }
+
+    /// A pair that lacks a disk keeps one copy. So it is the last resort, and none for rows that have two. A slow pair comes just before it.
     fn plan_on_pairs(
         &self,
         space: &Space,
@@ -139,6 +143,15 @@ impl Control {
         let is_whole = |pair: &[DiskId; 2]| pair.iter().all(|disk| view.is_online(*disk));
         let pairs = Vec::from_iter(geometry.pairs.iter().copied().filter(is_whole));
         let anywhere = space.plan(geometry, count, copies)?;
+        let quick =
+            Vec::from_iter(pairs.iter().copied().filter(|it| !self.node.disks.are_slow(*it)));
+        if quick.len() < pairs.len()
+            && let Ok(planned) =
+                space.plan(&Geometry { pairs: quick, ..geometry.clone() }, count, copies)
+        {
+            self.node.runtime.probe("storage: new extents avoided a slow pair");
+            return Ok(planned);
+        }
         if pairs.len() == geometry.pairs.len()
             || count == 0
             || self.node.runtime.planted(Bug("AllocateOnHalfAPair"))

@@ -65,6 +65,8 @@ impl Control {
                 ))
             };
             let free = view.disks.keys().filter(|it| view.is_online(**it) && !leaving.contains(it));
+            // The last disk of a slow pair could not go offline, and every mark would wait for it.
+            let free = free.filter(|disk| !self.node.disks.are_slow([**disk]));
             Vec::from_iter(free.filter(|disk| !view.disks[disk].vote).filter_map(candidate))
         });
         let overdue = |disk| match self.is_overdue(view, disk, patience) {

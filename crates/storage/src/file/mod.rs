@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -189,6 +189,18 @@ impl File {
             behind.is_some_and(|behind| Some(behind.since) <= birth)
         };
         map.extents().all(|copies| copies.iter().any(has_missed_it))
+    }
+
+    /// The disks that have the byte at `offset`, as this member last heard.
+    pub fn disks_at(&self, offset: u64) -> SmallVec<[DiskId; 3]> {
+        let map = self.cached.map().filter(|map| offset < map.size);
+        let mirrors = map.map(|map| map.extents.mirrors(offset / self.node.root.extent_size));
+        mirrors.iter().flatten().map(|copy| copy.disk).collect()
+    }
+
+    /// Whether all of those that take writes have been found far slower than most disks.
+    pub fn is_slow_at(&self, offset: u64) -> bool {
+        self.node.disks.are_slow(self.disks_at(offset))
     }
 
     /// For monitoring: this member has found no sound copy of `block`. Only the first few are kept.

@@ -46,6 +46,20 @@ impl Lags {
                 .and_modify(|lag| lag.behind = (lag.behind << 1 | is_behind) % (1 << GLANCES_KEPT));
         }
     }
+
+    /// Those with a long wait at the last two glances, and far longer than most others have had lately. Behind this
+    /// member's own full link, or after its pause, all wait alike.
+    pub fn far_behind_most(&self) -> Vec<DiskId> {
+        let all = self.0.lock();
+        let is_far_behind = |disk: &DiskId| {
+            let wait = all[disk].waits[0].min(all[disk].waits[1]);
+            let others = all.iter().filter(|(other, _)| *other != disk);
+            let quicker =
+                others.filter(|(_, lag)| lag.waits[..4].iter().all(|it| *it * FACTOR / 2 <= wait));
+            wait >= WAIT_MIN && 2 * quicker.count() >= all.len() - 1
+        };
+        all.keys().copied().filter(is_far_behind).collect()
+    }
 }
 
 fn is_behind(routes: &Routes, lags: &BTreeMap<DiskId, Lag>, disk: DiskId) -> bool {
@@ -63,7 +77,17 @@ impl Disks {
     pub fn give_up_laggards(&self) {
         let Ok(routes) = self.routes() else { return };
         let lags = self.lags.0.lock().clone();
-        let lagging = lags.iter().filter(|(_, lag)| lag.behind.count_ones() >= GLANCES_BEHIND);
+        // Off-loading spares the pages such a pair, but the marks would wait for a vote disk that is catching up.
+        let holds_up_marks = |disk: &DiskId, lag: &Lag| {
+            let mut sets = routes.view.mirror_sets.iter().filter(|set| set.contains(disk));
+            routes.view.disks.get(disk).is_some_and(|it| it.vote)
+                && routes.online(*disk).is_none()
+                && lag.waits[0] >= WAIT_MIN
+                && sets.any(|set| self.are_slow(set.iter().copied()))
+        };
+        let lagging = lags.iter().filter(|(disk, lag)| {
+            lag.behind.count_ones() >= GLANCES_BEHIND || holds_up_marks(disk, lag)
+        });
         let clients = Vec::from_iter(lagging.filter_map(|(disk, _)| routes.client(*disk)));
         if span_of(clients.iter().map(|it| routes.view.disks[&it.disk()].failure_group)) != 1 {
             return;

@@ -11,6 +11,7 @@ mod omissions;
 mod receipts;
 mod routes;
 mod sectors;
+mod slow;
 mod stamps;
 mod tracker;
 mod vote_slots;

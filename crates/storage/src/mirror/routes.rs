@@ -1,7 +1,7 @@
 //! Following the cluster's views: a client for each disk that is in the group, and the moment from
 //! which a write may skip one that is not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -40,6 +40,7 @@ pub(crate) struct Disks {
     pub ios: AtomicU64,
     pub(super) omissions: Omissions,
     pub(super) lags: Lags,
+    pub(super) slow: Watched<BTreeSet<DiskId>>,
     state: Watched<State>,
 }
 
@@ -148,6 +149,7 @@ impl Disks {
             ios: AtomicU64::default(),
             omissions: Omissions::default(),
             lags: Lags::default(),
+            slow: Watched::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }
@@ -375,6 +377,7 @@ impl Disks {
             for _ in 0..GLANCES {
                 self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
                 self.lags.glance(&*self.routes()?);
+                self.note_slow(self.lags.far_behind_most());
                 if self.any_client(|client| client.silent_for() > WATCH_INTERVAL / 2) {
                     self.membership.doubt_data_paths();
                 }

@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
+use std::time::Duration;
 
 use conclave_instance::status::DiskState;
-use conclave_testbed::Process;
+use conclave_testbed::{NetworkPath, Process};
 
 use super::{LINGER, OUTAGE, sleep_up_to};
 use crate::Claim;
@@ -19,6 +20,23 @@ pub enum Return {
     Intact,
     Blank,
     Old,
+}
+
+/// The checkpoints must go on past the pair, and what they have off-loaded must be written back, even without the `victims`.
+pub fn slow_pair(stage: &mut Stage, victims: &[u16]) {
+    const LATENESS: Duration = Duration::from_millis(1500);
+    let (cluster, plain) = (stage.cluster, stage.any_disk(false));
+    let pair = [plain, mirror_of(stage, plain)].map(Process::Disk);
+    stage.strike(victims, None);
+    cluster.delay_path(&cluster.instances(), &pair, NetworkPath::DiskData, LATENESS / 2);
+    stage.await_probe("pages: a write was left to straggle");
+    stage.await_survivors();
+    sleep(2 * LINGER);
+    cluster.kill_all(&Vec::from_iter(victims.iter().copied().map(Process::Instance)));
+    stage.repair();
+    cluster.heal();
+    victims.iter().for_each(|&id| cluster.launch(Process::Instance(id)));
+    stage.await_probe("pages: an off-load file has been written back");
 }
 
 pub fn outlast(stage: &mut Stage, disk: u16) {

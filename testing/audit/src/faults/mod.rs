@@ -248,6 +248,10 @@ pub enum Fault {
     SwapUnderServer,
     /// A vote disk answers late, so that the logs go on without it
     SlowDisk,
+    /// Both disks of a pair, of which at most one votes, take over a second for each block
+    SlowPair,
+    /// The same, and then every instance is killed
+    SlowPairKillingAll,
     /// The hub dies while a vote disk lacks its last commits
     KillAheadOfVoteDisk,
     AddDisk,
@@ -352,6 +356,9 @@ impl Fault {
     /// These need frequent checkpoints.
     pub const OF_A_LONE_COPY: &[Self] =
         &[Self::LostWriteWithoutMirror, Self::ZerosWithoutMirror, Self::GarbageWithoutMirror];
+
+    /// So do these, and a hub that has all pages in its cache.
+    pub const OF_A_SLOW_PAIR: &[Self] = &[Self::SlowPair, Self::SlowPairKillingAll];
 
     /// These need a failure group of several disks.
     pub const OF_A_GROUP: &[Self] = &[Self::BlankFailureGroup, Self::OldFailureGroup];
@@ -538,6 +545,8 @@ impl Fault {
             Self::GarbageWithoutMirror => lone_copy::damage(stage, Damage::Garbage),
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
+            Self::SlowPair => disks::slow_pair(stage, &[]),
+            Self::SlowPairKillingAll => disks::slow_pair(stage, &all),
             Self::KillAheadOfVoteDisk => logs::kill_ahead_of_a_vote_disk(stage),
             Self::LoseDisksInTurn => disks::lose_in_turn(stage),
             Self::DiskRestartsAlone => disks::restart_without_mirror(stage, plain_disk),

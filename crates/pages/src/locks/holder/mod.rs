@@ -224,7 +224,9 @@ impl Holder {
         let mut visit = Visit { locks, roster: &self.roster, page, held: &mut slot.held };
         let frame = visit.frame();
         match frame.contents.try_write() {
-            Some(mut contents) if frame.unwritten_since().is_none() => visit.unlock(&mut contents),
+            Some(mut contents) if frame.unwritten_since().is_none() && !frame.is_pinned() => {
+                visit.unlock(&mut contents)
+            }
             _ => return false,
         }
         visit.tell_directory(ToDirectory::Evicted);

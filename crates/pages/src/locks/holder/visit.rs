@@ -48,7 +48,8 @@ impl<'a> Visit<'a> {
     pub fn unlock(&mut self, contents: &mut Contents) {
         let (page, frame) = (self.page, self.frame());
         assert!(
-            !frame.is_writing() || self.locks.context.runtime.planted(Bug("ShipWhileWriting")),
+            !frame.is_writing() && !frame.is_pinned()
+                || self.locks.context.runtime.planted(Bug("ShipWhileWriting")),
             "pages invariant 3: page {page} is given up while it is written"
         );
         assert_eq!(frame.dirty_since(), None, "pages invariant 4: page {page} is given up dirty");

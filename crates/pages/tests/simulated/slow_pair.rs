@@ -1,0 +1,227 @@
+//! Both disks of a pair crawl.
+
+use std::time::Duration;
+
+use conclave_pages::testing::{PATIENCE, Setup, Shape};
+use conclave_pages::{Error, Mode, OFFLOAD_PREFIX, PageId};
+use conclave_runtime::Bug;
+use conclave_simulator::{DeviceSpeed, World, catch_bug_by, simulate};
+use conclave_types::{BLOCK_SIZE, DiskId};
+
+use crate::common::Workload;
+use crate::damage::{check, checkpoint, flaws, restart_all};
+use crate::rig::{Rig, SECOND};
+use crate::scenarios::change;
+
+/// Bytes a second.
+const CRAWL: u64 = 300_000;
+const PAGES: u64 = 4000;
+const QUICK: u64 = 1 << 40;
+
+/// Two pairs with two votes each and a third with one, as `conclave init` makes them; or two pairs without.
+fn shape(has_vote: bool) -> Shape {
+    if has_vote {
+        Shape { vote_disks: 5, ..Shape::new(3, 6) }
+    } else {
+        Shape { vote_only_disks: 3, ..Shape::new(3, 7) }
+    }
+}
+
+async fn start(world: &World, has_vote: bool) -> (Rig, Vec<DiskId>) {
+    world.configure(|settings| settings.buggify = false);
+    let (mut setup, workload) = (Setup::small(8000), Workload::new(PAGES, 8, 1, 0));
+    setup.pages.checkpoint_duration = conclave_pages::Settings::default().checkpoint_duration;
+    let rig = Rig::start(world, shape(has_vote), setup, workload).await;
+    change_all(&rig).await;
+    checkpoint(&rig).await;
+    let view = rig.cluster.whole().await;
+    let votes = |pair: &&Vec<DiskId>| pair.iter().filter(|disk| view.disks[disk].vote).count();
+    let pair = view.mirror_sets.iter().min_by_key(votes).unwrap().clone();
+    (rig, pair)
+}
+
+/// On node 2.
+async fn change_together(rig: &Rig, pages: impl Iterator<Item = u64>) -> Result<(), Error> {
+    let wanted = Vec::from_iter(pages.map(|page| (PageId(page), Mode::Exclusive)));
+    rig.on(2, |pages, workload| async move { workload.transact(&pages, &wanted).await }).await
+}
+
+async fn change_all(rig: &Rig) {
+    for first in (0..PAGES).step_by(100) {
+        change_together(rig, first..first + 100).await.unwrap();
+    }
+}
+
+fn limit(rig: &Rig, pair: &[DiskId], speed: u64) {
+    pair.iter().for_each(|disk| rig.world.limit_link_speed(&rig.cluster.disk(disk.0), speed));
+}
+
+async fn offload_files(rig: &Rig) -> Vec<String> {
+    rig.on(1, |pages, _| async move { pages.group().names(OFFLOAD_PREFIX).await.unwrap() }).await
+}
+
+async fn await_write_back(rig: &Rig) {
+    let all_gone = async {
+        while !offload_files(rig).await.is_empty() {
+            rig.world.sleep(SECOND).await;
+        }
+    };
+    rig.world.within(2 * PATIENCE, all_gone).await;
+}
+
+/// A log takes ten seconds of these commits, and the pair would take about twenty for the pages of one round.
+async fn commits_go_on(world: World) {
+    let (rig, pair) = start(&world, world.seed() % 2 == 1).await;
+    limit(&rig, &pair, CRAWL);
+    let (end, mut longest) = (world.elapsed() + 50 * SECOND, Duration::ZERO);
+    let mut epochs = std::collections::BTreeSet::new();
+    while world.elapsed() < end {
+        let began = world.elapsed();
+        change_together(&rig, (world.random_in(0..PAGES / 8)..PAGES).step_by(PAGES as usize / 8))
+            .await
+            .ok();
+        longest = longest.max(world.elapsed() - began);
+        assert!(longest <= SECOND / 2, "a commit waited {longest:?}");
+        epochs.insert(rig.life(2).membership.view().epoch);
+        world.sleep(SECOND / 125).await;
+    }
+    assert!(rig.life(2).layers.statistics().offloaded_pages > 0);
+    // The vote disk leaves once, and its vote does not move to its mirror.
+    assert!(epochs.len() <= 2, "a slow disk came and went: {epochs:?}");
+    limit(&rig, &pair, QUICK);
+    world.within(PATIENCE, rig.cluster.whole()).await;
+    await_write_back(&rig).await;
+    checkpoint(&rig).await;
+    restart_all(&rig).await;
+    rig.verify_on(3).await;
+    assert_eq!(flaws(&check(&rig, false).await), []);
+}
+
+#[test]
+fn no_commit_waits_for_a_pair_that_crawls_with_or_without_a_vote() {
+    simulate(0..4, commits_go_on).assert_reached(&[
+        "pages: a write was left to straggle",
+        "storage: new extents avoided a slow pair",
+        "pages: an off-load file has been written back",
+    ]);
+    catch_bug_by(Bug("SlowPairIsWaitedFor"), &["a commit waited"], 0..1, commits_go_on);
+}
+
+/// Leaves the last writes of the slow pair's pages in off-load files alone, and in no log.
+async fn offloaded(world: &World) -> (Rig, Vec<DiskId>) {
+    let (rig, pair) = start(world, false).await;
+    limit(&rig, &pair, CRAWL);
+    for _ in 0..2 {
+        change_all(&rig).await;
+        checkpoint(&rig).await;
+    }
+    assert!(!offload_files(&rig).await.is_empty());
+    (rig, pair)
+}
+
+async fn the_writer_dies(world: World) {
+    let (rig, pair) = offloaded(&world).await;
+    // These have redo, which leads on from the off-loaded writes.
+    for index in 0..8 {
+        change(&rig, 2, rig.workload.page(index)).await.unwrap();
+    }
+    world.processes().iter().for_each(|it| it.cut_power());
+    limit(&rig, &pair, QUICK);
+    world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+    rig.verify_on(3).await;
+    let export = rig.on(3, |pages, _| async move { pages.export(8..PAGES).await }).await.unwrap();
+    assert!(
+        conclave_pages::export::changes(&export).map(|it| it.version.0).eq([3; PAGES as usize - 8])
+    );
+    assert_eq!(flaws(&check(&rig, false).await), []);
+    await_write_back(&rig).await;
+    restart_all(&rig).await;
+    rig.verify_on(1).await;
+}
+
+#[test]
+fn offloaded_pages_outlast_a_power_cut_and_are_written_back_by_the_control_node() {
+    simulate(0..2, the_writer_dies).assert_reached(&["pages: a read looked in an off-load file"]);
+    catch_bug_by(Bug("OffloadedPagesAreDropped"), &["Corrupt"], 0..1, the_writer_dies);
+}
+
+#[test]
+fn one_bad_copy_of_an_offload_file_costs_no_page() {
+    simulate(0..4, |world| async move {
+        let (rig, pair) = offloaded(&world).await;
+        let group = rig.life(1).layers.group().clone();
+        let files = group.list().await.unwrap();
+        rig.cluster.nodes().iter().for_each(|node| node.kill());
+        let files = files.iter().filter(|it| it.name.starts_with(OFFLOAD_PREFIX));
+        for copies in files.flat_map(|file| file.extents()) {
+            let (copy, size) = (copies[world.seed() as usize % 2], group.extent_size());
+            let start = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * size;
+            for offset in (start..start + size).step_by(BLOCK_SIZE) {
+                let byte = [0, 0xa5][world.seed() as usize / 2 % 2];
+                rig.cluster.drive(copy.disk.0).poke(offset, &[byte; BLOCK_SIZE]);
+            }
+        }
+        limit(&rig, &pair, QUICK);
+        restart_all(&rig).await;
+        rig.verify_on(3).await;
+        await_write_back(&rig).await;
+        restart_all(&rig).await;
+        rig.verify_on(1).await;
+        assert_eq!(flaws(&check(&rig, false).await), []);
+    });
+}
+
+/// Pages move between small caches while one pair after another crawls, and machines fail.
+async fn pairs_crawl_in_turn(world: World) {
+    let setup = Setup::varied(&world, *world.choose(&[40, 1000]));
+    let setup = Setup {
+        pages: conclave_pages::Settings { write_batch_pages: 256, ..setup.pages },
+        ..setup
+    };
+    let workload = Workload::new(300, 8, 1, 200);
+    let rig = Rig::start(&world, shape(world.seed() % 2 == 1), setup, workload).await;
+    let pairs = rig.cluster.whole().await.mirror_sets.clone();
+    rig.run_clients();
+    for _ in 0..4 {
+        let pair = world.choose(&pairs);
+        let drives = || pair.iter().map(|disk| rig.cluster.drive(disk.0));
+        let service = SECOND / 20;
+        match world.chance(0.5) {
+            true => limit(&rig, pair, CRAWL / 10),
+            false => {
+                drives().for_each(|it| it.set_speed(DeviceSpeed { service, ..Default::default() }))
+            }
+        }
+        world.sleep(world.random_duration(2 * SECOND..8 * SECOND)).await;
+        let victims = [rig.cluster.nodes(), rig.cluster.disks()].concat();
+        match world.random_in(0..5) {
+            0 => victims.iter().for_each(|it| it.cut_power()),
+            1 | 2 => world.choose(&rig.cluster.nodes()).kill(),
+            3 => world.choose(&victims).cut_power(),
+            _ => {}
+        }
+        world.sleep(world.random_duration(Duration::ZERO..2 * SECOND)).await;
+        victims.iter().for_each(|it| it.revive());
+        limit(&rig, pair, QUICK);
+        drives().for_each(|it| it.repair());
+        world.sleep(world.random_duration(Duration::ZERO..14 * SECOND)).await;
+    }
+    rig.heal_and_verify().await;
+    await_write_back(&rig).await;
+    restart_all(&rig).await;
+    rig.verify_on(1).await;
+}
+
+#[test]
+fn no_page_is_lost_while_pairs_crawl_in_turn_and_machines_fail() {
+    simulate(0..12, pairs_crawl_in_turn).assert_reached(&[
+        "pages: a recall waited for a straggler",
+        "pages: a read looked in an off-load file",
+        "pages: an off-load file has been written back",
+    ]);
+}
+
+#[test]
+fn a_page_that_leaves_while_its_write_straggles_is_caught() {
+    catch_bug_by(Bug("StragglerPinsNothing"), &["straggled"], 0..12, pairs_crawl_in_turn);
+}
