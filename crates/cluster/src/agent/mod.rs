@@ -60,6 +60,8 @@ pub(crate) struct Agent {
     round: tokio::sync::Mutex<u64>,
     /// The last epoch that a ballot of this node decided, and when that ballot began.
     decided_here: Mutex<Option<(Epoch, Instant)>>,
+    /// The longest that this node has lately waited for the first vote on a request, and when that came.
+    last_vote: Mutex<Option<(Instant, Duration)>>,
     /// When one of the node's ordinary tasks was last seen to run.
     progress_at: Mutex<Instant>,
     pub rounds: Rounds,
@@ -126,6 +128,7 @@ impl Agent {
             quicker_members: Watched::default(),
             round: tokio::sync::Mutex::default(),
             decided_here: Mutex::default(),
+            last_vote: Mutex::default(),
             progress_at: Mutex::new(now),
             rounds: Rounds::default(),
             waits: Waits::default(),

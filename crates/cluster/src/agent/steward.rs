@@ -10,10 +10,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::Agent;
+use crate::Rule;
 use crate::ballot::{Electorate, Proposal, Tally, has_restarted_voter};
 use crate::evidence::DiskEvidence;
 use crate::record::{FORMATTER, Hindsight, Record};
 use crate::{Error, Evicted, ProposeError, Refusal, View, verdict};
+
+/// For how long the time that a vote has taken is expected again, and up to which length.
+const VOTE_MEMORY: Duration = Duration::from_secs(15);
+const VOTE_TIME_MAX: Duration = Duration::from_millis(1500);
 
 impl Agent {
     pub(super) async fn act_on_verdicts(self: Arc<Self>) {
@@ -45,7 +50,15 @@ impl Agent {
                     );
                 }
                 let &mut (_, since) = wanting.get_or_insert((base.epoch(), now));
-                if now - since >= self.turn(verdict.rank) {
+                // Slow devices make a ballot take seconds, and a rival's would spoil it. A slow member can wait for that.
+                let can_wait = !verdict.rules.is_empty()
+                    && verdict.rules.iter().all(|(_, rule)| *rule == Rule::Slow);
+                let last_vote =
+                    self.last_vote.lock().filter(|(at, _)| can_wait && now - *at < VOTE_MEMORY);
+                let ballots =
+                    last_vote.map_or(Duration::ZERO, |(_, took)| 2 * took.min(VOTE_TIME_MAX));
+                if now - since >= self.turn(verdict.rank) + ballots * verdict.rank as u32 {
+                    tracing::debug!(rank = verdict.rank, rules = ?verdict.rules, waited = ?(now - since), ?ballots, "proposing");
                     self.takeover.note_proposal(&verdict.rules);
                     self.put_to_vote(&base, &verdict.record, &evidence.disks).await;
                     continue;
@@ -216,7 +229,15 @@ impl Agent {
             let vote = ask(client, *boot);
             votes.push(async move { (client, vote.await.ok()) });
         }
+        let mut asked_at = Some(self.runtime.now());
         while let Some((client, vote)) = votes.next().await {
+            if let Some(asked_at) = asked_at.take() {
+                // A refusal may need no write, and so says little.
+                let (now, mut last) = (self.runtime.now(), self.last_vote.lock());
+                if last.is_none_or(|(at, took)| now - at >= VOTE_MEMORY || now - asked_at > took) {
+                    *last = Some((now, now - asked_at));
+                }
+            }
             if let Some(Vote { header, granted, register }) = &vote {
                 self.know(|knowledge| knowledge.saw(header));
                 // Someone is ahead. Waiting for the other voters could mean waiting for a dead one.
