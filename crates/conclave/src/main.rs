@@ -11,6 +11,7 @@ mod init;
 mod instances;
 mod local;
 mod log;
+mod memory_keeper;
 mod scrub;
 mod secrets;
 mod serve;
@@ -194,7 +195,14 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Disks(arguments) => {
             block_on(async |it| disks::run(it, directory, arguments).await)
         }
-        Command::Instance(arguments) => serve::instance(directory, &arguments),
+        Command::Instance(arguments) => {
+            if let Err(error) = memory_keeper::outlive_this_process() {
+                eprintln!(
+                    "conclave: a crash of this instance will be noticed a little late: {error}"
+                );
+            }
+            serve::instance(directory, &arguments)
+        }
         Command::Status { json } => block_on(async |it| status::run(it, directory, json).await),
         Command::Top(arguments) => block_on(async |it| top::run(it, directory, arguments).await),
         Command::Instances(it) => block_on(async |runtime| it.run(runtime, directory).await),

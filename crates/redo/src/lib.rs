@@ -11,7 +11,7 @@
 //! | `log`, `room`, `space`, `tail` | appending, and room in the ring |
 //! | `writer`, `pacing`, `packing`, `backlog`, `queue`, `ahead` | group commit, to each vote disk at its own pace |
 //! | `ring`, `block`, `frame`, `register`, `directory` | the file and its bytes |
-//! | `registrar`, `seal` | starting, sealing and retiring logs |
+//! | `registrar`, `seal`, `known_rings` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
 //! | `repair`, `check` | giving a vote disk what it lacks |
 //! | `import` | a ring for the logs of an earlier release |
@@ -52,6 +52,7 @@ mod check;
 mod directory;
 mod frame;
 mod import;
+mod known_rings;
 mod locate;
 mod log;
 mod pacing;
@@ -84,6 +85,7 @@ use tokio::sync::OnceCell;
 pub use block::log_block_claim;
 pub use check::Flaws;
 pub use import::{RingImport, RingWrite};
+use known_rings::KnownRings;
 use locate::Reader;
 use log::Log;
 pub use log::Usage;
@@ -198,6 +200,7 @@ struct Shared {
     membership: Membership,
     group: DiskGroup,
     log: Arc<Log>,
+    known_rings: Arc<KnownRings>,
     /// Those opened for reading so far. By life, since a node's ring may be discarded and made anew.
     readers: Mutex<HashMap<Member, Arc<OnceCell<Reader>>>>,
 }
@@ -211,13 +214,15 @@ impl Redo {
         group: DiskGroup,
         settings: Settings,
     ) -> Result<Self, Error> {
-        registrar::serve(&runtime, &membership, &group);
+        let known_rings = Arc::new(KnownRings::default());
+        registrar::serve(&runtime, &membership, &group, &known_rings);
         let opening = registrar::start(&membership, settings.capacity_bytes).await?;
         reach(&group, opening.0.vote_layout.epoch).await?;
         let ring = Ring::open(&group, membership.me().node).await?;
         let log = Log::start(&membership, ring, opening, settings)?;
         let readers = Mutex::default();
-        let redo = Self(Arc::new(Shared { runtime, membership, group, log, readers }));
+        runtime.spawn(known_rings.clone().keep_up(membership.clone(), group.clone()));
+        let redo = Self(Arc::new(Shared { runtime, membership, group, log, known_rings, readers }));
         redo.serve_checks();
         redo.hold_vote_slots_until_whole();
         if redo.0.log.has_predecessors() {
@@ -356,8 +361,11 @@ impl Redo {
         let (Shared { membership, group, readers, .. }, member) = (&*self.0, chunk.member());
         let open = async || {
             let bounds = registrar::locate(membership, member).await?;
-            let source = Source::new(Ring::open(group, member.node).await?, member);
-            Ok::<_, Error>(Reader::new(source, bounds))
+            let ring = match self.0.known_rings.of(member) {
+                Some(ring) => ring,
+                None => Ring::open(group, member.node).await?,
+            };
+            Ok::<_, Error>(Reader::new(Source::new(ring, member), bounds))
         };
         let cell = readers.lock().entry(member).or_default().clone();
         let reader = cell.get_or_try_init(open).await?;

@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, OnceCell, OwnedMappedMutexGuard, OwnedMutexGuard};
 
 use crate::directory::{Directory, Sealed};
 use crate::frame::Boundary;
+use crate::known_rings::KnownRings;
 use crate::quorum::{Quorum, VoteLayout};
 use crate::register::{Cut, Heard, Register};
 use crate::ring::{Places, RETRY_PAUSE, Ring};
@@ -123,11 +124,18 @@ async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> 
 }
 
 /// Answers requests, should this member be or become the control node.
-pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGroup) {
+pub(crate) fn serve(
+    runtime: &Runtime,
+    membership: &Membership,
+    group: &DiskGroup,
+    known_rings: &Arc<KnownRings>,
+) {
     let registrar = Arc::new(Registrar {
         runtime: runtime.clone(),
         membership: membership.clone(),
         group: group.clone(),
+        known_rings: known_rings.clone(),
+        unloaded: Default::default(),
         shelves: OnceCell::new(),
     });
     runtime.spawn(registrar.clone().renew_after_changes());
@@ -149,6 +157,9 @@ struct Registrar {
     runtime: Runtime,
     membership: Membership,
     group: DiskGroup,
+    known_rings: Arc<KnownRings>,
+    /// Those that this member knew when it took over, and has yet to load.
+    unloaded: parking_lot::Mutex<BTreeMap<NodeId, Ring>>,
     shelves: OnceCell<parking_lot::Mutex<BTreeMap<NodeId, Shelf>>>,
 }
 
@@ -158,8 +169,9 @@ type Shelf = Arc<Mutex<Option<Kept>>>;
 
 struct Kept {
     ring: Ring,
-    /// As this member has last written it.
+    /// As this member has last written it, or else as it has read it.
     directory: Directory,
+    is_written: bool,
 }
 
 impl Registrar {
@@ -228,7 +240,14 @@ impl Registrar {
                 reply(tidy_all().await?.iter().flat_map(|(node, it)| it.lives(*node)))
             }
             Request::Locate(member) => {
-                reply(self.kept(member.node).await?.and_then(|it| it.directory.bounds_of(member)))
+                let Some(mut kept) = self.kept(member.node).await? else {
+                    return Ok(reply(None::<Bounds>));
+                };
+                if !kept.is_written {
+                    let directory = kept.directory.clone();
+                    kept.store(directory).await?;
+                }
+                reply(kept.directory.bounds_of(member))
             }
             Request::Check { node, repair } => reply(self.check(node, repair).await?),
             Request::Provide { node, capacity_bytes } => {
@@ -269,7 +288,15 @@ impl Registrar {
 
     async fn shelves(&self) -> Result<&parking_lot::Mutex<BTreeMap<NodeId, Shelf>>, Error> {
         let list = async || {
-            let nodes = Ring::list(&self.group).await?;
+            let nodes = match self.known_rings.all_in(&self.membership.view()) {
+                Some(rings) => {
+                    self.runtime.probe("redo: a new control node knew the rings");
+                    let nodes = rings.keys().copied().collect();
+                    *self.unloaded.lock() = rings;
+                    nodes
+                }
+                None => Ring::list(&self.group).await?,
+            };
             Ok(BTreeMap::from_iter(nodes.into_iter().map(|node| (node, Shelf::default()))).into())
         };
         self.shelves.get_or_try_init(list).await
@@ -286,16 +313,26 @@ impl Registrar {
         node: NodeId,
     ) -> Result<Option<OwnedMappedMutexGuard<Option<Kept>, Kept>>, Error> {
         let mut shelf = self.shelf(node).await?;
-        if shelf.is_none()
-            && let Some(ring) = Ring::find(&self.group, node).await?
-        {
-            *shelf = Some(self.load(ring).await?);
+        // The last control node may have discarded one that was known.
+        shelf.take_if(|kept| kept.ring.is_deleted());
+        if shelf.is_none() {
+            let known = self.unloaded.lock().remove(&node).filter(|ring| !ring.is_deleted());
+            let ring = if known.is_some() { known } else { Ring::find(&self.group, node).await? };
+            if let Some(ring) = ring {
+                *shelf = Some(self.load(ring).await?);
+            }
         }
         Ok(OwnedMutexGuard::try_map(shelf, Option::as_mut).ok())
     }
 
     async fn start(&self, member: Member, capacity_bytes: u64) -> Result<Opening, Error> {
         let mut shelf = self.shelf(member.node).await?;
+        self.unloaded.lock().remove(&member.node);
+        if let Some(kept) = &*shelf
+            && !kept.ring.exists().await?
+        {
+            *shelf = None;
+        }
         let kept = match &mut *shelf {
             Some(kept) => kept,
             None => shelf.insert(
@@ -306,6 +343,7 @@ impl Registrar {
         if !self.membership.view().contains(member) {
             return Err(Error::Evicted);
         }
+        kept.store(kept.directory.clone()).await?;
         let mut directory = kept.directory.clone();
         if directory.open.is_none_or(|(life, _)| life != member.incarnation) {
             let ring = &kept.ring;
@@ -340,7 +378,7 @@ impl Registrar {
     async fn check(&self, node: NodeId, repair: bool) -> Result<Option<bool>, Error> {
         self.tidy(node, None).await?;
         let Some(mut kept) = self.kept(node).await? else { return Ok(None) };
-        let Kept { ring, directory } = &mut *kept;
+        let Kept { ring, directory, .. } = &mut *kept;
         let is_damaged = ring.is_register_damaged(directory).await?;
         if is_damaged && repair {
             ring.write_register(directory).await?;
@@ -365,11 +403,12 @@ impl Registrar {
     }
 
     /// The last control node may have died while writing the directory, and left a later version on a disk that
-    /// is away. So whichever is taken now is written above that before it is used (invariant 4).
+    /// is away. So whichever is taken now is written above that before anybody is told of it (invariant 4). A seal may come first, and
+    /// share that write: it only spreads blocks that are right in any case.
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
         let Heard { newest, is_certain, has_failed_vote_slot } =
             ring.read_register::<Directory>(VoteLayout::default()).await?;
-        let mut directory = match newest {
+        let directory = match newest {
             Some(directory) => directory,
             None if has_failed_vote_slot => return Err(conclave_storage::Error::Unreadable.into()),
             None => return Err(ring.damage("no copy of its directory is sound".into())),
@@ -380,10 +419,8 @@ impl Registrar {
             let flaw = "too few vote disks can tell whether its directory lists every log".into();
             Doubt { name, flaw, has_failed_vote_slot }.overrule(&ring, self.given_up())?;
         }
-        if !self.runtime.planted(Bug("SealerTellsWhatItOnlyRead")) {
-            ring.write_register(&mut directory).await?;
-        }
-        Ok(Kept { ring, directory })
+        let is_written = self.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
+        Ok(Kept { ring, directory, is_written })
     }
 
     fn given_up(&self) -> &[LogEnd] {
@@ -413,9 +450,9 @@ impl Kept {
     async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
         let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().vote_layout)
             && !self.ring.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
-        if directory != self.directory || is_reseated {
+        if directory != self.directory || is_reseated || !self.is_written {
             self.ring.write_register(&mut directory).await?;
-            self.directory = directory;
+            (self.directory, self.is_written) = (directory, true);
         }
         Ok(())
     }

@@ -115,6 +115,19 @@ impl Ring {
         }
     }
 
+    /// As far as this member has heard.
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.file.map().is_none()
+    }
+
+    /// Asks the control node.
+    pub(crate) async fn exists(&self) -> Result<bool, Error> {
+        match self.file.refresh().await {
+            Err(conclave_storage::Error::NotFound(_)) => Ok(false),
+            size => Ok(size.map(|_| true)?),
+        }
+    }
+
     pub(crate) async fn delete(group: &DiskGroup, node: NodeId) -> Result<(), Error> {
         match group.delete(&name(node)).await {
             Ok(()) | Err(conclave_storage::Error::NotFound(_)) => Ok(()),

@@ -99,7 +99,7 @@ impl Instance {
         Loader::start(&context, &file, &stranded, &locks, apply);
         Evictor::start(&context, &cache, &locks, &writer);
         context.spawn(warm_spare.clone().follow_primaries(locks.clone()));
-        let recovery = Recovery::start(&context, &redo, &post, &locks, &warm_spare);
+        let recovery = Recovery::start(&context, &redo, &file, &post, &locks, &warm_spare);
         let checkpointer =
             Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &warm_spare);
         let gate = Gate::default();

@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::error::Error;
+use crate::file::DataFile;
 use crate::locks::Locks;
 use crate::peers::meeting::await_members;
 use crate::peers::message::{Message, Post, Selection, ToRecovery};
@@ -62,11 +63,13 @@ struct Plan<'a> {
     /// This member's part of `all_wanted`.
     partitions: Vec<Partition>,
     all_wanted: Vec<(Partition, Selection)>,
+    marks: &'a Arc<MarkMemo>,
 }
 
 pub(crate) struct Recovery {
     context: Context,
     redo: Redo,
+    file: Arc<DataFile>,
     post: Arc<Post>,
     locks: Arc<Locks>,
     warm_spare: Arc<WarmSpare>,
@@ -82,6 +85,7 @@ impl Recovery {
     pub fn start(
         context: &Context,
         redo: &Redo,
+        file: &Arc<DataFile>,
         post: &Arc<Post>,
         locks: &Arc<Locks>,
         warm_spare: &Arc<WarmSpare>,
@@ -90,6 +94,7 @@ impl Recovery {
         let recovery = Arc::new(Self {
             context: context.clone(),
             redo: redo.clone(),
+            file: file.clone(),
             post: post.clone(),
             locks: locks.clone(),
             warm_spare: warm_spare.clone(),
@@ -145,7 +150,7 @@ impl Recovery {
     pub async fn recover(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
-        Reconfiguration { started, mut suspects, mut live_logs }: Reconfiguration,
+        Reconfiguration { started, mut suspects, mut live_logs, marks }: Reconfiguration,
         dead_logs: &[LogSpan],
     ) -> Result<(), Error> {
         live_logs.extend(dead_logs);
@@ -173,7 +178,8 @@ impl Recovery {
                 self.agree_on_pass(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
                 let asked = self.context.runtime.now() - started;
-                let plan = Plan { roster, pass, logs: &logs, partitions, all_wanted };
+                let plan =
+                    Plan { roster, pass, logs: &logs, partitions, all_wanted, marks: &marks };
                 let warm_spare = cover.as_ref().map(|&(node, _)| node);
                 has_stood_in |= warm_spare == Some(self.context.me.node);
                 let lost_pages = match cover {
@@ -239,15 +245,14 @@ impl Recovery {
 
     /// Returns how many pages this member has inherited.
     async fn recover_on_masters(self: &Arc<Self>, plan: Plan<'_>) -> Result<usize, Error> {
-        let Plan { roster, pass, logs, partitions, all_wanted } = plan;
+        let Plan { roster, pass, logs, partitions, all_wanted, marks } = plan;
         self.scan(roster, pass, all_wanted, logs, None).await?;
         let generation = roster.generation;
         let choose = move |locks: &Locks, partition, (), found| {
             locks.lost_among(generation, partition, found)
         };
         self.open_partitions(
-            roster,
-            pass,
+            (roster, pass, marks),
             partitions.into_iter().map(|it| (it, ())).collect(),
             choose,
         )
@@ -257,7 +262,7 @@ impl Recovery {
     /// Likewise. The pages that a lock master wants stay blocked until it hears from the warm spare.
     async fn recover_on_warm_spare(
         self: &Arc<Self>,
-        Plan { roster, pass, logs, partitions, all_wanted }: Plan<'_>,
+        Plan { roster, pass, logs, partitions, all_wanted, marks }: Plan<'_>,
         (warm_spare, cover): (NodeId, Cover),
         offer: &Option<(Arc<Replica>, Cover)>,
     ) -> Result<usize, Error> {
@@ -282,21 +287,23 @@ impl Recovery {
         let choose = move |_: &Locks, partition, (suspects, claimed), found| {
             Some(replica.lost_pages((partition, suspects, claimed), found, start))
         };
-        self.open_partitions(roster, pass, suspects.into_iter().map(with_claimed).collect(), choose)
-            .await
+        self.open_partitions(
+            (roster, pass, marks),
+            suspects.into_iter().map(with_claimed).collect(),
+            choose,
+        )
+        .await
     }
 
     /// Sorts each partition's entries by page, lets `choose` say which pages are lost, and inherits
     /// those. Returns how many there were.
     async fn open_partitions<T: Send + 'static>(
         self: &Arc<Self>,
-        roster: &Arc<Roster>,
-        pass: u32,
+        (roster, pass, marks): (&Arc<Roster>, u32, &Arc<MarkMemo>),
         partitions: Vec<(Partition, T)>,
         choose: impl Fn(&Locks, Partition, T, Lost) -> Option<Lost> + Clone + Send + 'static,
     ) -> Result<usize, Error> {
         let mut found = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).found));
-        let marks = Arc::new(MarkMemo::default());
         let start = move |(partition, detail)| {
             let marks = marks.clone();
             let (locks, roster, choose) = (self.locks.clone(), roster.clone(), choose.clone());

@@ -29,7 +29,7 @@ pub(crate) struct LostRedo {
     places: Range<usize>,
     /// Stands for the entries in a part of one log that was not read.
     warm_spare_copy: Option<Arc<WarmSpareCopy>>,
-    /// Shared by the pages of one pass over the logs.
+    /// Shared by the pages of one recovery.
     pub marks: Arc<MarkMemo>,
     /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
     pub is_unshared: bool,

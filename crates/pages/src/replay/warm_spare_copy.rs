@@ -3,11 +3,17 @@
 use std::sync::Arc;
 
 use conclave_redo::Lsn;
-use conclave_types::{HashMap, HashSet};
+use conclave_types::{BLOCK_SIZE, HashMap, HashSet};
 
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, BLANK, PageCopy, PageId, Version};
+
+/// With so many bytes pending, a page is worth a copy even where memory is short.
+const BUSY_BYTES: usize = BLOCK_SIZE / 4;
+
+/// What a page without a copy takes, beside its entries.
+const OVERHEAD_BYTES: usize = 128;
 
 /// Stands for all the entries of one page in the part of a log that has been followed.
 #[derive(Clone, Default)]
@@ -62,6 +68,8 @@ impl WarmSpareCopy {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Size {
     pub pages: usize,
+    /// Those that have a copy.
+    pub copies: usize,
     /// Those with pending entries, and how long these are.
     pub unseeded: usize,
     pub pending_bytes: usize,
@@ -69,10 +77,19 @@ pub(crate) struct Size {
     pub thinned: usize,
 }
 
+impl Size {
+    /// The memory that they take.
+    pub fn frames(self) -> usize {
+        self.copies
+            + (self.pending_bytes + (self.pages - self.copies) * OVERHEAD_BYTES) / BLOCK_SIZE
+    }
+}
+
 impl std::iter::Sum for Size {
     fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
         sizes.fold(Self::default(), |sum, size| Self {
             pages: sum.pages + size.pages,
+            copies: sum.copies + size.copies,
             unseeded: sum.unseeded + size.unseeded,
             pending_bytes: sum.pending_bytes + size.pending_bytes,
             thinned: sum.thinned + size.thinned,
@@ -84,6 +101,7 @@ impl std::iter::Sum for Size {
 #[derive(Default)]
 pub(crate) struct WarmSpareCopies {
     pub all: HashMap<PageId, Arc<WarmSpareCopy>>,
+    copies: usize,
     unseeded: usize,
     pending_bytes: usize,
     thinned: HashSet<PageId>,
@@ -93,19 +111,30 @@ impl WarmSpareCopies {
     pub fn size(&self) -> Size {
         Size {
             pages: self.all.len(),
+            copies: self.copies,
             unseeded: self.unseeded,
             pending_bytes: self.pending_bytes,
             thinned: self.thinned.len(),
         }
     }
 
-    /// Takes the next entry of the log. Returns whether its page has just come to need a seed.
+    /// Takes the next entry of the log. Returns whether its page has just come to need a seed, or to be worth one.
     pub fn absorb(&mut self, apply: Apply, change: Change, position: Lsn) -> bool {
         let (before, after) = self.change(change.page, |warm_spare_copy| {
             warm_spare_copy.seen_at = position;
             warm_spare_copy.absorb(apply, change);
         });
-        before == 0 && after > 0
+        before == 0 && after > 0 || before < BUSY_BYTES && after >= BUSY_BYTES
+    }
+
+    /// Whether a copy of `page` is to be fetched. If memory `is_short`, its entries will do while they are few.
+    pub fn wants_a_seed(&self, page: PageId, is_short: bool) -> bool {
+        let least = if is_short && !self.thinned.contains(&page) { BUSY_BYTES } else { 1 };
+        self.all.get(&page).is_some_and(|it| it.pending.len() >= least)
+    }
+
+    pub fn unseeded(&self) -> impl Iterator<Item = PageId> {
+        self.all.iter().filter(|(_, it)| !it.pending.is_empty()).map(|(&page, _)| page)
     }
 
     /// Takes a durable copy from elsewhere. Returns whether its page still needs a seed.
@@ -114,8 +143,9 @@ impl WarmSpareCopies {
     }
 
     pub fn remove(&mut self, page: PageId) {
-        let pending =
-            self.all.remove(&page).map_or(0, |warm_spare_copy| warm_spare_copy.pending.len());
+        let Some(removed) = self.all.remove(&page) else { return };
+        let pending = removed.pending.len();
+        self.copies -= usize::from(removed.copy.is_some());
         self.account(page, pending, 0);
     }
 
@@ -135,7 +165,7 @@ impl WarmSpareCopies {
     /// For following another log. Returns the pages that need a seed.
     pub fn set_seen_at(&mut self, position: Lsn) -> impl Iterator<Item = PageId> {
         self.all.values_mut().for_each(|it| Arc::make_mut(it).seen_at = position);
-        self.all.iter().filter(|(_, it)| !it.pending.is_empty()).map(|(&page, _)| page)
+        self.unseeded()
     }
 
     /// Drops the warm spare copies whose entries all end by `position`.
@@ -148,8 +178,9 @@ impl WarmSpareCopies {
     /// Returns the length of the page's pending entries, before and after.
     fn change(&mut self, page: PageId, change: impl FnOnce(&mut WarmSpareCopy)) -> (usize, usize) {
         let warm_spare_copy = Arc::make_mut(self.all.entry(page).or_default());
-        let before = warm_spare_copy.pending.len();
+        let (before, had_copy) = (warm_spare_copy.pending.len(), warm_spare_copy.copy.is_some());
         change(warm_spare_copy);
+        self.copies += usize::from(!had_copy && warm_spare_copy.copy.is_some());
         let after = warm_spare_copy.pending.len();
         self.account(page, before, after);
         (before, after)

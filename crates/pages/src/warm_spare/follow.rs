@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_redo::Lsn;
-use futures::future::join_all;
+use conclave_redo::{LogSpan, Lsn};
+use conclave_runtime::Bug;
+use futures::future::{join_all, try_join_all};
 
 use super::{Replica, UNSEEDED_PART, WarmSpare};
 use crate::context::Context;
@@ -109,7 +110,8 @@ impl WarmSpare {
             let is_ready = knows_the_pages
                 && behind <= slack.max(CHUNKS_BEHIND_MAX * chunk_bytes)
                 && !self.has_thinned_copies(size)
-                && size.unseeded * UNSEEDED_PART <= size.pages;
+                && (size.unseeded * UNSEEDED_PART <= size.pages
+                    || replica.state.lock().is_short_of_memory);
             if !std::mem::replace(&mut replica.state.lock().is_ready, is_ready) && is_ready {
                 self.context.runtime.probe("pages: a standby became ready");
                 tracing::info!(primary = %replica.primary, pages = size.pages, "ready to stand in");
@@ -120,11 +122,43 @@ impl WarmSpare {
         }
     }
 
+    /// Ends the following of a sealed `log`, and returns how far it has come. A short rest is read here, where its place on the disks
+    /// is known. The other members would first have to search for it.
+    pub(super) async fn finish_following(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        log: LogSpan,
+    ) -> Option<Lsn> {
+        let mut followed_to = replica.followed_to.lock().await;
+        let rest = LogSpan { start: log.start.max((*followed_to)?).min(log.end), ..log };
+        let chunks = Vec::from_iter(rest.chunks(self.follow_chunk_bytes()));
+        if replica.state.lock().is_ready
+            && chunks.len() as u64 <= CHUNKS_BEHIND_MAX / 2
+            && !self
+                .context
+                .runtime
+                .buggify("pages: a standby leaves the end of the log to the others")
+            && let Ok(all) = try_join_all(chunks.into_iter().map(|it| self.redo.read(it))).await
+        {
+            // If this is cancelled halfway, no position says what the warm spare copies hold.
+            let so_far = followed_to.take()?;
+            for records in all {
+                self.absorb(replica, &Arc::new(records)).await?;
+            }
+            return Some(so_far.max(log.end));
+        }
+        followed_to.take()
+    }
+
     /// Entries that wait for their pages take memory. To wait for the seeding is the last resort: the log
     /// may be cut meanwhile, and after such a gap every page needs a seed again.
     async fn limit_pending(&self, replica: &Replica) {
         let Context { settings, runtime, membership, .. } = &self.context;
-        let is_over = || replica.size().pending_bytes as u64 > settings.recovery_bytes / 4;
+        // Where they stand in for copies, `make_room` sets their limit.
+        let is_over = || {
+            replica.size().pending_bytes as u64 > settings.recovery_bytes / 4
+                && !replica.state.lock().is_short_of_memory
+        };
         if is_over() {
             // A recovery that has been promised the warm spare copies must get them whole.
             let followed_to = replica.followed_to.lock().await;
@@ -201,13 +235,29 @@ impl WarmSpare {
         let room = frames.free_count().saturating_sub(frames.capacity() / 8);
         // Pages that have passed through this cache, as in a recovery, have left their memory behind.
         frames.strip(used() + frames.capacity() / 8);
-        if used() <= room {
-            return true;
+        // The last part is for the entries of those that get no copy.
+        let is_crowded = || replica.size().pages > room - room / 8;
+        let is_new =
+            |cut: &Lsn| std::mem::replace(&mut replica.state.lock().forgotten_until, *cut) != *cut;
+        if let Some(cut) = cut.filter(|_| is_crowded() || used() > room).filter(is_new) {
+            self.context.runtime.probe("pages: old standby copies were dropped");
+            Partition::all().for_each(|partition| replica.partition(partition).forget_until(cut));
         }
-        let Some(cut) = cut else { return false };
-        self.context.runtime.probe("pages: old standby copies were dropped");
-        Partition::all().for_each(|partition| replica.partition(partition).forget_until(cut));
-        used() <= room - room / 16
+        let was_short = replica.state.lock().is_short_of_memory;
+        let is_short = if was_short { replica.size().pages > room / 2 } else { is_crowded() }
+            && !self.context.runtime.planted(Bug("StandbyNeedsEveryPage"));
+        replica.state.lock().is_short_of_memory = is_short;
+        if is_short {
+            self.context.runtime.probe("pages: a standby kept entries in place of pages");
+        } else if was_short {
+            for partition in Partition::all() {
+                replica
+                    .partition(partition)
+                    .unseeded()
+                    .for_each(|page| replica.unseeded.push(page));
+            }
+        }
+        used() <= room
     }
 
     async fn rest_without_room(&self, replica: &Arc<Replica>) {
@@ -265,12 +315,8 @@ impl WarmSpare {
         page: PageId,
     ) -> Result<(), Error> {
         let partition = Partition::of(page);
-        if replica
-            .partition(partition)
-            .all
-            .get(&page)
-            .is_none_or(|warm_spare_copy| warm_spare_copy.pending.is_empty())
-        {
+        let is_short = replica.state.lock().is_short_of_memory;
+        if !replica.partition(partition).wants_a_seed(page, is_short) {
             return Ok(());
         }
         let outcome =

@@ -10,6 +10,9 @@
 //! - When the primary has died, the warm spare copies stand for the part of its log that was followed. Only
 //!   the rest is read, and the warm spare inherits all lost pages instead of their lock masters.
 //!
+//! If the pages do not fit, only the busy ones get a copy. Of the others it keeps just the entries, which are far smaller, and reads
+//! each from the disks when it is first needed. So its memory follows the length of the log, and not the size of the tables.
+//!
 //! A second warm spare does the same, and is then ready at once for the next primary (`inheritance`).
 //!
 //! # When a warm spare copy can replace the disk's copy
@@ -21,6 +24,7 @@ mod absorb;
 mod follow;
 mod inheritance;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -39,8 +43,9 @@ use crate::peers::report::Cover;
 use crate::peers::roster::{Partition, Roster};
 use crate::queue::Queue;
 use crate::replay::{LostRedo, Size, WarmSpareCopies, WarmSpareCopy};
+use crate::witness::SHEET_PAGES;
 
-/// A warm spare is ready while at most one warm spare copy in so many lacks its page.
+/// A warm spare is ready while at most one warm spare copy in so many lacks its page, if all fit.
 const UNSEEDED_PART: usize = 16;
 
 /// All that has been learnt of one primary.
@@ -62,6 +67,10 @@ struct State {
     watching_since: Instant,
     is_ready: bool,
     is_hurried: bool,
+    /// The last cut whose copies have been dropped.
+    forgotten_until: Lsn,
+    /// Whether copies of all the pages would not fit.
+    is_short_of_memory: bool,
     /// How far the log had been followed when a recovery first asked.
     frozen_at: Option<Lsn>,
     /// Earlier primaries, for whose whole logs the warm spare copies stand as well.
@@ -147,8 +156,7 @@ impl Replica {
     }
 
     fn frames_taken(&self) -> usize {
-        let size = self.size();
-        size.pages + size.pending_bytes / conclave_types::BLOCK_SIZE
+        self.size().frames()
     }
 
     fn size(&self) -> Size {
@@ -216,7 +224,7 @@ impl WarmSpare {
     /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits. Little is
     /// found in one that `has_an_heir`, a member that has inherited its pages, so that does not count.
     pub async fn offer_cover(
-        &self,
+        self: &Arc<Self>,
         roster: &Roster,
         logs: &[LogSpan],
         has_an_heir: impl Fn(Member) -> bool,
@@ -231,7 +239,8 @@ impl WarmSpare {
             }
         });
         let replica = self.replica().filter(|it| !roster.contains(it.primary)).filter(is_dead)?;
-        let followed_to = replica.followed_to.lock().await.take();
+        let log = logs.iter().find(|log| log.member == replica.primary)?;
+        let followed_to = self.finish_following(&replica, *log).await;
         let is_thinned = self.has_thinned_copies(replica.size());
         let mut state = replica.state.lock();
         state.frozen_at = state.frozen_at.or(followed_to);
@@ -252,6 +261,22 @@ impl WarmSpare {
         let is_offered =
             saves_time || self.context.runtime.buggify("pages: an unready standby recovers");
         (is_whole && is_offered).then_some((replica, cover))
+    }
+
+    /// One page of each sheet of marks that a recovery of the dead primary will need.
+    pub fn pages_to_mark(&self, roster: &Roster) -> Vec<PageId> {
+        let is_heir = |it: &Arc<Replica>| {
+            let state = it.state.lock();
+            !roster.contains(it.primary) && state.is_ready && !state.is_second
+        };
+        let Some(replica) = self.replica().filter(is_heir) else { return Vec::new() };
+        let mut sheets = BTreeSet::new();
+        // A sheet has pages of twenty partitions, so a sample finds most of those that matter.
+        for partition in Partition::all().step_by(4) {
+            let copies = replica.partition(partition);
+            sheets.extend(copies.all.keys().take(64).map(|page| page.0 / SHEET_PAGES));
+        }
+        sheets.into_iter().map(|sheet| PageId(sheet * SHEET_PAGES)).collect()
     }
 
     /// Ends the following of a primary whose pages have been recovered. With `dead_logs`, which is

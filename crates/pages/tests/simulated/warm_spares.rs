@@ -326,3 +326,30 @@ fn warm_spare_copies_pass_from_primary_to_primary_and_lose_nothing() {
     });
     coverage.assert_reached(&["pages: a standby kept its copies for the next primary"]);
 }
+
+/// The primary changes five times as many pages as any cache holds, and no round cuts its log.
+async fn the_pages_do_not_fit(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let mut setup = Setup::small(200);
+    setup.pages.redo.capacity_bytes = 32 << 20;
+    let rig = Rig::start(&world, Shape::new(3, 4), setup, Workload::new(1000, 4, 1, 0)).await;
+    change_all(&rig, 3).await;
+    crate::damage::checkpoint(&rig).await;
+    let primary = rig.life(3).membership.me();
+    let is_ready = || rig.on(2, move |pages, _| async move { pages.stand_by_for(Some(primary)) });
+    is_ready().await;
+    change_all(&rig, 3).await;
+    world.sleep(2 * SECOND).await;
+    assert!(is_ready().await, "it is not ready");
+    rig.cluster.node(3).kill();
+    rig.verify_on(1).await;
+    assert_eq!([1, 2].map(|node| rig.life(node).layers.statistics().scanned_bytes), [0; 2]);
+}
+
+#[test]
+fn a_warm_spare_is_ready_although_the_pages_do_not_fit() {
+    simulate(0..2, the_pages_do_not_fit)
+        .assert_reached(&["pages: a standby recovered its primary"]);
+    let failure = catch_bug(Bug("StandbyNeedsEveryPage"), 0..1, the_pages_do_not_fit);
+    assert!(failure.contains("it is not ready"), "{failure}");
+}

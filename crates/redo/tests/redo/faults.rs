@@ -305,3 +305,34 @@ fn acknowledging_before_the_write_is_caught() {
 fn a_sealer_that_leaves_too_few_copies_is_caught() {
     catch_bug_by(Bug("SealerLeavesLoneBlocks"), &["too few copies"], 0..60, logs_survive_faults);
 }
+
+/// Node 3 gets its first ring, commits, and dies with the control node. In even seeds the others have had time to open that ring.
+async fn a_newcomer_dies_with_the_control_node(world: conclave_simulator::World) {
+    world.heal();
+    let cluster = crate::start_as(&world, Shape::new(3, 3), crate::ring_of(1 << 20)).await;
+    cluster.node(3).kill();
+    world.within(PATIENCE, cluster.members([1, 2])).await;
+    let redo = cluster.next_life(1).await.layers.redo;
+    for log in redo.sealed_logs().await.unwrap() {
+        redo.retire(log.member).await.unwrap();
+    }
+    assert!(redo.discard_ring(conclave_types::NodeId(3)).await.unwrap());
+    crate::restart(&cluster, 2).await;
+    world.sleep(3 * SECOND).await;
+    cluster.node(3).restart();
+    let end = commit(&cluster.next_life(3).await.layers.redo, b"a payment").await.unwrap();
+    if world.seed().is_multiple_of(2) {
+        world.sleep(3 * SECOND).await;
+    }
+    [1, 3].into_iter().for_each(|node| cluster.node(node).kill());
+    world.within(PATIENCE, cluster.members([2])).await;
+    let logs = cluster.next_life(2).await.layers.redo.sealed_logs().await.unwrap();
+    assert!(logs.iter().any(|it| it.member.node.0 == 3 && it.end == end), "a log is overlooked");
+}
+
+#[test]
+fn a_new_control_node_goes_by_the_rings_that_it_knew_only_if_no_life_has_begun_since() {
+    let test = a_newcomer_dies_with_the_control_node;
+    simulate(0..4, test).assert_reached(&["redo: a new control node knew the rings"]);
+    conclave_simulator::catch_bug_by(Bug("KnownRingsOutlastNewLives"), &["overlooked"], 0..4, test);
+}
