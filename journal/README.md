@@ -1044,6 +1044,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [933. Inserts that are deferred with their updates](decisions/933-deferred-inserts.md)
+- [940. Repairs leave the heir's link to the payments](decisions/940-repairs-leave-the-link-to-payments.md)
+- [941. A slow pair's pages are off-loaded](decisions/941-a-slow-pairs-pages-are-off-loaded.md)
+- [942. A shorter failover, and a standby without room for its pages](decisions/942-a-shorter-failover.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)
