@@ -236,7 +236,7 @@ impl WarmSpare {
         // Pages that have passed through this cache, as in a recovery, have left their memory behind.
         frames.strip(used() + frames.capacity() / 8);
         // The last part is for the entries of those that get no copy.
-        let is_crowded = || replica.size().pages > room - room / 8;
+        let is_crowded = || replica.size().pages > room - room / 4;
         let is_new =
             |cut: &Lsn| std::mem::replace(&mut replica.state.lock().forgotten_until, *cut) != *cut;
         if let Some(cut) = cut.filter(|_| is_crowded() || used() > room).filter(is_new) {

@@ -334,7 +334,7 @@ async fn the_pages_do_not_fit(world: World) {
     setup.pages.redo.capacity_bytes = 32 << 20;
     let rig = Rig::start(&world, Shape::new(3, 4), setup, Workload::new(1000, 4, 1, 0)).await;
     change_all(&rig, 3).await;
-    crate::damage::checkpoint(&rig).await;
+    rig.on(3, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     let primary = rig.life(3).membership.me();
     let is_ready = || rig.on(2, move |pages, _| async move { pages.stand_by_for(Some(primary)) });
     is_ready().await;

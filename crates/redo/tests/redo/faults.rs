@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Published;
-use conclave_cluster::testing::Shape;
+use conclave_cluster::testing::{PATIENCE, Shape};
 use conclave_redo::{EndFound, Error, LogSpan, Lsn, Settings, log_block_claim};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Drive, Mayhem, Probe, World, catch_bug, catch_bug_by, simulate};
@@ -320,7 +320,7 @@ async fn a_newcomer_dies_with_the_control_node(world: conclave_simulator::World)
     crate::restart(&cluster, 2).await;
     world.sleep(3 * SECOND).await;
     cluster.node(3).restart();
-    let end = commit(&cluster.next_life(3).await.layers.redo, b"a payment").await.unwrap();
+    let end = crate::commit(&cluster.next_life(3).await.layers.redo, b"a payment").await.unwrap();
     if world.seed().is_multiple_of(2) {
         world.sleep(3 * SECOND).await;
     }
