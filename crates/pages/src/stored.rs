@@ -46,7 +46,8 @@ impl Stored {
             // Zeros in an off-load file do not say that the page is blank.
             let others = places.clone().skip(1).flat_map(|(copies, index)| copies.of_block(index));
             let others = others.filter(|copy| *copy != ZEROS && *copy != MISSED);
-            among(home.copies.into_iter().chain(others).collect(), places.all(|it| it.0.complete))
+            let all = home.copies.into_iter().chain(others).collect();
+            StoredPage { has_several_places: true, ..among(all, places.all(|it| it.0.complete)) }
         })
     }
 
@@ -72,6 +73,8 @@ pub(crate) struct StoredPage<'a> {
     /// Whether no copy is away.
     pub is_complete: bool,
     pub mark: Mark,
+    /// Whether off-load files were read too. A write then changes only the copies in one place.
+    pub has_several_places: bool,
 }
 
 impl<'a> StoredPage<'a> {
@@ -96,7 +99,8 @@ impl<'a> StoredPage<'a> {
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(tags, page, copy)).collect();
-        let mut stored = Self { tags, page, copies, blocks, is_complete, mark };
+        let mut stored =
+            Self { tags, page, copies, blocks, is_complete, mark, has_several_places: false };
         stored.disown_strangers();
         stored
     }

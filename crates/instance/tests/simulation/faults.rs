@@ -315,10 +315,12 @@ impl Faults {
             limit(*self.world.choose(&[30_000, 100_000]));
             self.run.rush(200 * MILLISECOND);
             self.world.sleep(self.world.random_duration(2 * SECOND..6 * SECOND)).await;
-            if self.world.chance(0.7) {
-                self.any_passing_fault().await;
-            }
-            limit(1 << 40);
+            // Like any passing fault it ends by itself, since another may wait for the cluster to be well.
+            let end = async {
+                self.world.sleep(self.length()).await;
+                limit(1 << 40);
+            };
+            tokio::join!(biased; self.any_passing_fault(), end);
             self.run.sleep_up_to(8 * SECOND).await;
         }
     }

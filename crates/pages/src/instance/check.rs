@@ -93,7 +93,7 @@ impl std::fmt::Display for Problem {
 struct Suspect {
     page: PageId,
     flaw: Flaw,
-    /// The checksum of the worst copy. Any write of the page would change it.
+    /// The checksum of the worst copy, or of all if they are in several places. Any write of the page would change it.
     checksum: u32,
 }
 
@@ -115,7 +115,9 @@ impl Suspect {
             Block::Sound(version, _) => Some(version),
         };
         let worst = (0..copies.len()).min_by_key(rank).expect("a page has copies");
-        Some(Self { page, flaw, checksum: crc32c::crc32c(copies[worst]) })
+        let watched = if stored.has_several_places { &copies[..] } else { &copies[worst..=worst] };
+        let checksum = watched.iter().fold(0, |sum, copy| crc32c::crc32c_append(sum, copy));
+        Some(Self { page, flaw, checksum })
     }
 }
 
