@@ -14,7 +14,13 @@ The sweep kept 300 ms of reads ahead of every miss. A new life read five copies 
 
 Those four figures are single runs of the trial patch, which differs in detail. The changes were not timed one by one again.
 
-RESULTS3
+**All together.** The longest wait of a survivor's client, in ms, at a fifth of the main job, old and new in turn on 8 cores of a busy machine. The hub was the control node, and the books held each time.
+The first new run had only this entry's changes, and the others also those of [942](942-a-shorter-failover.md). The kill is at its target of 1 s, and not safely under it.
+
+| | before | after |
+|---|---|---|
+| a kill without a standby | 1,908; 1,667; 1,761 | 1,099; 1,043; 881 |
+| a restart of everything | 4,400; 4,562; 4,104 | 2,301; 1,968; 2,065 |
 
 **What failed.**
 

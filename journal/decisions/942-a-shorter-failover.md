@@ -20,7 +20,15 @@ And a standby whose memory could not hold every changed page gave up for a minut
 | The heir reads marks while the log is sealed. It begins once every member has said what it holds; from the fence on would be too early, since a survivor may still write a page and drop it. | a round trip for each first miss |
 | A standby that is short of memory keeps a cold page's entries, about 200 bytes, in place of its 4 KiB, and is ready all the same. | reading the log |
 
-RESULTS4
+**Results.** The longest wait in ms, in that setting, old and new in turn, with the books verified. The full rate saturated the 8 cores that were to be had.
+
+| | before | after |
+|---|---|---|
+| the hub, which is the control node | 344; 378; 332 | 267; 198; 311 |
+| its heir, 10 s later | 349; 254; 236 | 161; 172; 190 |
+
+So 250 ms is met for the second, and not for the first. The changes were not timed one by one, but the stages show that a kill is noticed after 18 ms instead of 52, and that the others open their pages 10 ms after the seal instead of 25 to 45.
+A new control node's seal still ends 60 to 80 ms after the fence: it shares its link with the takeover, which reads 2.5 MB. The standby without room was tried only in the simulator.
 
 **What was left out.**
 
