@@ -7,6 +7,7 @@ mod check;
 mod disks;
 mod files;
 mod finalize;
+mod import;
 mod init;
 mod instances;
 mod local;
@@ -128,6 +129,11 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
+    /// Move a live PostgreSQL database into this empty cluster: copy it, follow it, compare and switch.
+    ///
+    /// If it is interrupted, run it again, and it goes on from where it was. A second run takes the
+    /// first one's place.
+    Import(conclave_import::Options),
     /// Keep a second cluster up to date, read from it, and let it take the first one's place.
     #[command(subcommand)]
     Standby(standby::Command),
@@ -216,6 +222,7 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Backups(listing) => backup::list(&listing),
         Command::VerifyBackup(choice) => backup::verify(&choice),
         Command::Restore(choice) => backup::restore(directory, &choice),
+        Command::Import(options) => import::run(directory, options),
         Command::Standby(command) => standby::run(directory, &command),
         Command::Upgrade { step: None } => upgrade::run(directory),
         Command::Scrub(arguments) => {

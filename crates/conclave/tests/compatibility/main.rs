@@ -11,6 +11,7 @@ mod databases;
 mod expressions;
 mod feed;
 mod hostile;
+mod import;
 mod oracle;
 mod patterns;
 mod peer;

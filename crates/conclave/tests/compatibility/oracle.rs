@@ -16,6 +16,8 @@ const NOBODY: u32 = 65534;
 pub struct Oracle {
     directory: TempDir,
     is_root: bool,
+    /// Without one it has only its socket.
+    port: Option<u16>,
 }
 
 /// The release whose answers Conclave gives.
@@ -35,32 +37,49 @@ fn program(name: &str) -> PathBuf {
 
 impl Oracle {
     pub fn start() -> Self {
+        Self::start_on(None)
+    }
+
+    /// It also serves at [`Self::url`].
+    pub fn start_with_tcp() -> Self {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        Self::start_on(Some(port))
+    }
+
+    fn start_on(port: Option<u16>) -> Self {
         let directory = tempfile::Builder::new().prefix("oracle-").tempdir().unwrap();
         let is_root = directory.path().metadata().unwrap().uid() == 0;
         if is_root {
             chown(&directory, Some(NOBODY), Some(NOBODY)).unwrap();
         }
-        let oracle = Self { directory, is_root };
+        let oracle = Self { directory, is_root, port };
         assert!(oracle.run(
             "initdb",
             &["--no-sync", "--auth=trust", "--username=oracle", "--locale=C.UTF-8"]
         ));
-        oracle.launch();
+        oracle.launch("");
         oracle
     }
 
-    fn launch(&self) {
+    fn launch(&self, more: &str) {
         let settings = format!(
-            "-k {} -c listen_addresses= -c fsync=off -c timezone=UTC -c jit=off -c wal_level=logical -c wal_retrieve_retry_interval=200",
-            self.directory.path().display()
+            "-k {} -p {} -c listen_addresses={} -c fsync=off -c timezone=UTC -c jit=off -c wal_level=logical -c wal_retrieve_retry_interval=200 {more}",
+            self.directory.path().display(),
+            self.port(),
+            self.port.map_or("", |_| "127.0.0.1")
         );
         assert!(self.run("pg_ctl", &["start", "--log=log", "-o", &settings]));
     }
 
     /// It ends without warning, and then recovers.
     pub fn crash(&self) {
+        self.crash_into("");
+    }
+
+    /// The same, and it starts with these options.
+    pub fn crash_into(&self, options: &str) {
         assert!(self.run("pg_ctl", &["stop", "--mode=immediate"]));
-        self.launch();
+        self.launch(options);
     }
 
     fn run(&self, name: &str, arguments: &[&str]) -> bool {
@@ -77,12 +96,23 @@ impl Oracle {
 
     /// For a client's `--dbname`.
     pub fn address(&self) -> String {
-        format!("host={} port=5432 user=oracle dbname=postgres", self.directory.path().display())
+        let (host, port) = (self.directory.path().display(), self.port());
+        format!("host={host} port={port} user=oracle dbname=postgres")
+    }
+
+    pub fn url(&self) -> String {
+        format!("postgres://oracle@127.0.0.1:{}/postgres", self.port.expect("it has TCP"))
+    }
+
+    fn port(&self) -> u16 {
+        self.port.unwrap_or(5432)
     }
 
     pub fn connect(&self) -> Peer {
-        let mut peer =
-            Peer::over(UnixStream::connect(self.directory.path().join(".s.PGSQL.5432")).unwrap());
+        let mut peer = Peer::over(
+            UnixStream::connect(self.directory.path().join(format!(".s.PGSQL.{}", self.port())))
+                .unwrap(),
+        );
         assert!(!peer.start("oracle", "postgres", "").is_error());
         peer
     }

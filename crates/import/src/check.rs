@@ -1,0 +1,98 @@
+//! Lists what would be refused or treated otherwise, and changes nothing on either side.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::catalog::OWN;
+use crate::client::{Client, Failure};
+use crate::dump::Object;
+
+const REFUSED: &str = r"
+    SELECT 'the source is before release 14. Upgrade it, or use a dump'
+        WHERE current_setting('server_version_num')::int < 140000
+    UNION ALL SELECT 'the source is a standby. Name its primary' WHERE pg_is_in_recovery()
+    UNION ALL SELECT 'wal_level is not logical. Run ALTER SYSTEM SET wal_level = logical, and restart the source'
+        WHERE current_setting('wal_level') <> 'logical'
+    UNION ALL SELECT 'the source has fewer than 2 free replication slots. Raise max_replication_slots'
+        WHERE current_setting('max_replication_slots')::int < 2 + (SELECT count(*) FROM pg_replication_slots)
+    UNION ALL SELECT 'the source has fewer than 2 free WAL senders. Raise max_wal_senders'
+        WHERE current_setting('max_wal_senders')::int < 2 + (SELECT count(*) FROM pg_stat_replication)
+    UNION ALL SELECT format('the role %I may not read changes. Give it REPLICATION', rolname) FROM pg_roles
+        WHERE rolname = current_user AND NOT rolsuper AND NOT rolreplication
+    UNION ALL SELECT format('the role %I needs CREATE on the database', current_user)
+        WHERE NOT has_database_privilege(current_database(), 'CREATE')
+    UNION ALL SELECT format('the role %I does not own %s. Connect as its owner, or as a superuser',
+        current_user, oid::regclass) FROM r WHERE relkind = 'r' AND NOT pg_has_role(relowner, 'USAGE')
+    UNION ALL SELECT 'there are large objects. Move them into columns of bytea'
+        WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+    UNION ALL SELECT format('%s is unlogged, so its changes cannot be followed. Run ALTER TABLE %1$s SET LOGGED',
+        oid::regclass) FROM r WHERE relkind = 'r' AND relpersistence = 'u'
+    UNION ALL SELECT format('%s is partitioned or inherited from. Make it one plain table', oid::regclass)
+        FROM r WHERE relkind = 'p' OR oid IN (SELECT inhparent FROM pg_inherits) AND relkind = 'r'
+    UNION ALL SELECT format('%s has no stored column. Drop it', oid::regclass) FROM r WHERE relkind = 'r'
+        AND NOT EXISTS (SELECT FROM pg_attribute
+            WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+    UNION ALL SELECT format('%s has no key by which its changes can be followed. Add a primary key, or run ALTER TABLE %1$s REPLICA IDENTITY FULL',
+        oid::regclass) FROM r WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index
+            WHERE indrelid = r.oid AND indimmediate
+            AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
+            AND NOT EXISTS (SELECT FROM pg_attribute
+                WHERE attrelid = r.oid AND attnum = ANY (indkey) AND attgenerated <> ''))
+    UNION ALL SELECT format('the subscription %I writes to the source, and the switch would not stop it. Disable it', subname)
+        FROM pg_subscription WHERE subenabled
+        AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
+
+const OTHERWISE: &str = r"
+    SELECT 'every transaction is serializable, so the application must retry on 40001, or its role be given READ COMMITTED'
+    UNION SELECT format('text will sort by its bytes and change case as in C.UTF-8, not as in the locale %s', l)
+        FROM pg_database d, jsonb_each_text(to_jsonb(d)) f (name, l)
+        WHERE datname = current_database() AND name ~ '(collate|ctype|locale)$' AND l !~* '^C.utf-?8$'
+    UNION SELECT format('the default %s of %s is not carried over. Set it with ALTER ROLE or ALTER DATABASE',
+        split_part(s, '=', 1), coalesce('the role ' || nullif(setrole, 0)::regrole, 'the database'))
+        FROM pg_db_role_setting, unnest(setconfig) s
+        WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    UNION SELECT format('the publication %I is not carried over', pubname) FROM pg_publication
+        WHERE pubname !~ '^conclave_import_'
+    UNION SELECT format('%s has no primary key, so each update or delete of it during the move reads the whole table',
+        oid::regclass) FROM r WHERE relkind = 'r' AND relreplident = 'f'
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND indisprimary)
+    UNION SELECT format('%s will have the default replica identity', oid::regclass) FROM r
+        WHERE relkind = 'r' AND relreplident = 'i'
+    UNION SELECT format('the role %s owns objects, but only administrators will change the schema', relowner::regrole)
+        FROM r JOIN pg_roles o ON o.oid = relowner WHERE NOT rolsuper
+    ORDER BY 1";
+
+/// Prints the list, and fails if anything is refused. Every object is made, and then rolled back.
+pub fn run(source: &mut Client, target: &mut Client, objects: &[Object]) -> Result<()> {
+    let mut list = |query| -> Result<Vec<String>> {
+        Ok(source.texts::<1>(&format!("{OWN} {query}"))?.into_flattened())
+    };
+    let (mut refused, mut otherwise) = (list(REFUSED)?, list(OTHERWISE)?);
+    let used = "SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind = 'r' AND nspname NOT IN ('pg_catalog', 'information_schema', 'conclave')
+        AND nspname NOT LIKE 'pg\\_temp%' LIMIT 1";
+    let used = target.texts(used)?.pop();
+    refused.extend(used.map(|[it]| format!("the cluster has the table {it}. Use an empty one")));
+    target.query("BEGIN")?;
+    let (late, early): (Vec<_>, Vec<_>) = objects.iter().partition(|it| it.is_late);
+    for Object { title, sql, validation, .. } in early.into_iter().chain(late) {
+        target.query("SAVEPOINT object")?;
+        match target.query(&format!("{sql} {}", validation.as_deref().unwrap_or_default())) {
+            Ok(_) => otherwise.extend(target.warnings.drain(..).map(|it| format!("{title}: {it}"))),
+            Err(error) if Failure::is_transient(&error) => return Err(error),
+            Err(error) => {
+                refused.push(format!("{title}: {error}"));
+                target.query("ROLLBACK TO object").with_context(|| format!("{title}: {error}"))?;
+            }
+        }
+        target.query("RELEASE object")?;
+    }
+    target.query("ROLLBACK")?;
+    otherwise.iter().for_each(|it| crate::say(format_args!("Differs: {it}.")));
+    refused.iter().for_each(|it| crate::say(format_args!("Refused: {it}.")));
+    ensure!(
+        refused.is_empty(),
+        "nothing was copied, because of what is refused above. Mend the first ones first, since \
+         others may follow from them. Roles must be created here beforehand"
+    );
+    Ok(())
+}
