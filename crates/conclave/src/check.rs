@@ -70,7 +70,9 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
     if is_saved && stderr().is_terminal() {
         eprint!("{ERASE_LINE}");
     }
-    if outcome.is_err() && is_saved && save(&progress, &path).is_ok() {
+    // One whose bookmark was refused has not.
+    let has_begun = progress.read(|it| it.total_bytes > 0);
+    if outcome.is_err() && is_saved && has_begun && save(&progress, &path).is_ok() {
         eprintln!("conclave: to go on from here, run the command again with --resume");
     }
     let report = outcome?;

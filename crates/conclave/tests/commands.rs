@@ -386,3 +386,16 @@ fn spread_from_two_hosts(disks: u16) {
     cluster.succeed(["up", "--detach"]);
     assert!(cluster.succeed(["status"]).starts_with("All is well"));
 }
+
+#[test]
+fn a_check_refuses_a_bookmark_of_other_disks_and_does_not_advise_resuming() {
+    let cluster = Testbed::start(PROGRAM, small());
+    let resume = || cluster.run(["check", "--resume"], &[]);
+    assert_fails(resume(), 1, "cannot resume from");
+    let bookmark = r#"{"identity": 7, "runs": [], "tables": []}"#;
+    fs::write(cluster.directory().join("check.json"), bookmark).unwrap();
+    let output = resume();
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(!said.contains("--resume"), "{said}");
+    assert_fails(output, 1, "the bookmark is of other disks");
+}
