@@ -1085,5 +1085,6 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The stricter rules for results and for `xid8` rejected valid programs](bugs/stricter-results-rejected-valid-routines.md)
 - [What S3 and systemd do not promise](bugs/what-s3-and-systemd-do-not-promise.md)
 - [Changed tests of 0.6.0: reports beside unposted splits](checks/changed-tests-0.6.0-reports.md)
+- [An independent review of spills, repair, checks and loads](checks/independent-review-of-scale-0.6.0.md)
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)

@@ -17,3 +17,6 @@ It now runs all 16 with the same load. Each must be sound and end within 20 s, a
 
 Other tests that changed with [the check in parts](../decisions/952-a-check-in-parts.md): in odd seeds the whole-stack runs have all instances share their checks, with the same verdict.
 Those of `session`, `compaction` and `runs` call the new steps in place of `Engine::check`, `Compactor::check` and `Run::verify`, and assert the same.
+
+**Second reading,** by [an independent review](independent-review-of-scale-0.6.0.md), of `reports.rs` against that of 0.5.0 (9fa9dd2c). The looser form is gone. Every load and limit is as it was, one test has 16 seeds for 2,
+and two that were expected to fail must now pass. The tests of `session`, `compaction` and `runs` assert what they did, and one also counts the blocks. All are at least as strict.
