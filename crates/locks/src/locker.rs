@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_masters::{Service, Term};
 use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{Lock, LockKind, LockMode, Note, SessionId, Tenure, TreeId};
-use conclave_types::{HashSet, Member};
+use conclave_types::{HashMap, HashSet, Member};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
@@ -134,27 +134,39 @@ fn by_domain(claims: impl IntoIterator<Item = Claim>) -> SmallVec<[(Domain, Vec<
     groups
 }
 
+/// When the intents of one locker end.
+pub(crate) struct Expiry {
+    lifetime: Duration,
+    ends: HashMap<Lock, Instant>,
+}
+
 impl Shared {
     /// Those that have [expired](Locker::expire_after). Their lockers stay in any queue.
     pub(crate) fn end_intents(&self, state: &mut State, now: Instant) {
-        let due = Vec::from_iter(state.expiries.iter().filter(|it| *it.1 <= now).map(|it| *it.0));
-        for number in due.into_iter().filter(|_| !self.runtime.planted(Bug("IntentsNeverEnd"))) {
-            let ledger = state.ledgers.get_mut(&number).expect("an expiry ends with its ledger");
-            let (owner, groups) = (ledger.owner, by_domain(ledger.claims()));
-            ledger.held.clear();
+        if self.runtime.planted(Bug("IntentsNeverEnd")) {
+            return;
+        }
+        let mut ended = Vec::new();
+        for (number, Expiry { lifetime, ends }) in &mut state.expiries {
+            let ledger = state.ledgers.get_mut(number).expect("an expiry ends with its ledger");
+            let is_due =
+                |it: &Claim| *ends.entry(it.lock.clone()).or_insert(now + *lifetime) <= now;
+            let due = Vec::from_iter(ledger.claims().filter(is_due));
+            due.iter().for_each(|claim| ledger.remove(claim));
             ledger.untold.clear();
-            for (domain, claims) in groups {
-                self.release_in(state, domain, owner, Some(claims));
-            }
+            ended.extend(by_domain(due).into_iter().map(|it| (ledger.owner, it)));
+        }
+        for (owner, (domain, claims)) in ended {
+            self.release_in(state, domain, owner, Some(claims));
         }
     }
 }
 
 impl Locker {
-    /// For one that takes only intents: they are released once this time has passed, and nobody is blamed for them.
-    pub fn expire_after(&self, time: Duration) {
-        let end = self.shared.runtime.now() + time;
-        self.shared.state.lock().expiries.insert(self.owner.number, end);
+    /// For one that takes only intents, each once: each is released so long after its grant, and nobody is blamed for them.
+    pub fn expire_after(&self, lifetime: Duration) {
+        let expiry = Expiry { lifetime, ends: HashMap::default() };
+        self.shared.state.lock().expiries.insert(self.owner.number, expiry);
     }
 
     /// Names it to other members, together with this one.

@@ -57,7 +57,7 @@ pub(crate) struct State {
     /// Other members' lockers, for which nothing may commit here any more.
     pub abandoned: HashSet<(Member, u64)>,
     /// The lockers that have only intents, and when those end.
-    pub expiries: HashMap<u64, Instant>,
+    pub expiries: HashMap<u64, crate::locker::Expiry>,
     /// The evicted members whose locks have been freed.
     forgotten: HashSet<Member>,
     last_number: u64,

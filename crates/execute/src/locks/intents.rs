@@ -4,8 +4,8 @@
 //! queries have lost in that way. From then on they take an *intent* on the rows that they read, for which other writers wait.
 //!
 //! No answer rests on an intent, since the reads are validated as ever. So it is not noted, and stays on the instance that
-//! has taken it. PostgreSQL would have neither the lock nor the wait, so neither may make anybody fail or hang: both
-//! are short, an intent is given up in any deadlock, and whoever only tries a lock passes it.
+//! has taken it. PostgreSQL would have neither the lock nor the wait, so neither may cause a deadlock or a hang: both
+//! are short, an intent is given up or waited out in any cycle, and whoever only tries a lock passes it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -30,7 +30,9 @@ use crate::work::Work;
 
 /// After so long a query reads without its intents.
 const WAIT_MAX: Duration = Duration::from_secs(1);
-/// A transaction's intents end so long after it has taken the last.
+/// And so does each, once its transaction has waited so long in sum. A request of many queries must end in time.
+const WAITS_MAX: Duration = Duration::from_secs(3);
+/// An intent ends so long after its grant.
 const LIFETIME: Duration = Duration::from_millis(500);
 
 /// A query that reads more is not about to update them all.
@@ -87,6 +89,7 @@ pub(super) struct Intents {
     /// Each with whether the row has since been locked for an update.
     rows: Vec<(Reading, Lock, bool)>,
     losers: Arc<Losers>,
+    waited: Duration,
 }
 
 impl Intents {
@@ -186,7 +189,9 @@ impl Locking<'_, '_> {
         let session = work.locks.session();
         let intents = work.locks.intents.get_or_insert_with(|| {
             let locker = Arc::new(engine.locks().for_transaction(session));
-            Box::new(Intents { locker, rows: Vec::new(), losers: engine.losers().clone() })
+            locker.expire_after(LIFETIME);
+            let (rows, losers) = (Vec::new(), engine.losers().clone());
+            Box::new(Intents { locker, rows, losers, waited: Duration::ZERO })
         });
         wanted.sort_unstable_by(|a, b| a.1.cmp(&b.1));
         let mut claims = Vec::new();
@@ -200,11 +205,11 @@ impl Locking<'_, '_> {
         if claims.is_empty() {
             return Ok(());
         }
-        let locker = intents.locker.clone();
+        let (locker, limit) =
+            (intents.locker.clone(), WAITS_MAX.saturating_sub(intents.waited).min(WAIT_MAX));
         work.transaction.note_holding();
-        locker.expire_after(LIFETIME);
-        match self.await_intents(&locker, &claims).await {
-            Some(Ok(())) => locker.expire_after(LIFETIME),
+        match self.await_intents(&locker, &claims, limit).await {
+            Some(Ok(())) => {}
             Some(Err(_)) => _ = self.give_up_intents(),
             None => {
                 engine.runtime().probe("sql: a query read on without its intent");
@@ -219,6 +224,7 @@ impl Locking<'_, '_> {
         &mut self,
         locker: &Locker,
         claims: &[Claim],
+        limit: Duration,
     ) -> Option<Result<(), Refusal>> {
         let (engine, transaction) = (self.executor.engine, &mut self.executor.work.transaction);
         let manner = Manner { may_yield: true, ..Manner::default() };
@@ -227,8 +233,11 @@ impl Locking<'_, '_> {
         }
         transaction.let_go();
         let _waiting = transaction.stopwatch().wait(Wait::RowQueue);
-        let limit = transaction.longest_wait().map_or(WAIT_MAX, |it| WAIT_MAX.min(it / 2));
-        let (until, taking) = (engine.runtime().now() + limit, pin!(locker.take(claims, manner)));
+        let began = engine.runtime().now();
+        let left = self.executor.deadline.map(|at| at.duration_since(began));
+        let timeouts = transaction.longest_wait().into_iter().chain(left);
+        let limit = timeouts.fold(limit, |limit, it| limit.min(it / 2));
+        let (until, taking) = (began + limit, pin!(locker.take(claims, manner)));
         let outcome = match self.executor.origin.as_ref().map(|it| it.identity) {
             Some(identity) => {
                 let _shown = identity.activity.wait(Blockage::Lock(LockKind::Row));
@@ -236,6 +245,9 @@ impl Locking<'_, '_> {
             }
             None => engine.runtime().timeout_at(until, taking).await.ok(),
         };
+        if let Some(intents) = &mut self.executor.work.locks.intents {
+            intents.waited += engine.runtime().now() - began;
+        }
         if locker.has_waited() {
             engine.runtime().probe("sql: a query waited for a row that it will update");
             self.executor.work.transaction.note_wait_for_holder();

@@ -88,15 +88,14 @@ impl Table {
             let weight = if modes.has_passes() { WEIGHT_OF_PASS } else { 1 };
             Waiter { owner, request, modes, opponents: modes.opponents(), manner, weight, since }
         };
-        // One who only tries must not find a row taken that would be free in PostgreSQL.
-        let asker = |claim: &Claim| {
-            let (mut asker, intent) = (waiter(claim.modes), Modes::real(INTENT));
-            if manner.only_tries && claim.lock.kind == LockKind::Row {
-                asker.opponents = asker.opponents.without(intent);
+        let is_granted = |claim: &&Claim| {
+            let mut asker = waiter(claim.modes);
+            if self.passes_intents(claim, &asker) {
+                asker.opponents = asker.opponents.without(Modes::real(INTENT));
             }
-            asker
+            self.try_grant(claim, &asker)
         };
-        let count = claims.iter().take_while(|it| self.try_grant(it, &asker(it))).count();
+        let count = claims.iter().take_while(is_granted).count();
         let first = &claims[0];
         let verdict = match count {
             1.. if first.lock.kind == LockKind::Gate => {
@@ -111,6 +110,23 @@ impl Table {
             0 => return self.enqueue(first.lock.clone(), waiter(first.modes)),
         };
         self.effects.replies.push(Reply { owner, request, domain: first.domain(), verdict });
+    }
+
+    /// One who only tries must not find a row taken that would be free in PostgreSQL, nor have to wait to change it afterwards.
+    fn passes_intents(&self, claim: &Claim, asker: &Waiter) -> bool {
+        let intent = Modes::real(INTENT);
+        let has_passed = |(holder, modes): &(Owner, Modes)| {
+            holder.session == asker.owner.session
+                && !modes.without(intent).and(intent.opponents()).is_empty()
+        };
+        claim.lock.kind == LockKind::Row
+            && (asker.manner.only_tries
+                || self.queues.get(&claim.lock).is_some_and(|it| it.holders.iter().any(has_passed)))
+    }
+
+    fn has_only_intent(&self, owner: Owner, lock: &Lock) -> bool {
+        lock.kind == LockKind::Row
+            && self.queues[lock].holders.contains(&(owner, Modes::real(INTENT)))
     }
 
     fn try_grant(&mut self, claim: &Claim, waiter: &Waiter) -> bool {

@@ -105,20 +105,25 @@ impl Table {
     }
 
     /// A cycle can only form as a wait begins. It is broken by one who can let go unseen, or else by the newcomer.
+    /// But nobody fails for one that goes through an intent, since that soon ends.
     ///
     /// A session's own locks are left out: it may have unlocked them, in a run whose answers have yet to leave.
     /// Cycles through those, through what is left at a hub, through turns and through other masters are found by a survey.
     fn victim_of_cycle(&self, new: &Awaited) -> Option<Owner> {
         let yielder = |wait: &Awaited| wait.may_yield.then_some(wait.owner);
-        let (mut next, mut seen) = (vec![(new, yielder(new))], HashSet::default());
-        while let Some((wait, victim)) = next.pop() {
+        let (mut next, mut seen) = (vec![(new, yielder(new), false)], HashSet::default());
+        while let Some((wait, victim, will_end)) = next.pop() {
             for holder in self.blockers(wait).filter(|it| !it.is_of_session) {
-                if holder.session == new.owner.session && !new.disowns(holder) {
+                let will_end = will_end || self.has_only_intent(holder, &wait.lock);
+                if holder.session == new.owner.session
+                    && !new.disowns(holder)
+                    && (victim.is_some() || !will_end)
+                {
                     return victim.or(Some(new.owner));
                 }
                 let further = (self.waits_of(holder.session))
-                    .filter(|it| !it.disowns(holder) && seen.insert(it.owner));
-                next.extend(further.map(|it| (it, victim.or(yielder(it)))));
+                    .filter(|it| !it.disowns(holder) && seen.insert((it.owner, will_end)));
+                next.extend(further.map(|it| (it, victim.or(yielder(it)), will_end)));
             }
         }
         None

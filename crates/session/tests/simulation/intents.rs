@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use conclave_runtime::Bug;
+use conclave_session::Engine;
 use conclave_simulator::{World, catch_bug, simulate};
-use futures::future::join_all;
+use conclave_transaction::testing::Cluster;
+use futures::future::{join, join_all};
 
 use crate::connect;
 use crate::connection::Connection;
@@ -146,4 +148,81 @@ fn a_query_whose_rows_are_no_longer_updated_stops_waiting() {
         assert_eq!(world.within(SOON, a.run(&read(1))).await, "0");
     })
     .assert_reached(&["sql: learnt that a query's rows are updated"]);
+}
+
+/// Two connections, of which the first is at the hub and has lost a row to the second.
+async fn taught(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, _, mut b) = hot_table(world).await;
+    let mut a = connect(&cluster, 3).await;
+    a.run("INSERT INTO t SELECT g, 0 FROM generate_series(10, 30) g").await;
+    teach(&mut a, &mut b).await;
+    (cluster, a, b)
+}
+
+#[test]
+fn later_queries_do_not_prolong_an_intent() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = taught(&world).await;
+        a.run(&format!("BEGIN; {}", read(1))).await;
+        let reader = async {
+            for id in 10..20 {
+                world.sleep(SOON).await;
+                a.run(&read(id)).await;
+            }
+        };
+        let began = world.elapsed();
+        let writer = async {
+            world.within(4 * SOON, b.run("UPDATE t SET n = n WHERE id = 1")).await;
+            assert!(world.elapsed() - began > SOON, "there was no intent");
+        };
+        join(reader, writer).await;
+    });
+}
+
+#[test]
+fn whoever_has_locked_a_row_past_an_intent_may_change_it() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = taught(&world).await;
+        a.run("BEGIN; SELECT n FROM t WHERE id = 1; SELECT n FROM t WHERE id = 2").await;
+        b.run("SET lock_timeout = 100").await;
+        b.run(
+            "WITH job AS (SELECT id FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED)
+               UPDATE t SET n = 1 FROM job WHERE t.id = job.id",
+        )
+        .await;
+        b.run(&format!("BEGIN; {} FOR NO KEY UPDATE NOWAIT", read(2))).await;
+        b.run("DELETE FROM t WHERE id = 2").await;
+        b.run("COMMIT").await;
+        assert_eq!(b.run("SELECT n FROM t WHERE id < 3").await, "1");
+    });
+}
+
+/// The reader waits in a way that it cannot give up unseen.
+#[test]
+fn a_cycle_through_an_intent_is_no_deadlock() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = taught(&world).await;
+        b.run("BEGIN; SELECT pg_advisory_xact_lock(1)").await;
+        a.run(&format!("BEGIN; {}", read(1))).await;
+        let writer = async {
+            world.sleep(SOON / 2).await;
+            b.run("UPDATE t SET n = n WHERE id = 1").await;
+            b.run("ROLLBACK").await;
+        };
+        join(a.run("SELECT pg_advisory_lock(1)"), writer).await;
+    });
+}
+
+#[test]
+fn waits_for_intents_use_up_no_time_limit() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut a, mut b) = taught(&world).await;
+        b.run("SET lock_blocking_budget = 0; BEGIN; UPDATE t SET n = 6 WHERE id >= 10").await;
+        a.run(&format!("BEGIN; SET LOCAL statement_timeout = 300; {}", read(10))).await;
+        a.run("ROLLBACK").await;
+        a.run("BEGIN").await;
+        world.within(20 * SOON, a.run(&Vec::from_iter((10..25).map(read)).join(";"))).await;
+    })
+    .assert_reached(&["sql: a query read on without its intent"]);
 }
