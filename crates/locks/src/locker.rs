@@ -114,7 +114,9 @@ impl Locks {
     /// For a hub on which that locker's transaction has committed durably. What is mastered here passes on at
     /// once, and need not wait for the origin's word.
     pub fn release_committed(&self, session: SessionId, locker: u64) {
-        self.0.change(|state| state.table.release_all(principal(session, locker), None));
+        if !self.0.runtime.planted(Bug("HubKeepsCommittedLocks")) {
+            self.0.change(|state| state.table.release_all(principal(session, locker), None));
+        }
     }
 }
 

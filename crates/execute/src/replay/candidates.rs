@@ -16,8 +16,9 @@ use conclave_plan::catalog::Table;
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Expression, Node, Plan, Query};
 use conclave_plan::stop::{Flow, RetryCause, Stop};
+use conclave_runtime::Bug;
 use conclave_transaction::{Departure, Intent, KeptSnapshot, Lock, TreeId};
-use conclave_types::{HashMap, Level};
+use conclave_types::HashMap;
 use conclave_value::Value;
 
 use super::cursors::{Opening, query_of};
@@ -138,6 +139,13 @@ impl Candidates {
     async fn has_given_its_own(&mut self, executor: &mut Executor<'_>) -> Flow<bool> {
         for (tree, keys) in take(&mut self.given) {
             let departures = self.snapshot.departures_among(tree, keys).await?;
+            // It was read ahead, and `SKIP LOCKED` has passed over its old key.
+            if self.may_skip
+                && departures.iter().any(|it| it.1 == Departure::MayHaveMoved)
+                && !executor.engine.runtime().planted(Bug("CursorSkipsMovedRow"))
+            {
+                return Ok(false);
+            }
             let left = Vec::from_iter(departures.iter().map(|(key, _)| Lock::row(tree, key)));
             // If no row has come there, the old one was read ahead. Its lock will show that it has gone.
             if !left.is_empty()
@@ -234,25 +242,16 @@ impl Executor<'_> {
     ) -> Flow<()> {
         let are_its_own = candidates.has_given_its_own(self).await;
         self.require_fidelity(are_its_own).await?;
-        let may_miss_any = match self.may_miss_any(candidates, plan, has_ended).await {
-            // An upload of new jobs, or the death of an instance, must not fail a worker.
-            Err(stop) if stop.is_conflict() && candidates.may_skip => Ok(false),
-            outcome => outcome,
-        };
+        let may_miss_any = self.may_miss_any(candidates, plan, has_ended).await;
         self.require_fidelity(may_miss_any.map(|it| !it)).await
     }
 
     async fn may_miss_any(
         &mut self,
-        Candidates { snapshot, list, may_skip, .. }: &mut Candidates,
+        Candidates { snapshot, list, .. }: &mut Candidates,
         plan: &Plan,
         has_ended: bool,
     ) -> Flow<bool> {
-        // Beside an earlier release any change may be a new key, and that would fail every worker.
-        if *may_skip && self.work.transaction.level() < Level::V0_6 {
-            list.iter_mut().for_each(|it| it.passed.clear());
-            return Ok(false);
-        }
         let Some(list) = list else {
             for table in plan.uses.locked_tables.iter().filter(|it| !it.key.is_empty()) {
                 if snapshot.may_any_have_moved(table.storage_id()).await? {

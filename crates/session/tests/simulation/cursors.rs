@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use conclave_runtime::Bug;
 use conclave_session::Request;
-use conclave_simulator::simulate;
+use conclave_simulator::{World, catch_bug, simulate};
 use futures::future::join;
 
 use crate::connection::{Connection, Outcome, extended};
-use crate::pair;
 use crate::read_committed::{GRANT, log_in};
+use crate::{connect, pair};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, unread int, pad text);
     CREATE TABLE log (n int);
@@ -689,6 +690,48 @@ fn a_cursor_that_skips_locked_rows_passes_over_none_for_its_new_key() {
         kind.open(&mut client, "SELECT id FROM t WHERE id > 16 FOR UPDATE SKIP LOCKED").await;
         other.run("DELETE FROM t WHERE id = 19; INSERT INTO t VALUES (21, 0)").await;
         assert_eq!(kind.rest(&mut client).await.unwrap(), ["18", "20"]);
+    });
+}
+
+const SKIPPING_QUERIES: [&str; 3] = [
+    "SELECT n FROM t ORDER BY id FOR UPDATE SKIP LOCKED",
+    "SELECT n FROM t ORDER BY id + 0 FOR UPDATE SKIP LOCKED",
+    "SELECT n FROM t ORDER BY id + 0 LIMIT 19 FOR UPDATE SKIP LOCKED",
+];
+/// The first of these rows has been read ahead, and the second only by a sort.
+const NEW_KEYS: [&str; 2] = ["UPDATE t SET id = 0 WHERE id = 2", "UPDATE t SET id = 0 WHERE id = 19"];
+
+async fn skip_beside_new_keys(world: World, is_at_level_5: bool) {
+    let cluster = match is_at_level_5 {
+        true => crate::start_at_level_5(&world).await,
+        false => crate::start(&world, 2).await,
+    };
+    let (mut client, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    other.run(SCHEMA).await;
+    let kind = [Kind::Declared, Kind::Portal][world.seed() as usize % 2];
+    for (query, change) in SKIPPING_QUERIES.iter().flat_map(|it| NEW_KEYS.map(|by| (*it, by))) {
+        let reading = read_beside((&mut client, &mut other), (kind, query), ["BEGIN", change, ""]);
+        assert!(!reading.await, "{query}: {change}");
+    }
+}
+
+#[test]
+fn a_cursor_that_skips_locked_rows_passes_over_none_that_it_has_read_ahead() {
+    simulate(0..2, |world| skip_beside_new_keys(world, false));
+    catch_bug(Bug("CursorSkipsMovedRow"), 0..2, |world| skip_beside_new_keys(world, false));
+}
+
+#[test]
+fn a_cursor_that_skips_locked_rows_fails_where_it_cannot_tell_a_new_key() {
+    simulate(0..2, |world| skip_beside_new_keys(world, true));
+    simulate(0..6, async |world| {
+        let (cluster, mut client, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}")).await;
+        client.run("BEGIN").await;
+        Kind::Declared.open(&mut client, SKIPPING_QUERIES[world.seed() as usize % 3]).await;
+        other.run(NEW_KEYS[world.seed() as usize % 2]).await;
+        cluster.node(2).kill();
+        assert_eq!(Kind::Declared.rest(&mut client).await, Err("40001".into()));
     });
 }
 

@@ -50,10 +50,14 @@ async fn teach(a: &mut Connection, b: &mut Connection) {
 
 #[test]
 fn few_fail_that_read_a_busy_row_and_then_update_it() {
-    let coverage = simulate(0..6, |world| async move {
+    let coverage = simulate(0..9, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let (cluster, mut a, _) = hot_table(&world).await;
-        let ways = [&read(1), "SELECT n FROM t WHERE id IN (1, 7)"];
+        let ways = [&read(1), "SELECT n FROM t WHERE id IN (1, 7)", "SELECT n FROM t WHERE name = 'a'"];
+        if world.seed() % 3 == 2 {
+            a.run("ALTER TABLE t ADD name text UNIQUE").await;
+            a.run("UPDATE t SET name = 'a' WHERE id = 1").await;
+        }
         let query = [ways[world.seed() as usize % ways.len()].to_owned()];
         let clients = (0..9).map(async |client| {
             let (mut connection, mut done) = (connect(&cluster, 1 + client % 3).await, 0);

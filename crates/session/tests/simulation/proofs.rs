@@ -171,9 +171,7 @@ fn a_lock_that_comes_after_a_wait_needs_a_later_proof() {
 }
 
 /// Whatever the origin leaves to its hub must be free by the time that the client hears of the commit.
-#[test]
-fn a_commits_locks_are_free_when_it_is_answered() {
-    let coverage = simulate(0..8, |world| async move {
+async fn lock_after_each_commit(world: World) {
         let (_cluster, mut a, mut b) = hot_table(&world).await;
         a.run("CREATE TABLE cold (id int PRIMARY KEY, n int); INSERT INTO cold VALUES (1, 0)")
             .await;
@@ -185,6 +183,10 @@ fn a_commits_locks_are_free_when_it_is_answered() {
             a.run("COMMIT").await;
             b.run("SELECT FROM t, cold WHERE t.id = 1 FOR UPDATE NOWAIT").await;
         }
-    });
-    coverage.assert_reached(&["sql: a hub released its origin's locks"]);
+}
+
+#[test]
+fn a_commits_locks_are_free_when_it_is_answered() {
+    simulate(0..8, lock_after_each_commit).assert_reached(&["sql: a hub released its origin's locks"]);
+    catch_bug_by(Bug("HubKeepsCommittedLocks"), &["55P03"], 0..8, lock_after_each_commit);
 }

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use conclave_session::{CallForm, CallPart, Engine, Request};
 use conclave_simulator::{World, simulate};
-use conclave_transaction::testing::{Cluster, Setup, Shape};
-use conclave_transaction::{Database, Settings};
-use conclave_tree::Forest;
+use conclave_transaction::testing::Cluster;
 use futures::future::join;
 
 use crate::connection::{Connection, extended};
@@ -234,24 +232,7 @@ fn the_extension_is_recorded() {
 #[test]
 fn nobody_is_asked_until_the_upgrade_is_finalized() {
     simulate(0..1, |world| async move {
-        let open = async |pages: conclave_pages::Pages| {
-            let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
-            let forest = Forest::open(pages.clone(), conclave_tree::Settings::small()).await?;
-            let database =
-                Database::open(&runtime, &membership, &pages, &forest, Settings::small());
-            let router = conclave_routing::Router::small(&database);
-            conclave_transaction::Result::<Engine>::Ok(conclave_session::start(
-                runtime,
-                router,
-                crate::small_settings(),
-            ))
-        };
-        let (mut shape, setup) = (Shape::new(2, 3), Setup::small(1024));
-        shape.settings.first_level = conclave_types::Level::V0_5;
-        let cluster =
-            conclave_pages::testing::start_with(&world, shape, setup, conclave_tree::apply, open)
-                .await;
-        cluster.whole().await;
+        let cluster = crate::start_at_level_5(&world).await;
         let mut client = connect(&cluster, 1).await;
         for statement in [
             "TABLE pg_stat_statements",
