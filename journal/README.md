@@ -1086,5 +1086,6 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [What S3 and systemd do not promise](bugs/what-s3-and-systemd-do-not-promise.md)
 - [Changed tests of 0.6.0: reports beside unposted splits](checks/changed-tests-0.6.0-reports.md)
 - [An independent review of spills, repair, checks and loads](checks/independent-review-of-scale-0.6.0.md)
+- [An independent review of open transactions: early proofs and intents](checks/review-of-open-transactions.md)
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)

@@ -53,6 +53,26 @@ fn without_the_fence_one_does() {
     assert!(failure.contains("landed after the fence"), "{failure}");
 }
 
+/// No fence waits for a read, so the device may serve one after a successor's write.
+#[test]
+fn no_read_shows_what_was_written_after_its_members_fence() {
+    simulate(0..10, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (rig, boot) = Rig::open(&world).await;
+        let (reader, writer) = (rig.client(ONE, boot), rig.client(TWO, boot));
+        reader.write(0, block(1), Durable, Priority::Redo).await.unwrap();
+        writer.ready().await.unwrap();
+        let speed = |latency| DeviceSpeed { service: Duration::ZERO, latency };
+        rig.drive.set_speed(speed(SECOND / 2..SECOND));
+        let reading = reader.read(0, BLOCK_SIZE, Priority::Read);
+        world.sleep(SECOND / 10).await;
+        rig.drive.set_speed(speed(Duration::ZERO..SECOND / 1000));
+        rig.fence(2, &[TWO]).await.unwrap();
+        writer.write(0, block(2), Durable, Priority::Redo).await.unwrap();
+        assert_eq!(reading.await.map(|it| number_in(&it)), Err(Error::Revoked(ONE)));
+    });
+}
+
 #[test]
 fn records_only_move_forwards_even_across_a_power_cut() {
     simulate(0..10, |world| async move {

@@ -699,7 +699,8 @@ const SKIPPING_QUERIES: [&str; 3] = [
     "SELECT n FROM t ORDER BY id + 0 LIMIT 19 FOR UPDATE SKIP LOCKED",
 ];
 /// The first of these rows has been read ahead, and the second only by a sort.
-const NEW_KEYS: [&str; 2] = ["UPDATE t SET id = 0 WHERE id = 2", "UPDATE t SET id = 0 WHERE id = 19"];
+const NEW_KEYS: [&str; 2] =
+    ["UPDATE t SET id = 0 WHERE id = 2", "UPDATE t SET id = 0 WHERE id = 19"];
 
 async fn skip_beside_new_keys(world: World, is_at_level_5: bool) {
     let cluster = match is_at_level_5 {

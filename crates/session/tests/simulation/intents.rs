@@ -53,7 +53,8 @@ fn few_fail_that_read_a_busy_row_and_then_update_it() {
     let coverage = simulate(0..9, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let (cluster, mut a, _) = hot_table(&world).await;
-        let ways = [&read(1), "SELECT n FROM t WHERE id IN (1, 7)", "SELECT n FROM t WHERE name = 'a'"];
+        let ways =
+            [&read(1), "SELECT n FROM t WHERE id IN (1, 7)", "SELECT n FROM t WHERE name = 'a'"];
         if world.seed() % 3 == 2 {
             a.run("ALTER TABLE t ADD name text UNIQUE").await;
             a.run("UPDATE t SET name = 'a' WHERE id = 1").await;

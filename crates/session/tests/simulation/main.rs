@@ -96,24 +96,22 @@ async fn start_at_level_5(world: &World) -> Cluster<Engine> {
     use conclave_transaction::testing::{Setup, Shape};
     use conclave_transaction::{Database, Settings};
     use conclave_tree::Forest;
-        let open = async |pages: conclave_pages::Pages| {
-            let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
-            let forest = Forest::open(pages.clone(), conclave_tree::Settings::small()).await?;
-            let database =
-                Database::open(&runtime, &membership, &pages, &forest, Settings::small());
-            let router = conclave_routing::Router::small(&database);
-            conclave_transaction::Result::<Engine>::Ok(conclave_session::start(
-                runtime,
-                router,
-                small_settings(),
-            ))
-        };
-        let (mut shape, setup) = (Shape::new(2, 3), Setup::small(1024));
-        shape.settings.first_level = conclave_types::Level::V0_5;
-        let cluster =
-            conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open)
-                .await;
-        cluster.whole().await;
+    let open = async |pages: conclave_pages::Pages| {
+        let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
+        let forest = Forest::open(pages.clone(), conclave_tree::Settings::small()).await?;
+        let database = Database::open(&runtime, &membership, &pages, &forest, Settings::small());
+        let router = conclave_routing::Router::small(&database);
+        conclave_transaction::Result::<Engine>::Ok(conclave_session::start(
+            runtime,
+            router,
+            small_settings(),
+        ))
+    };
+    let (mut shape, setup) = (Shape::new(2, 3), Setup::small(1024));
+    shape.settings.first_level = conclave_types::Level::V0_5;
+    let cluster =
+        conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await;
+    cluster.whole().await;
     cluster
 }
 

@@ -172,21 +172,21 @@ fn a_lock_that_comes_after_a_wait_needs_a_later_proof() {
 
 /// Whatever the origin leaves to its hub must be free by the time that the client hears of the commit.
 async fn lock_after_each_commit(world: World) {
-        let (_cluster, mut a, mut b) = hot_table(&world).await;
-        a.run("CREATE TABLE cold (id int PRIMARY KEY, n int); INSERT INTO cold VALUES (1, 0)")
-            .await;
-        for round in 0..20 {
-            a.run("BEGIN").await;
-            a.run(if round % 3 == 0 { "SELECT FROM t WHERE id = 1 FOR UPDATE" } else { ADD }).await;
-            a.run("SELECT FROM cold FOR UPDATE").await;
-            world.sleep(world.random_duration(Duration::ZERO..10 * MOMENT)).await;
-            a.run("COMMIT").await;
-            b.run("SELECT FROM t, cold WHERE t.id = 1 FOR UPDATE NOWAIT").await;
-        }
+    let (_cluster, mut a, mut b) = hot_table(&world).await;
+    a.run("CREATE TABLE cold (id int PRIMARY KEY, n int); INSERT INTO cold VALUES (1, 0)").await;
+    for round in 0..20 {
+        a.run("BEGIN").await;
+        a.run(if round % 3 == 0 { "SELECT FROM t WHERE id = 1 FOR UPDATE" } else { ADD }).await;
+        a.run("SELECT FROM cold FOR UPDATE").await;
+        world.sleep(world.random_duration(Duration::ZERO..10 * MOMENT)).await;
+        a.run("COMMIT").await;
+        b.run("SELECT FROM t, cold WHERE t.id = 1 FOR UPDATE NOWAIT").await;
+    }
 }
 
 #[test]
 fn a_commits_locks_are_free_when_it_is_answered() {
-    simulate(0..8, lock_after_each_commit).assert_reached(&["sql: a hub released its origin's locks"]);
+    simulate(0..8, lock_after_each_commit)
+        .assert_reached(&["sql: a hub released its origin's locks"]);
     catch_bug_by(Bug("HubKeepsCommittedLocks"), &["55P03"], 0..8, lock_after_each_commit);
 }
