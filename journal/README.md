@@ -1038,6 +1038,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [961. Regular expressions](decisions/961-regular-expressions.md)
 - [962. A statement's time and text](decisions/962-a-statements-time-and-text.md)
 - [Tests that changed when refusals were lifted](checks/changed-tests-0.6.0-blockers.md)
+- [An independent review of the new SQL, deferred inserts, clocks and ports](checks/new-sql-and-ports-0.6.0.md)
 - [970. Where a slew leaves the time open, wait or refuse](decisions/970-doubt-rather-than-guess-the-time.md)
 - [971. A port that leads to the hub](decisions/971-a-port-that-leads-to-the-hub.md)
 - [972. One address, and clients that notice a loss of power](decisions/972-one-address.md)

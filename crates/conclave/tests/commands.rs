@@ -69,6 +69,8 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
         directory.display()
     );
     assert_eq!(String::from_utf8(run("env --instance 2").stdout).unwrap(), expected);
+    let neighbour = expected.replace("db2.invalid PGPORT=7000", "db1.invalid PGPORT=7001");
+    assert_eq!(String::from_utf8(run("env --instance 3").stdout).unwrap(), neighbour);
 
     let config = directory.join("cluster.toml");
     let text = fs::read_to_string(&config).unwrap();

@@ -231,7 +231,7 @@ fn no_statement_leaves_its_origin_whose_types_the_old_release_gives_otherwise() 
 
 #[test]
 fn no_definition_that_the_old_release_cannot_read_is_stored_before_the_upgrade_is_finalized() {
-    const DEFINITIONS: [&str; 11] = [
+    const DEFINITIONS: [&str; 12] = [
         "CREATE TABLE new (a int UNIQUE NULLS NOT DISTINCT)",
         "CREATE TABLE new (a bit(2)[])",
         "CREATE TABLE new (a int CHECK (a::bit(2)::int > 0))",
@@ -243,6 +243,7 @@ fn no_definition_that_the_old_release_cannot_read_is_stored_before_the_upgrade_i
         "CREATE TABLE new (a timestamptz DEFAULT statement_timestamp())",
         "CREATE TABLE new (a state DEFAULT state('new'))",
         "CREATE VIEW new AS SELECT length(B'1')",
+        "ALTER ROLE ALL SET defer_inserts = on",
     ];
     simulate(0..1, |world| async move {
         let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = OLD).await;

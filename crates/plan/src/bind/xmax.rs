@@ -39,11 +39,23 @@ impl Binder<'_> {
         [left, right]: [&Expr; 2],
     ) -> Option<Expression> {
         let inserted = self.inserted.as_ref().filter(|it| it.depth + 1 == self.scopes.len())?;
-        let is_zero = |it: &Expr| match &it.kind {
-            ExprKind::Literal(value, _) => *value == Value::Int(0) || value.as_str() == Some("0"),
-            _ => false,
+        if self.variables.is_some_and(|it| !it.yield_to_columns && it.read(None, "xmax").is_some())
+        {
+            return None;
+        }
+        // PostgreSQL compares no text with a number, and an `xid` only with one to its right.
+        let takes_number = |own: &Expr| match &own.kind {
+            ExprKind::Cast(_, TypeName::BuiltIn(to)) => to.base.is_integer(),
+            _ => std::ptr::eq(own, left),
         };
-        let asks = |own, other| inserted.is_named_by(own) && is_zero(other);
+        let asks = |own, other: &Expr| {
+            inserted.is_named_by(own)
+                && match &other.kind {
+                    ExprKind::Literal(Value::Int(0), _) => takes_number(own),
+                    ExprKind::Literal(value, Type::Unknown) => value.as_str() == Some("0"),
+                    _ => false,
+                }
+        };
         let is_new = inserted.is_new.clone();
         match symbol {
             "=" if asks(left, right) || asks(right, left) => Some(is_new),

@@ -36,6 +36,12 @@ impl Catalog {
             Object::Table(table) if table.indexes.iter().any(|it| it.has_equal_nulls) => {
                 return refuse("NULLS NOT DISTINCT");
             }
+            // The previous release refuses each login that has a default which it does not know.
+            Object::Defaults(it)
+                if it.settings.iter().any(|it| it.0.eq_ignore_ascii_case("defer_inserts")) =>
+            {
+                return refuse("a default for defer_inserts");
+            }
             Object::Table(table) => Vec::from_iter(table.formulas().map(|it| it.1)),
             Object::Domain(domain) => domain.checks.iter().map(|it| &it.condition).collect(),
             _ => Vec::new(),

@@ -468,6 +468,9 @@ impl Compiler<'_> {
         match (value, self.routine.returns) {
             (Some(value), Some(base)) if needs_value => {
                 let value = match !is_next && self.enclosures.iter().any(|it| it.has_handlers) {
+                    _ if is_next && let Some(error) = self.refusal_of_next(value, base) => {
+                        Expression::failure(error, base)
+                    }
                     _ if let Some(error) = self.mismatch_of_row(value, base) => {
                         self.null_or_failure(value, base, error)
                     }

@@ -1,6 +1,6 @@
 //! PL/pgSQL converts no field of a row that it returns: each must have the type that the routine declares.
 
-use conclave_syntax::ast::Expr;
+use conclave_syntax::ast::{Expr, ExprKind};
 use conclave_value::{DeclaredType, SqlError, Type, Value};
 
 use super::Instruction;
@@ -84,6 +84,19 @@ impl Compiler<'_> {
             );
             Some(error.with_hint(format!("Cast the row to {result}.")))
         }
+    }
+
+    /// PostgreSQL's `RETURN NEXT` takes a variable that is a row apart even if `result` is none, and gives its only field or fails.
+    pub(super) fn refusal_of_next(&self, expr: &Expr, result: Type) -> Option<SqlError> {
+        let is_variable = matches!(expr.kind, ExprKind::Column { .. } | ExprKind::Parameter(..));
+        if !is_variable || result.is_row() {
+            return None;
+        }
+        let value = Binder::in_routine(self.catalog, &self.variables).value(expr, None).ok()?;
+        value.base().is_row().then(|| {
+            SqlError::unsupported(format_args!("RETURN NEXT of a row in a set of {result}"))
+                .with_hint("Name its field, or cast the whole row.")
+        })
     }
 
     /// A null passes for any row. The blocks of a `RETURN` have been left by the time that it fails.

@@ -114,6 +114,10 @@ impl Scalar {
     }
 }
 
+fn unassigned(record: &str) -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
+}
+
 impl Record {
     /// The name of the first field of one that was assigned a row as one value, which may be null. Only that field has a slot.
     /// If the row's type has no name, the others describe its fields.
@@ -137,6 +141,24 @@ impl Record {
             .unwrap_or_else(|| self.fields[1..].iter().enumerate().map(select).collect()))
     }
 
+    /// The same, for reading them one by one. As in PostgreSQL, a record that was assigned a null row has none.
+    fn single_values(&self, record: &str) -> Result<Vec<(String, Expression)>> {
+        let values = self.values()?;
+        let Some(row) = self.held_row().filter(|it| it.base() != Type::Record) else {
+            return Ok(values);
+        };
+        let is_null = Expression::condition(Operation::IsNull, vec![row]);
+        let unless_null = |(name, value): (String, Expression)| {
+            let declared = value.declared;
+            let failure = Expression::failure(unassigned(record), declared);
+            (
+                name,
+                Expression::new(Operation::Case, vec![is_null.clone(), failure, value], declared),
+            )
+        };
+        Ok(values.into_iter().map(unless_null).collect())
+    }
+
     pub fn shape(&self) -> Expression {
         Expression::constant(Value::Int(self.shape), Type::Int8)
     }
@@ -153,7 +175,7 @@ impl Record {
 
     /// Whether it lacks the field shows only when it is read: another assignment may give it one.
     fn field(&self, record: &str, name: &str) -> Result<Expression> {
-        let value = match self.values()?.into_iter().find(|field| field.0 == name) {
+        let value = match self.single_values(record)?.into_iter().find(|field| field.0 == name) {
             Some((_, value)) => value,
             None => Expression::failure(
                 error!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
@@ -180,8 +202,6 @@ impl Record {
                 vec![Expression::slot(self.slot, Type::Int8), shape],
             )
         };
-        let unassigned =
-            error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet");
         // PostgreSQL would go on, so no handler may take this for a mistake of the routine's.
         let reshaped = SqlError::unsupported(format_args!(
             "reading record \"{record}\" with fields that make this routine use other tables or routines"
@@ -190,7 +210,7 @@ impl Record {
         let failure = |error| Expression::failure(error, declared);
         let branches = vec![
             has(Expression::constant(Value::Int(0), Type::Int8)),
-            failure(unassigned),
+            failure(unassigned(record)),
             has(self.shape()),
             value,
             failure(reshaped),
@@ -357,6 +377,6 @@ impl Variables {
             }
         };
         let guard = |(field, value)| (self.noted(record.guarded(name, value)), field);
-        Some(record.values().ok()?.into_iter().map(guard).collect())
+        Some(record.single_values(name).ok()?.into_iter().map(guard).collect())
     }
 }

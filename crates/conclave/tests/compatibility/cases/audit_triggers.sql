@@ -39,6 +39,18 @@ end $$
 select * from shapes()
 refused: do $$ declare r record; begin r := 1; end $$
 refused: do $$ declare r record; begin r := a_leg(); r.cents := 1; end $$
+-- One that was assigned a null row has no fields.
+create function hollow(l leg) returns int language plpgsql as 'declare r record; begin r := l; return r.cents; end'
+select hollow(row(1, 2)), hollow(row(null, null))
+select hollow(null)
+create function before_it() returns trigger language plpgsql as 'declare r record; begin r := old; new.id := r.id; return new; end'
+create table stub (id int); create trigger before_it before insert on stub for each row execute function before_it()
+insert into stub values (1)
+-- PostgreSQL would give the only field, and not the row as text.
+create function names() returns setof text language plpgsql as 'declare r record; begin for r in select name from card loop return next r; end loop; end'
+refused: select * from names()
+create function legs(leg) returns setof text language plpgsql as 'begin return next $1; end'
+refused: select * from legs(a_leg())
 -- A default may keep a value in a temporary table.
 create sequence batches; set client_min_messages = warning
 create function batch_number() returns int language plpgsql as $$

@@ -27,3 +27,6 @@ insert into rate values ('a', 4), ('e', 4), ('b', 4) on conflict (pair) do updat
 refused: insert into rate values ('z') returning xmax
 refused: update rate set pips = 1 returning xmax = 0
 refused: select xmax = 0 from rate
+refused: insert into rate values ('z') returning 0 = xmax
+refused: insert into rate values ('z') returning xmax::text = 0
+insert into rate values ('z') returning '0' = xmax, 0 = xmax::text::int, xmax::text = '0'
