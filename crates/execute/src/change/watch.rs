@@ -199,7 +199,7 @@ fn prefixes(scan: &Scan, frame: &Frame, context: &Context) -> Option<Vec<Vec<u8>
             Choices::One(value) => std::slice::from_ref(value),
             Choices::List(values) => values,
             Choices::Null => &[Expression::default()],
-            Choices::Subquery(_) | Choices::Paired(_) => return None,
+            Choices::Subquery(..) | Choices::Paired(_) | Choices::PairedOutput(_) => return None,
         };
         let mut longer = Vec::new();
         for value in values {

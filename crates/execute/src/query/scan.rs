@@ -497,7 +497,7 @@ async fn prefixes(
 ) -> Flow<Vec<Vec<u8>>> {
     let access = &scan.access;
     // Nothing equals a null, but a list keeps its places for the values that are paired with it.
-    let mut prefixes = vec![Some(Vec::new())];
+    let (mut prefixes, mut subquery) = (vec![Some(Vec::new())], None);
     for choices in &access.equal {
         let values = match choices {
             Choices::One(value) => vec![executor.value(value, frame).await?],
@@ -505,7 +505,12 @@ async fn prefixes(
             Choices::List(values) | Choices::Paired(values) => {
                 executor.values(values, frame).await?
             }
-            Choices::Subquery(task) => members(executor, task, frame).await?,
+            Choices::Subquery(task, place) => {
+                members(executor, (subquery.insert(task), *place), frame).await?
+            }
+            Choices::PairedOutput(place) => {
+                members(executor, (subquery.expect("it follows one"), *place), frame).await?
+            }
         };
         let extend = |(prefix, value): (&Option<Vec<u8>>, &Value)| {
             prefix
@@ -514,7 +519,7 @@ async fn prefixes(
                 .map(|it| extended(it, value))
         };
         prefixes = match choices {
-            Choices::Paired(_) => prefixes.iter().zip(&values).map(extend).collect(),
+            Choices::Paired(_) | Choices::PairedOutput(_) => prefixes.iter().zip(&values).map(extend).collect(),
             _ => prefixes
                 .iter()
                 .flat_map(|it| values.iter().map(move |value| (it, value)))

@@ -139,14 +139,14 @@ pub async fn subquery(
     })
 }
 
-/// The values that `column IN (subquery)` allows.
+/// The values that `(…) IN (subquery)` allows at one `place`. Each call gives the same rows, in the same order.
 pub(super) async fn members(
     executor: &mut Executor<'_>,
-    condition: &Expression,
+    (condition, place): (&Expression, usize),
     frame: &mut Frame,
 ) -> Flow<Vec<Value>> {
     match memo(executor, condition.as_subquery().expect("it is one"), frame).await? {
-        Memo::Rows(rows) => Ok(rows.without_nulls.iter().flat_map(values_of).collect()),
+        Memo::Rows(rows) => Ok(rows.without_nulls.iter().map(|it| values_of(it).swap_remove(place)).collect()),
         Memo::Value(_) => unreachable!("the access was made from a quantified subquery"),
     }
 }

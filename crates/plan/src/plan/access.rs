@@ -4,7 +4,7 @@ use conclave_transaction::Direction;
 use conclave_value::{Comparison, Type, Value, resolve_function};
 
 use super::estimate::{Sizes, cost};
-use super::{Access, Choices, Expression, Operation, Scan, SortKey, SubqueryKind, Task};
+use super::{Access, Choices, Expression, Operation, Scan, SortKey, SubqueryKind};
 use crate::catalog::Path;
 
 /// An order that a node's consumer would like its rows in.
@@ -151,6 +151,9 @@ impl Scan {
                 (Choices::List(values), Some(first)) if first == at => {
                     Some((at, Choices::Paired(values)))
                 }
+                (Choices::Subquery(_, place), Some(first)) if first == at => {
+                    Some((at, Choices::PairedOutput(place)))
+                }
                 (choices, _) => (choices.is_one() || listing.is_none()).then_some((at, choices)),
             };
             let found = conditions
@@ -170,7 +173,8 @@ impl Scan {
         // Whoever watches a scan's rows knows only the columns of its path.
         let is_implied = |&at: &usize| {
             let count = used.iter().filter(|it| **it == at).count();
-            conditions[at].alternatives().iter().all(|it| it.conjuncts().len() == count)
+            let width = |it: &Expression| it.members().map_or(it.conjuncts().len(), <[_]>::len);
+            conditions[at].alternatives().iter().all(|it| width(it) == count)
                 && !self.table.columns_of(path).is_empty()
         };
         let implied = used.iter().copied().filter(is_implied).collect();
@@ -243,14 +247,15 @@ impl Scan {
                 .collect::<Option<_>>()
                 .map(Choices::List);
         }
+        if let Some(members) = condition.members() {
+            let place = members.iter().position(|own| own == part)?;
+            return Some(Choices::Subquery(condition.clone(), place));
+        }
         let (_, rest) = condition.operands.split_first().filter(|(own, _)| *own == part)?;
         match &condition.operation {
             Operation::IsNull => Some(Choices::Null),
             Operation::In if rest.iter().all(|value| self.is_fixed(value)) => {
                 Some(Choices::List(rest.to_vec()))
-            }
-            Operation::Task(task) if rest.is_empty() && is_membership(task) => {
-                Some(Choices::Subquery(condition.clone()))
             }
             _ => None,
         }
@@ -388,14 +393,15 @@ fn variety(part: &Expression) -> u8 {
     }
 }
 
-fn is_membership(task: &Task) -> bool {
-    let Task::Subquery(subquery) = task else { return false };
-    let SubqueryKind::Quantified { tests, all: false } = &subquery.kind else { return false };
-    matches!(tests[..], [test] if test.comparison() == Some(Comparison::Equal))
-        && !subquery.is_correlated
-}
-
 impl Expression {
+    /// The left side, if it is `(…) IN (subquery)` and that is not correlated.
+    fn members(&self) -> Option<&[Self]> {
+        let subquery = self.as_subquery().filter(|it| !it.is_correlated)?;
+        let SubqueryKind::Quantified { tests, all: false } = &subquery.kind else { return None };
+        let is_equality = tests.iter().all(|test| test.comparison() == Some(Comparison::Equal));
+        (is_equality && tests.len() == self.operands.len()).then_some(&self.operands)
+    }
+
     pub(super) fn alternatives(&self) -> &[Self] {
         if let Operation::Or = self.operation { &self.operands } else { std::slice::from_ref(self) }
     }

@@ -129,7 +129,7 @@ fn describe_scan(scan: &Scan) -> String {
         .map(|(choices, name)| match choices {
             Choices::One(_) => format!("{name} = ?"),
             Choices::Null => format!("{name} IS NULL"),
-            Choices::List(_) | Choices::Subquery(_) | Choices::Paired(_) => {
+            Choices::List(_) | Choices::Subquery(..) | Choices::Paired(_) | Choices::PairedOutput(_) => {
                 format!("{name} IN (?)")
             }
         })

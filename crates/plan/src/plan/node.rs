@@ -161,8 +161,10 @@ pub struct Access {
 pub enum Choices {
     One(Expression),
     List(Vec<Expression>),
-    /// A task that is `column IN (subquery)`, whose subquery is not correlated.
-    Subquery(Expression),
+    /// A task that is `(…, column, …) IN (subquery)`, whose subquery is not correlated, and the column's place in it.
+    Subquery(Expression, usize),
+    /// The same place for another column of an earlier column's subquery, with one value for each of its rows.
+    PairedOutput(usize),
     /// One for each value of the list of an earlier column.
     Paired(Vec<Expression>),
     Null,
@@ -497,9 +499,9 @@ impl Access {
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
         let equal = self.equal.iter().flat_map(|choices| match choices {
-            Choices::One(value) | Choices::Subquery(value) => std::slice::from_ref(value),
+            Choices::One(value) | Choices::Subquery(value, _) => std::slice::from_ref(value),
             Choices::List(values) | Choices::Paired(values) => values,
-            Choices::Null => &[],
+            Choices::Null | Choices::PairedOutput(_) => &[],
         });
         equal.chain(self.lower.iter().chain(&self.upper).map(|(bound, _)| bound))
     }

@@ -182,7 +182,7 @@ impl<'a> Walk<'a> {
     fn scan(&mut self, scan: &Scan, known: &mut Known) {
         let (access, tree) = (&scan.access, scan.table.tree_of(scan.access.path));
         for choices in &access.equal {
-            if let Choices::One(value) | Choices::Subquery(value) = choices {
+            if let Choices::One(value) | Choices::Subquery(value, _) = choices {
                 self.tasks(value, known);
             }
         }
