@@ -206,11 +206,11 @@ impl Answers {
     pub fn deliver(
         &mut self,
         client: &mut dyn Client,
-        configuration: &Configuration,
+        judge: Option<&Configuration>,
         goes_on: bool,
     ) {
         self.release(goes_on, |response| {
-            if configuration.wants(&response) {
+            if judge.is_none_or(|it| it.wants(&response)) {
                 client.send(response)
             }
         });

@@ -616,6 +616,12 @@ impl Configuration {
         Context { zone, now, interval_style, date_order, encoding, is_called_with_name: false }
     }
 
+    /// Otherwise it [wants](Self::wants) everything.
+    #[inline]
+    pub fn has_message_level(&self) -> bool {
+        self.shown.contains_key("client_min_messages")
+    }
+
     #[inline]
     pub fn wants(&self, response: &crate::protocol::Response) -> bool {
         let crate::protocol::Response::Notice(severity, _) = response else { return true };

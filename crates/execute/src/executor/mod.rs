@@ -464,10 +464,12 @@ impl<'a> Executor<'a> {
     }
 
     pub fn notice(&mut self, severity: Severity, notice: SqlError) -> Flow<()> {
-        if self.is_mute {
+        let (work, notice) = (&mut *self.work, Response::Notice(severity, notice));
+        // Otherwise a hub would not know the setting, and all runs must give the same answers.
+        if self.is_mute || (!work.attempt.configuration.wants(&notice) && work.can_lend_session()) {
             return Ok(());
         }
-        self.work.answers.put(&Response::Notice(severity, notice))
+        work.answers.put(&notice)
     }
 
     pub(crate) async fn empty_tree(&mut self, purpose: &str, allowance: Allowance) -> Flow<TreeId> {

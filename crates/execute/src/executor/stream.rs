@@ -140,7 +140,10 @@ impl FinishedPortals {
 impl Work {
     /// Lets the held answers leave. If the transaction is lost later, its cursors stay where these leave them.
     pub fn deliver(&mut self, client: &mut dyn Client, goes_on: bool) {
-        self.answers.deliver(client, &self.attempt.configuration, goes_on);
+        // The notices of a session that can be lent have been judged as they were raised.
+        let judge = Some(&*self.attempt.configuration)
+            .filter(|it| it.has_message_level() && !self.can_lend_session());
+        self.answers.deliver(client, judge, goes_on);
         self.tape.cursors.clone_from(&self.attempt.held_cursors);
     }
 }

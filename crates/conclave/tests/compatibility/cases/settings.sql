@@ -35,3 +35,7 @@ begin
 refused: declare c cursor for select '2020-01-01'::timestamptz; set timezone = 'UTC'; fetch c
 rollback
 refused: do $$declare r record; begin for r in select '2020-01-01'::timestamptz from generate_series(1, 2) loop set timezone = 'UTC'; end loop; end$$
+-- A notice goes by the level of its moment, not by the one that its request leaves.
+reset all
+set client_min_messages = warning; do $$ begin raise notice 'hidden'; end $$; reset client_min_messages
+do $$ begin raise notice 'shown'; end $$; set local client_min_messages = error; do $$ begin raise warning 'hidden'; end $$
