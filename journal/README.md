@@ -1049,6 +1049,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [940. Repairs leave the heir's link to the payments](decisions/940-repairs-leave-the-link-to-payments.md)
 - [941. A slow pair's pages are off-loaded](decisions/941-a-slow-pairs-pages-are-off-loaded.md)
 - [942. A shorter failover, and a standby without room for its pages](decisions/942-a-shorter-failover.md)
+- [901. Locks follow their sole user](decisions/901-locks-follow-their-sole-user.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)
@@ -1059,6 +1060,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Tests of SQL that changed in 0.6.0](checks/changed-tests-0.6.0-sql.md)
 - [An independent test of 0.6.0: the operator's tools and the disks](checks/independent-test-0.6.0-disks.md)
 - [An independent test of the feed, slots and time for 0.6.0](checks/independent-test-0.6.0-feed.md)
+- [An independent review of lent sessions and of routing](checks/independent-test-0.6.0-payments.md)
 - [An independent test of SQL for 0.6.0](checks/independent-test-0.6.0-sql.md)
 - [The roll from 0.5.0, on real processes](checks/roll-from-0.5.0.md)
 - [What the first fixes of 0.6.0 cost](checks/what-the-fixes-of-0.6.0-cost.md)

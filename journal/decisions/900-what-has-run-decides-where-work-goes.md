@@ -57,22 +57,12 @@ The simulator draws routines (`simulation/routines.rs`), and demands fewer than 
 
 ## The limit, and what stands in the way
 
-The least is no page moved and one forwarding for each payment, and steady traffic reaches that. What is left is the hub's processor time for each kind of SQL. Also:
+The least is no page moved and one forwarding for each payment, and steady traffic nearly reaches that. What is left is mostly the hub's processor time for each kind of SQL. Also:
 
 - A payment none of whose keys follows from its parameters goes to the hub if its tables are divided. Its tenants are then gathered.
-- `DELETE … WHERE (a, b) IN (SELECT … LIMIT n)` is planned as a scan of the whole table, and so becomes large work: 175 ms for 5,000 rows, against 10 by a range.
-- A block in `READ COMMITTED` or `REPEA| three runs each, the last two in turn | before | without the mended walk | with it |
-|---|---|---|---|
-| plain, thousands a second in pipelines | 76, 195, 194 | 104, 204, 243 | 202, 195, 210 |
-| `IF FOUND`, pipelines | 4, 2, 2% | 87, 91, 79% | 98, 104, 105% |
-| a looked-up account, pipelines | 5, 2, 2% | 125, 100, 79% | 97, 95, 93% |
-| a trigger, pipelines | 9, 2, 2% | 103, 114, 80% | 89, 104, 93% |
-| a trigger beside reads, pipelines | 15, 11, 13% | 82, 102, 100% | 88, 116, 99% |
-| only locked, singly | 18, 80, 10% | 93, 102, 68% | 87, 89, 88% |
-| only locked, pipelines | 7, 2, 86% | 69, 82, 52% | 70, 78, 59% |
-| a loop, pipelines (one run) | 7% | 96% | 82% |
+- A block in `READ COMMITTED` or `REPEATABLE READ`, and `DO`, run at their origin whatever they touch.
 
-The ledger that only locks misses the aim of 70% in pipelines in half of its runs, also in those in which no page moves. It does more for each leg: a lock, a backward scan and a draw. READ`, and `DO`, run at their origin whatever they touch.
+Two cliffs that this left are gone: [locks through one instance, and a purge by listed rows](901-locks-follow-their-sole-user.md).
 
 ## One false fight
 

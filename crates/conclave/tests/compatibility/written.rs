@@ -61,6 +61,11 @@ fn later_migrations() {
 }
 
 #[test]
+fn listed_rows() {
+    compare(include_str!("cases/listed_rows.sql"));
+}
+
+#[test]
 fn equal_nulls() {
     compare(include_str!("cases/equal_nulls.sql"));
 }
@@ -584,6 +589,22 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
     }
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "it differs")]
+fn known_issue_an_oid_is_a_string_in_json() {
+    let (mut comparison, sql) = (Comparison::start(), "SELECT to_jsonb(12::oid)");
+    comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
+    assert!(std::mem::take(&mut comparison.differences).is_empty(), "it differs");
+}
+
+#[test]
+#[should_panic(expected = "it differs")]
+fn known_issue_a_parameter_with_a_malformed_name_is_refused() {
+    let (mut comparison, sql) = (Comparison::start(), "SELECT set_config('a..b', '1', true)");
+    comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
+    assert!(std::mem::take(&mut comparison.differences).is_empty(), "it differs");
 }
 
 #[test]

@@ -1,0 +1,28 @@
+# 901. Locks follow their sole user
+
+## The problem
+
+A ledger that locks an account and then draws an entry's number kept 1 to 9% of the plain ledger's rate if all its clients used one instance, and 52 to 82% if they used four. No page moved.
+
+Tables with one user are cold, so their work runs at that user. But a domain of locks went to its tree's home, which is the hub unless the map says otherwise.
+A draw can only be watched where its locks are mastered. So each payment made its locks real, and held the busiest account for several round trips and a write of the log.
+The simulator confirms it: with `LocksStayAtHome`, draws go on making their locks real.
+
+## The options
+
+| option | against |
+|---|---|
+| Send such work to the hub | It would pay for forwarding, and stop when the hub fails, though it shares nothing. |
+| Let the hub's verdict that a tree is private name the master | One query through another instance ends that verdict. It says nothing of advisory locks. |
+| **Chosen: the master counts who asks, as a sequence's does** | The first second or two are as slow as before, and so is each burst after a lull. |
+
+At its review, once a second, a master hands the domain to the one member that has asked 32 times, if no other has used it 8 times. It goes home as soon as two use it, or nobody does.
+A master's own commits ask for nothing, so their notes are counted, up to 32. Otherwise a busy hub would seem idle, and lose its locks to one open transaction's origin.
+It is the handover that follows a home, so no answer rests on it. It begins at level 6, since an earlier release would send the domain straight back.
+
+Two instances that are both busy on cold rows of one table, and draw under locks, still share one master.
+
+## A purge by listed rows
+
+`DELETE … WHERE (a, b) IN (SELECT … LIMIT n)` scanned the whole table, since only a subquery of one column gave a scan its keys. It took 175 ms for 5,000 rows, and the table's leaves from their home.
+Now the subquery's later columns are paired with its first, as those of a written list of rows are.
