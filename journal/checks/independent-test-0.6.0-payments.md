@@ -11,6 +11,9 @@ It used real processes, on a busy machine, with PostgreSQL 15 as the judge. No l
 | A local `lock_timeout` against a held row; `REVOKE`, `ALTER ROLE` and `SET ROLE` between pipelines; 150 short sessions in a row | All held (P60, P65). |
 | 3,700 drawn statements with small joins, changes in `WITH`, limits and builders of `jsonb`, also in routines | Only the `oid` below differed. |
 
+After the fixes, the scripts ran again beside a hub's death, now with changes of `client_min_messages`, and none of 21,000 answers differed. Clients that draw under row locks also went from one instance to the next,
+three of which were then killed or paused. None of 39,000 entries was lost, doubled or out of order (P85). Both were run by the author of those fixes.
+
 A line that was added to the record of the scripts made their checker fail. Not tried: level 5, a switchover, and tenants with several homes.
 
 ## Found

@@ -20,6 +20,14 @@ At its review, once a second, a master hands the domain to the one member that h
 A master's own commits ask for nothing, so their notes are counted, up to 32. Otherwise a busy hub would seem idle, and lose its locks to one open transaction's origin.
 It is the handover that follows a home, so no answer rests on it. It begins at level 6, since an earlier release would send the domain straight back.
 
+Four instances and their clients ran on 8 cores of a busy machine, with all clients on one. Each figure is **one run** of 2 s after 3 s of warming up, and the books were not checked.
+The new program was a debug build, so only the shares can be compared.
+
+| share of the plain ledger's rate | before | after |
+|---|---|---|
+| 128 single connections | 7% (2,959 a second) | 89% (28,395) |
+| 16 pipelines | 1% (2,625) | 54% (83,616) |
+
 Two instances that are both busy on cold rows of one table, and draw under locks, still share one master.
 
 ## A purge by listed rows

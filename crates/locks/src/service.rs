@@ -275,9 +275,9 @@ impl Shared {
         let now = self.runtime.now();
         let is_hasty = self.runtime.buggify("locks: vacate a domain as soon as it is free");
         // An earlier release would send a domain straight back.
-        let may_leave_home =
-            self.database.membership().look_at_view(|view| view.level) >= Level::V0_6
-                && !self.runtime.planted(Bug("LocksStayAtHome"));
+        let may_leave_home = self.database.membership().look_at_view(|view| view.level)
+            >= Level::V0_6
+            && !self.runtime.planted(Bug("LocksStayAtHome"));
         let state = &mut *self.state.lock();
         let in_use = state.table.domains_in_use();
         for (&domain, master) in state.masters.iter_mut().filter(|it| it.1.serves_here) {
@@ -286,7 +286,8 @@ impl Shared {
                 self.digest.slots().served(domain).map(take).unwrap_or_default();
             let (demand, home) = (state.demands.entry(domain).or_default(), self.heir(domain));
             demand.count(self.me, notes);
-            let next = Some(demand.review(self.me, home)).filter(|_| may_leave_home).unwrap_or(home);
+            let next =
+                Some(demand.review(self.me, home)).filter(|_| may_leave_home).unwrap_or(home);
             let is_used = is_watched || in_use.contains(&domain);
             if is_used {
                 master.used_at = now;

@@ -519,7 +519,9 @@ async fn prefixes(
                 .map(|it| extended(it, value))
         };
         prefixes = match choices {
-            Choices::Paired(_) | Choices::PairedOutput(_) => prefixes.iter().zip(&values).map(extend).collect(),
+            Choices::Paired(_) | Choices::PairedOutput(_) => {
+                prefixes.iter().zip(&values).map(extend).collect()
+            }
             _ => prefixes
                 .iter()
                 .flat_map(|it| values.iter().map(move |value| (it, value)))

@@ -146,7 +146,9 @@ pub(super) async fn members(
     frame: &mut Frame,
 ) -> Flow<Vec<Value>> {
     match memo(executor, condition.as_subquery().expect("it is one"), frame).await? {
-        Memo::Rows(rows) => Ok(rows.without_nulls.iter().map(|it| values_of(it).swap_remove(place)).collect()),
+        Memo::Rows(rows) => {
+            Ok(rows.without_nulls.iter().map(|it| values_of(it).swap_remove(place)).collect())
+        }
         Memo::Value(_) => unreachable!("the access was made from a quantified subquery"),
     }
 }

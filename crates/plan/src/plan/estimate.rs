@@ -161,7 +161,9 @@ impl Sizes {
             condition.reads(|slot| scan.row().contains(&slot)) && !condition.reads(is_unused)
         };
         let seeks = access.equal.iter().fold(1.0, |seeks, choices| match choices {
-            Choices::One(_) | Choices::Null | Choices::Paired(_) | Choices::PairedOutput(_) => seeks,
+            Choices::One(_) | Choices::Null | Choices::Paired(_) | Choices::PairedOutput(_) => {
+                seeks
+            }
             Choices::List(values) => seeks * values.len() as f64,
             Choices::Subquery(task, _) => {
                 seeks * task.as_subquery().map_or(1.0, |it| self.estimate_subquery(it).rows)

@@ -129,7 +129,10 @@ fn describe_scan(scan: &Scan) -> String {
         .map(|(choices, name)| match choices {
             Choices::One(_) => format!("{name} = ?"),
             Choices::Null => format!("{name} IS NULL"),
-            Choices::List(_) | Choices::Subquery(..) | Choices::Paired(_) | Choices::PairedOutput(_) => {
+            Choices::List(_)
+            | Choices::Subquery(..)
+            | Choices::Paired(_)
+            | Choices::PairedOutput(_) => {
                 format!("{name} IN (?)")
             }
         })
