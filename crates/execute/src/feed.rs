@@ -82,8 +82,10 @@ pub(crate) fn try_transaction_id(executor: &mut Executor<'_>) -> Flow<Option<Val
 }
 
 fn keep_transaction_id(work: &mut Work, id: i64) -> Value {
-    // This instance must not have been evicted by the time of the draw.
-    work.transaction.rely_on_reads();
+    // This instance must still be a member. Each answer of an open transaction proves that, and its earlier reads may have aged.
+    if !work.request.is_interactive {
+        work.transaction.rely_on_reads();
+    }
     work.tape.draws.keep_identifier(id);
     Value::Int(id)
 }
