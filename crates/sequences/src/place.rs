@@ -132,7 +132,8 @@ pub(crate) mod tests {
     pub fn counting(increment: i64, minimum: i64, maximum: i64) -> Definition {
         let first = if increment > 0 { minimum } else { maximum }.into();
         Definition {
-            tree: TreeId::ROOT,
+            // Any but the root, whose sequence is that of the identifiers.
+            tree: TreeId::MANIFESTS,
             first,
             increment,
             minimum,
