@@ -68,6 +68,7 @@ fn values(base: Type) -> BoxedStrategy<Value> {
             .prop_map(|it| Value::from_binary(Type::Xid8, &it.to_be_bytes()).unwrap())
             .boxed(),
         Type::Char => texts().prop_map(|text| Value::Char(text.into())).boxed(),
+        Type::Bit | Type::VarBit => "[01]{0,70}".prop_map(Value::text).boxed(),
         Type::Bytea => prop::collection::vec(select(vec![0, 1, 0xFE, 0xFF]), 0..5)
             .prop_map(|bytes| Value::Bytes(bytes.into()))
             .boxed(),
