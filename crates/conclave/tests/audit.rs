@@ -16,7 +16,7 @@ fn run(round: &Round) -> Verdict {
 }
 
 #[test]
-fn payments_go_on_beside_a_slow_pair() {
+fn no_payment_is_lost_beside_a_slow_pair() {
     let verdict = run(&Round { placement: Placement::OnHub, ..Round::new(Fault::OF_A_SLOW_PAIR) });
     assert!(verdict.findings.is_empty(), "{verdict}");
 }

@@ -285,3 +285,42 @@ fn an_instance_is_removed_although_the_others_are_slow_to_hear_that_it_has_left(
     cluster.remove_instance(3);
     assert!(!cluster.succeed(["fs", "ls"]).contains("db/redo-3"));
 }
+
+/// The processes that `parent` has started, and that have not ended.
+fn children_of(parent: u32) -> Vec<u32> {
+    let all = std::fs::read_dir("/proc").unwrap();
+    let all = all.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+    all.filter(|&pid| parent_of_living(pid) == Some(parent)).collect()
+}
+
+fn parent_of_living(pid: u32) -> Option<u32> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+    fields.next().filter(|state| *state != "Z").and(fields.next()?.parse().ok())
+}
+
+#[test]
+fn the_keeper_of_an_instances_memory_holds_only_a_pipe_and_ends_with_it() {
+    let cluster = Testbed::start(PROGRAM, Options::default());
+    let instance = Process::Instance(1);
+    let endings: [&dyn Fn(); 3] = [
+        &|| {
+            cluster.pause(instance);
+            cluster.kill(instance);
+        },
+        &|| assert!(cluster.terminate(instance).success()),
+        &|| _ = cluster.interrupt(instance),
+    ];
+    for end in endings {
+        cluster.await_all_serving();
+        let [keeper] = children_of(cluster.pid(instance).unwrap())[..] else {
+            panic!("an instance has one child")
+        };
+        let files = std::fs::read_dir(format!("/proc/{keeper}/fd")).unwrap();
+        let files = Vec::from_iter(files.map(|it| it.unwrap().path().read_link().unwrap()));
+        assert!(files.len() == 1 && files[0].to_string_lossy().starts_with("pipe:"), "{files:?}");
+        end();
+        cluster.await_until("it has ended", || parent_of_living(keeper).is_none().then_some(()));
+        cluster.launch(instance);
+    }
+}

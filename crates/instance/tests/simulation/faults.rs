@@ -315,12 +315,13 @@ impl Faults {
             limit(*self.world.choose(&[30_000, 100_000]));
             self.run.rush(200 * MILLISECOND);
             self.world.sleep(self.world.random_duration(2 * SECOND..6 * SECOND)).await;
-            // Like any passing fault it ends by itself, since another may wait for the cluster to be well.
-            let end = async {
-                self.world.sleep(self.length()).await;
-                limit(1 << 40);
-            };
-            tokio::join!(biased; self.any_passing_fault(), end);
+            // It outlasts the other fault, but not one that waits for the cluster to be well.
+            let mut fault = Box::pin(self.any_passing_fault());
+            let has_ended = self.world.runtime().timeout(16 * SECOND, &mut fault).await.is_ok();
+            limit(1 << 40);
+            if !has_ended {
+                fault.await;
+            }
             self.run.sleep_up_to(8 * SECOND).await;
         }
     }

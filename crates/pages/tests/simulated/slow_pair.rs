@@ -15,6 +15,7 @@ use crate::scenarios::change;
 
 /// Bytes a second.
 const CRAWL: u64 = 300_000;
+const SLOWEST_CRAWL: u64 = 30_000;
 const PAGES: u64 = 4000;
 const QUICK: u64 = 1 << 40;
 
@@ -27,16 +28,17 @@ fn shape(has_vote: bool) -> Shape {
     }
 }
 
-async fn start(world: &World, has_vote: bool) -> (Rig, Vec<DiskId>) {
+/// Also returns a pair with so many `votes`.
+async fn start(world: &World, votes: usize) -> (Rig, Vec<DiskId>) {
     world.configure(|settings| settings.buggify = false);
     let (mut setup, workload) = (Setup::small(8000), Workload::new(PAGES, 8, 1, 0));
     setup.pages.checkpoint_duration = conclave_pages::Settings::default().checkpoint_duration;
-    let rig = Rig::start(world, shape(has_vote), setup, workload).await;
+    let rig = Rig::start(world, shape(votes > 0), setup, workload).await;
     change_all(&rig).await;
     checkpoint(&rig).await;
     let view = rig.cluster.whole().await;
-    let votes = |pair: &&Vec<DiskId>| pair.iter().filter(|disk| view.disks[disk].vote).count();
-    let pair = view.mirror_sets.iter().min_by_key(votes).unwrap().clone();
+    let count = |pair: &[DiskId]| pair.iter().filter(|disk| view.disks[disk].vote).count();
+    let pair = view.mirror_sets.iter().find(|pair| count(pair) == votes).unwrap().clone();
     (rig, pair)
 }
 
@@ -71,20 +73,25 @@ async fn await_write_back(rig: &Rig) {
 
 /// A log takes ten seconds of these commits, and the pair would take about twenty for the pages of one round.
 async fn commits_go_on(world: World) {
-    let (rig, pair) = start(&world, world.seed() % 2 == 1).await;
-    limit(&rig, &pair, CRAWL);
+    let votes = world.seed() as usize % 2;
+    commits_go_on_beside(world, votes, CRAWL).await;
+}
+
+async fn commits_go_on_beside(world: World, votes: usize, speed: u64) {
+    let (rig, pair) = start(&world, votes).await;
+    limit(&rig, &pair, speed);
     let (end, mut longest) = (world.elapsed() + 50 * SECOND, Duration::ZERO);
-    let mut epochs = std::collections::BTreeSet::new();
+    let (mut epochs, mut commits) = (std::collections::BTreeSet::new(), 0);
     while world.elapsed() < end {
         let began = world.elapsed();
-        change_together(&rig, (world.random_in(0..PAGES / 8)..PAGES).step_by(PAGES as usize / 8))
-            .await
-            .ok();
+        let pages = (world.random_in(0..PAGES / 8)..PAGES).step_by(PAGES as usize / 8);
+        commits += u32::from(change_together(&rig, pages).await.is_ok());
         longest = longest.max(world.elapsed() - began);
         assert!(longest <= SECOND / 2, "a commit waited {longest:?}");
         epochs.insert(rig.life(2).membership.view().epoch);
         world.sleep(SECOND / 125).await;
     }
+    assert!(commits >= 50 * 125 * 2 / 3, "commits crawl: there were {commits}");
     assert!(rig.life(2).layers.statistics().offloaded_pages > 0);
     // The vote disk leaves once, and its vote does not move to its mirror.
     assert!(epochs.len() <= 2, "a slow disk came and went: {epochs:?}");
@@ -107,10 +114,27 @@ fn no_commit_waits_for_a_pair_that_crawls_with_or_without_a_vote() {
     catch_bug_by(Bug("SlowPairIsWaitedFor"), &["a commit waited"], 0..1, commits_go_on);
 }
 
+/// Making an off-load file takes stamps, which wait for the slow disks. The log is full before then.
+#[test]
+#[should_panic(expected = "a commit waited")]
+fn known_issue_no_commit_waits_for_a_pair_that_barely_moves() {
+    simulate(0..2, |world| {
+        let votes = world.seed() as usize % 2;
+        commits_go_on_beside(world, votes, SLOWEST_CRAWL)
+    });
+}
+
+/// Only one of the two can go offline, and the logs need the other.
+#[test]
+#[should_panic(expected = "commits crawl")]
+fn known_issue_commits_pass_a_slow_pair_whose_disks_both_vote() {
+    simulate(0..1, |world| commits_go_on_beside(world, 2, CRAWL));
+}
+
 /// Leaves the last writes of the slow pair's pages in off-load files alone, and in no log.
 async fn offloaded(world: &World) -> (Rig, Vec<DiskId>) {
-    let (rig, pair) = start(world, false).await;
-    limit(&rig, &pair, CRAWL);
+    let (rig, pair) = start(world, 0).await;
+    limit(&rig, &pair, [CRAWL, SLOWEST_CRAWL][world.seed() as usize / 4 % 2]);
     for _ in 0..2 {
         change_all(&rig).await;
         checkpoint(&rig).await;
@@ -141,13 +165,13 @@ async fn the_writer_dies(world: World) {
 
 #[test]
 fn offloaded_pages_outlast_a_power_cut_and_are_written_back_by_the_control_node() {
-    simulate(0..2, the_writer_dies).assert_reached(&["pages: a read looked in an off-load file"]);
+    simulate(0..6, the_writer_dies).assert_reached(&["pages: a read looked in an off-load file"]);
     catch_bug_by(Bug("OffloadedPagesAreDropped"), &["Corrupt"], 0..1, the_writer_dies);
 }
 
 #[test]
 fn one_bad_copy_of_an_offload_file_costs_no_page() {
-    simulate(0..4, |world| async move {
+    simulate(0..8, |world| async move {
         let (rig, pair) = offloaded(&world).await;
         let group = rig.life(1).layers.group().clone();
         let files = group.list().await.unwrap();
@@ -187,7 +211,7 @@ async fn pairs_crawl_in_turn(world: World) {
         let drives = || pair.iter().map(|disk| rig.cluster.drive(disk.0));
         let service = SECOND / 20;
         match world.chance(0.5) {
-            true => limit(&rig, pair, CRAWL / 10),
+            true => limit(&rig, pair, SLOWEST_CRAWL),
             false => {
                 drives().for_each(|it| it.set_speed(DeviceSpeed { service, ..Default::default() }))
             }

@@ -27,9 +27,11 @@ pub fn slow_pair(stage: &mut Stage, victims: &[u16]) {
     const LATENESS: Duration = Duration::from_millis(1500);
     let (cluster, plain) = (stage.cluster, stage.any_disk(false));
     let pair = [plain, mirror_of(stage, plain)].map(Process::Disk);
+    let has_offloaded = || cluster.succeed(["fs", "ls"]).contains("db/offload");
+    cluster.await_until("no off-load file is left", || (!has_offloaded()).then_some(()));
     stage.strike(victims, None);
     cluster.delay_path(&cluster.instances(), &pair, NetworkPath::DiskData, LATENESS / 2);
-    stage.await_probe("pages: a write was left to straggle");
+    cluster.await_until("pages are off-loaded", || has_offloaded().then_some(()));
     stage.await_survivors();
     sleep(2 * LINGER);
     cluster.kill_all(&Vec::from_iter(victims.iter().copied().map(Process::Instance)));
