@@ -3,6 +3,10 @@
 //! Only a worker with a permit takes requests, so the permits bound how many run at once, and all the rest wait in the fair
 //! queue. Local transactions that have a task of their own would crowd the workers out. So while the queue is long,
 //! or its throttle is narrow, they wait in it too.
+//!
+//! A worker that waits gives up its permit, so one held row lets every request begin. If they all went on at once, most
+//! would lose, take stronger measures, and make the next ones wait in turn. So in such a *crowd* a worker
+//! that is woken needs a permit again. No holder of a permit ever waits, so that cannot deadlock.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -22,11 +26,14 @@ use super::{Forwarded, GROUP_CALLS};
 pub(super) const SHORT_QUEUE: usize = 64;
 /// How often a narrow throttle is looked at, if no worker comes by.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
+/// After so many woken workers it is the queue's turn, which workers that wake often would otherwise starve.
+const RESUMPTIONS_MAX: u32 = 8;
 
 pub(crate) struct Inbox {
     runtime: Runtime,
     state: Shared,
     is_long: AtomicBool,
+    is_crowded: AtomicBool,
     is_narrow: Watched<bool>,
     /// Gives a permit to a worker that has yet to be started.
     pub(super) vacancy: Notify,
@@ -39,8 +46,14 @@ struct State {
     queue: FairQueue<Entry>,
     /// These were taken by a worker that has since had to wait. They go first.
     returned: VecDeque<Forwarded>,
+    /// Workers that have been woken within a request. Each has one entry at most.
+    woken: VecDeque<oneshot::Sender<()>>,
+    /// So many of those have got a permit since requests were last taken.
+    resumptions: u32,
     width: Width,
     permitted: usize,
+    /// The workers that have given up their permits, and are still within a request.
+    waiting: usize,
     /// A worker has been given a permit, and has yet to take requests.
     is_one_called: bool,
     /// The last is called first, as its memory is the warmest. Dropping one ends it.
@@ -67,18 +80,34 @@ impl State {
     fn has_next(&self) -> bool {
         !self.returned.is_empty() || self.queue.has_next()
     }
+
+    fn is_woken_next(&self) -> bool {
+        !self.woken.is_empty() && (self.resumptions < RESUMPTIONS_MAX || !self.has_next())
+    }
 }
 
 impl Inbox {
     pub fn new(runtime: &Runtime) -> Self {
-        let (queue, returned, idle, is_long, is_narrow, vacancy) = Default::default();
+        let (queue, returned, woken, idle) = Default::default();
+        let (is_long, is_crowded, is_narrow, vacancy) = Default::default();
         let width = Width::new(runtime.parallelism());
-        let state =
-            State { queue, returned, width, permitted: 0, is_one_called: false, idle, spare: 0 };
+        let state = State {
+            queue,
+            returned,
+            woken,
+            resumptions: 0,
+            width,
+            permitted: 0,
+            waiting: 0,
+            is_one_called: false,
+            idle,
+            spare: 0,
+        };
         Self {
             runtime: runtime.clone(),
             state: Shared(Mutex::new(state)),
             is_long,
+            is_crowded,
             is_narrow,
             vacancy,
         }
@@ -139,8 +168,20 @@ impl Inbox {
     /// Must end every change of the state. Workers are called one by one, so no more are woken than are needed.
     /// Returns the length of the queue.
     fn review(&self, mut state: MutexGuard<State>) -> usize {
+        while state.permitted < state.width.get()
+            && state.is_woken_next()
+            && let Some(worker) = state.woken.pop_front()
+        {
+            state.permitted += usize::from(worker.send(()).is_ok());
+            state.waiting -= 1;
+            state.resumptions = state.resumptions.saturating_add(1);
+        }
+        let is_crowded = state.width.is_crowded(state.waiting);
+        if self.is_crowded() != is_crowded {
+            self.is_crowded.store(is_crowded, Relaxed);
+        }
         let length = state.queue.len() + state.returned.len();
-        let is_long = length > SHORT_QUEUE || state.queue.throttle.is_narrow();
+        let is_long = length + state.woken.len() > SHORT_QUEUE || state.queue.throttle.is_narrow();
         if self.is_long() != is_long {
             self.is_long.store(is_long, Relaxed);
         }
@@ -163,6 +204,23 @@ impl Inbox {
 
     pub fn is_long(&self) -> bool {
         self.is_long.load(Relaxed)
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
+    /// For a worker without a permit that has been woken. Returns its next permit, if it must not go on without one.
+    #[inline]
+    pub(super) fn resume(&self) -> Option<oneshot::Receiver<()>> {
+        if !self.is_crowded() || self.runtime.planted(Bug("CrowdNeedsNoPermits")) {
+            return None;
+        }
+        self.runtime.probe("forward: a woken worker asked for a permit");
+        let ((worker, permit), mut state) = (oneshot::channel(), self.state.0.lock());
+        state.woken.push_back(worker);
+        self.review(state);
+        Some(permit)
     }
 
     pub fn has_other_role_than(&self, role: u32) -> bool {
@@ -193,11 +251,15 @@ impl Inbox {
         let mut state = self.state.0.lock();
         state.is_one_called &= permit != Permit::JustGiven;
         state.permitted += usize::from(permit == Permit::GivenUp);
+        state.waiting -= usize::from(permit == Permit::GivenUp);
         state.queue.throttle.pass_time(now);
-        if state.permitted > state.width.get() || !state.has_next() {
+        if state.permitted > state.width.get() || !state.has_next() || state.is_woken_next() {
             let (call, called) = oneshot::channel();
             state.permitted -= 1;
             state.idle.push(call);
+            if !state.woken.is_empty() {
+                self.review(state);
+            }
             return Err(called);
         }
         if !self.runtime.planted(Bug("QueueIgnoresDeadlines")) {
@@ -220,7 +282,9 @@ impl Inbox {
                 Entry::Place(place) => places.push((place, verdict.err())),
             }
         }
-        state.width.count(calls, conflicts);
+        state.resumptions = 0;
+        // Those that were returned have been counted. In a crowd each is taken several times, which would hide its conflicts.
+        state.width.count(calls - count as u32, conflicts);
         self.review(state);
         for refusal in
             group.iter().map(|it| it.refusal).chain(places.iter().map(|it| it.1)).flatten()
@@ -238,7 +302,7 @@ impl Inbox {
     pub(super) fn give_up_permit(&self, rest: &mut VecDeque<Forwarded>) {
         let mut state = self.state.0.lock();
         rest.drain(..).rev().for_each(|request| state.returned.push_front(request));
-        state.permitted -= 1;
+        (state.permitted, state.waiting) = (state.permitted - 1, state.waiting + 1);
         self.review(state);
     }
 

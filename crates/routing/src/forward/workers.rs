@@ -2,13 +2,14 @@
 //!
 //! A worker takes a group of calls, so that their leaves can be found together, and runs them one after the other in
 //! memory that it keeps. Nearly all end without waiting. When one does wait, its worker gives up its permit and the rest
-//! of its group, and another is called or started.
+//! of its group, and another is called or started. In a crowd it goes on only once it has a permit again.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::ready;
 use std::time::Duration;
 
 use conclave_runtime::{Bug, Runtime};
@@ -110,17 +111,15 @@ impl<W: Worker> Shift<W> {
             let age = database.forest().pages().age_now();
             self.group.iter_mut().for_each(|request| request.age = Some(age));
             self.worker.prepare(self.group.iter().filter(|it| matches!(it.kind, Kind::Work)));
+            let mut has_waited = false;
             while let Some(request) = self.group.pop_front() {
-                self.run(&request).await;
+                has_waited |= self.run(&request).await;
             }
             self.router.replies.owe_all(&mut self.ended);
             self.worker.rest();
             // While requests keep waiting, most of a large group would be prepared in vain.
-            enough = if self.permit == Permit::GivenUp {
-                enough.div_ceil(4)
-            } else {
-                (2 * enough).min(GROUP_CALLS as u32)
-            };
+            enough =
+                if has_waited { enough.div_ceil(4) } else { (2 * enough).min(GROUP_CALLS as u32) };
             if runtime.planted(Bug("SlowHub")) {
                 runtime.sleep(SLOW_CALL * std::mem::take(&mut since_pause)).await;
                 enough = 1;
@@ -131,8 +130,9 @@ impl<W: Worker> Shift<W> {
         }
     }
 
+    /// Returns whether it has had to wait.
     #[inline]
-    async fn run(&mut self, request: &Forwarded) {
+    async fn run(&mut self, request: &Forwarded) -> bool {
         let (Self { router, worker, permit, group, ended }, pauses) = (self, Pauses::default());
         let work = pin!(async {
             if matches!(request.kind, Kind::Work) {
@@ -146,7 +146,15 @@ impl<W: Worker> Shift<W> {
         });
         let mut work = request.stopwatch.time(work);
         let (runtime, mut time) = (router.database().runtime(), Duration::ZERO);
+        let (mut awaited_permit, mut has_waited) = (None, false);
         let watched = poll_fn(|context| {
+            if *permit == Permit::GivenUp && awaited_permit.is_none() {
+                awaited_permit = router.forwarder.inbox.resume();
+            }
+            if let Some(awaited) = &mut awaited_permit {
+                ready!(awaited.poll_unpin(context)).expect("the inbox outlives its workers");
+                (*permit, awaited_permit) = (Permit::Kept, None);
+            }
             let began = runtime.now();
             let polled = request.id.blamed_for(|| work.poll_unpin(context));
             time += (runtime.now() - began).min(LONGEST_POLL);
@@ -162,6 +170,7 @@ impl<W: Worker> Shift<W> {
                             .probe("forward: a worker passed on the rest of its group");
                     }
                     router.forwarder.inbox.give_up_permit(group);
+                    has_waited = true;
                 }
             }
             polled
@@ -174,5 +183,6 @@ impl<W: Worker> Shift<W> {
             }
             chain => ended.extend(chain),
         }
+        has_waited
     }
 }

@@ -1,5 +1,6 @@
 //! Forwarded transactions on simulated clusters.
 
+mod crowds;
 mod dead_origins;
 mod forwarded_reads;
 mod ledger;
