@@ -1065,6 +1065,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent test of SQL for 0.6.0](checks/independent-test-0.6.0-sql.md)
 - [The roll from 0.5.0, on real processes](checks/roll-from-0.5.0.md)
 - [What the first fixes of 0.6.0 cost](checks/what-the-fixes-of-0.6.0-cost.md)
+- [An independent review of `conclave import`](checks/review-of-import.md)
 - [A client's name could overdraw an account](bugs/a-clients-name-could-overdraw-an-account.md)
 - [A domain was lost through records, subscripts and `lag`](bugs/a-domain-was-lost-through-records-and-subscripts.md)
 - [A first query got 42P01 for a table that exists](bugs/a-first-query-missed-a-new-table.md)

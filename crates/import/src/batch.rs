@@ -105,11 +105,11 @@ impl<'a> Batch<'a> {
             let equal = |(&column, n): (&usize, _)| format!("{} = ${n}", columns[column].quoted);
             return Vec::from_iter(key.iter().zip(1..).map(equal)).join(" AND ");
         }
-        // As text, since some types have no equality, and that of others overlooks a difference.
-        let same = columns.iter().zip(1..).map(|(it, n)| {
-            format!("{}::text IS NOT DISTINCT FROM ${n}::text::{}::text", it.quoted, it.type_name)
-        });
-        let same = Vec::from_iter(same).join(" AND ");
+        // As they are printed, since some types have no equality, that of others overlooks a
+        // difference, and a cast to text drops the blanks at the end of a `bpchar`.
+        let values = columns.iter().zip(1..).map(|(it, n)| format!("${n}::text::{}", it.type_name));
+        let values = Vec::from_iter(values).join(", ");
+        let same = format!("ROW({})::text = ROW({values})::text", self.table.column_list());
         format!("ctid = (SELECT ctid FROM {name} WHERE {same} LIMIT 1)")
     }
 

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
@@ -30,7 +30,13 @@ const SETTINGS: &str = "SET search_path = ''; SET TimeZone = 'UTC'; SET DateStyl
     SET check_function_bodies = off; SET client_min_messages = warning";
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Reading a whole table can take this long. A dead host is noticed far sooner, by TCP.
-const PATIENCE: Duration = Duration::from_secs(6 * 3600);
+pub const PATIENCE: Duration = Duration::from_secs(6 * 3600);
+/// TCP does not notice a paused server. So one that has been silent for so long must answer a new
+/// login, if there is another to turn to.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
+/// No call on a socket waits longer.
+const TICK: Duration = Duration::from_millis(250);
+const BROKEN: &str = "08006";
 const CHUNK: usize = 128 << 10;
 /// The answers to so many statements fit any socket's buffer, so that both sides never wait to write.
 const PIPELINE: usize = 500;
@@ -49,7 +55,7 @@ pub struct Failure {
 impl Failure {
     /// One that asks for another try.
     pub fn transient(message: impl ToString) -> Self {
-        Self { code: "08006".into(), message: message.to_string() }
+        Self { code: BROKEN.into(), message: message.to_string() }
     }
 
     pub fn is_transient(error: &anyhow::Error) -> bool {
@@ -94,6 +100,9 @@ pub struct Client {
     input: BytesMut,
     output: BytesMut,
     buffer: Box<[u8]>,
+    patience: Duration,
+    /// This server alone, if it is one of several.
+    probed: Option<Address>,
     /// What the server has warned of, up to a limit.
     pub warnings: Vec<String>,
 }
@@ -115,7 +124,9 @@ impl Client {
                 let mut client = Self::dial(address, host, *port)?;
                 client.log_in(address, parameters)?;
                 client.query(SETTINGS)?;
-                client.set_patience(PATIENCE)?;
+                client.set_patience(PATIENCE);
+                client.probed = (address.hosts.len() > 1)
+                    .then(|| Address { hosts: vec![(host.clone(), *port)], ..address.clone() });
                 Ok(client)
             };
             outcome = connect().with_context(|| format!("cannot connect to {host}, port {port}"));
@@ -140,10 +151,11 @@ impl Client {
             }
         };
         let (input, output, buffer) = (BytesMut::new(), BytesMut::new(), vec![0; CHUNK].into());
-        let client = Self { socket, descriptor, input, output, buffer, warnings: Vec::new() };
-        client.set_patience(LOGIN_PATIENCE)?;
-        sockopt::set_socket_timeout(&client.descriptor, sockopt::Timeout::Send, Some(PATIENCE))?;
-        Ok(client)
+        for direction in [sockopt::Timeout::Send, sockopt::Timeout::Recv] {
+            sockopt::set_socket_timeout(&descriptor, direction, Some(TICK))?;
+        }
+        let (patience, probed, warnings) = (LOGIN_PATIENCE, None, Vec::new());
+        Ok(Self { socket, descriptor, input, output, buffer, patience, probed, warnings })
     }
 
     fn log_in(&mut self, address: &Address, more: &[(&str, &str)]) -> Result<()> {
@@ -184,18 +196,59 @@ impl Client {
         }
     }
 
-    /// For each read from now on.
-    pub fn set_patience(&self, patience: Duration) -> Result<()> {
-        Ok(sockopt::set_socket_timeout(&self.descriptor, sockopt::Timeout::Recv, Some(patience))?)
+    /// For each wait from now on. Once it has run out, the connection is of no more use.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
+    /// How long [`Self::poll_data`] waits.
+    pub fn set_poll_period(&self, period: Duration) -> Result<()> {
+        Ok(sockopt::set_socket_timeout(&self.descriptor, sockopt::Timeout::Recv, Some(period))?)
+    }
+
+    /// Repeats `step` until it gives something, or the server is given up.
+    fn wait<T>(&mut self, mut step: impl FnMut(&mut Self) -> Result<Option<T>>) -> Result<T> {
+        let start = Instant::now();
+        let mut probed_at = start;
+        loop {
+            if let Some(value) = step(self)? {
+                return Ok(value);
+            }
+            ensure!(
+                start.elapsed() < self.patience,
+                Failure::transient("the server does not answer")
+            );
+            if let Some(address) = &self.probed
+                && probed_at.elapsed() > PROBE_PERIOD
+            {
+                // A refusal is an answer too.
+                if let Err(error) = Self::connect(address)
+                    && error.downcast_ref::<Failure>().is_some_and(|it| it.code == BROKEN)
+                {
+                    return Err(error);
+                }
+                probed_at = Instant::now();
+            }
+        }
     }
 
     fn flush(&mut self) -> Result<()> {
-        let sent = self.socket.write_all(&self.output).and_then(|()| self.socket.flush());
-        self.output.clear();
-        Ok(sent.map_err(Failure::transient)?)
+        fn in_time<T>(outcome: io::Result<T>) -> Result<Option<T>> {
+            use io::ErrorKind::{Interrupted, WouldBlock};
+            match outcome {
+                Err(error) if matches!(error.kind(), Interrupted | WouldBlock) => Ok(None),
+                outcome => Ok(Some(outcome.map_err(Failure::transient)?)),
+            }
+        }
+        let mut output = self.output.split();
+        while !output.is_empty() {
+            let sent = self.wait(|it| Ok(in_time(it.socket.write(&output))?.filter(|&n| n > 0)))?;
+            output.advance(sent);
+        }
+        self.wait(|it| in_time(it.socket.flush()))
     }
 
-    /// Sends what is due, and gives the next message, or none if patience has run out.
+    /// Sends what is due, and gives the next message, or none if it does not come soon.
     fn poll(&mut self) -> Result<Option<Message>> {
         if !self.output.is_empty() {
             self.flush()?;
@@ -228,7 +281,7 @@ impl Client {
     }
 
     fn receive(&mut self) -> Result<Message> {
-        Ok(self.poll()?.ok_or_else(|| Failure::transient("the server does not answer"))?)
+        self.wait(Self::poll)
     }
 
     /// Reads up to the end of a request's answers, and gives the data of a `COPY` to `sink`.
@@ -327,7 +380,7 @@ impl Client {
         self.finish(|_| Ok(()))
     }
 
-    /// The next message of a stream of replication, or none if patience has run out.
+    /// The next message of a stream of replication, or none if it does not come soon.
     pub fn poll_data(&mut self) -> Result<Option<Bytes>> {
         match self.poll()? {
             None => Ok(None),

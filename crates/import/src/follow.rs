@@ -46,7 +46,7 @@ impl<'a> Follower<'a> {
         ))?;
         // Again, now that nobody else can move it.
         require_slot(attempt)?;
-        stream.set_patience(POLL_PERIOD)?;
+        stream.set_poll_period(POLL_PERIOD)?;
         let (layouts, batches, now) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
         let (open, changes, stored_at, reported_at) = (None, 0, now, now);
         Ok(Self {

@@ -6,13 +6,15 @@ use anyhow::{Context, Result, ensure};
 use conclave_runtime::Bug;
 
 use crate::catalog::{self, OWN, Table};
-use crate::client::{Failure, literal};
+use crate::client::{Client, Failure, PATIENCE, literal};
 use crate::follow::Follower;
+use crate::state::State;
 use crate::{Attempt, planted, say, source, state};
 
 /// The writers are stopped only once catching up takes less than this.
 pub const SHORT_LAG: Duration = Duration::from_secs(1);
 /// If the last changes have not been applied so long after, the writers go on, until another try.
+/// So they do if the cluster takes as long over any one request.
 const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 
 /// `versions` are the catalog's from before the comparison.
@@ -27,19 +29,31 @@ pub fn run(
     source::build_fence(&mut attempt.source, &name, tables)?;
     while follower.catch_up(attempt)? > SHORT_LAG {}
     let start = Instant::now();
-    if let Err(error) = prepare(attempt, follower, tables, versions, &late) {
+    attempt.target.set_patience(LONGEST_DRAIN);
+    let mut outcome = prepare(attempt, follower, tables, versions, &late);
+    if outcome.is_ok() {
+        outcome = commit(attempt).context("the source's writers stay stopped meanwhile")?;
+    }
+    if let Err(error) = outcome {
         // If this fails too, the next attempt does it.
         if let Err(error) = source::open_fence(&mut attempt.source, &name) {
             eprintln!("The source's writers may be stopped until this command goes on: {error:#}");
         }
-        return Err(error);
+        return Err(error.context("the switch was not made"));
     }
-    // From here on only the next claim can tell whether the source may be written again.
-    attempt.target.query("COMMIT").context("the source's writers stay stopped meanwhile")?;
+    attempt.target.set_patience(PATIENCE);
     let seconds = start.elapsed().as_secs_f64();
     say(format_args!("Switched in {seconds:.2} s. Send the writers to Conclave now."));
     attempt.state.phase = "switched".into();
     Ok(())
+}
+
+/// After the inner error the switch has not committed, and never will. After the outer it may have.
+fn commit(attempt: &mut Attempt) -> Result<Result<()>> {
+    let Err(error) = attempt.target.query("COMMIT") else { return Ok(Ok(())) };
+    attempt.target = Client::connect(&attempt.import.target)?;
+    attempt.state = State::claim(&mut attempt.target, &attempt.import.owner)?;
+    Ok(if attempt.state.phase == "moving" { Err(error) } else { Ok(()) })
 }
 
 /// Does all but commit.

@@ -327,6 +327,55 @@ fn a_switch_that_does_not_commit_lets_the_writers_go_on() {
     it.assert_equal();
 }
 
+#[test]
+fn a_switch_that_the_cluster_holds_up_lets_the_writers_go_on() {
+    let it = Move::new(false, SMALL);
+    it.there(
+        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER late AFTER INSERT ON t EXECUTE FUNCTION f()",
+    );
+    drop(it.follow());
+    let mut open = Peer::log_in(&it.cluster, 2);
+    assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
+    let mut switching = it.start(&["--switch"]);
+    let mut await_writers = |may_write: bool| {
+        it.cluster.await_until(&format!("the source takes writes: {may_write}"), || {
+            assert!(!open.query("SELECT 1").is_error());
+            (it.try_there("UPDATE t SET v = random()").is_ok() == may_write).then_some(())
+        })
+    };
+    await_writers(false);
+    await_writers(true);
+    // And not because the cluster has ended a session, which takes half a minute.
+    it.await_line(&mut switching, "the switch was not made: the server does not answer");
+    drop(open);
+    it.await_end(&mut switching, 0, "Done.");
+    it.assert_equal();
+}
+
+#[test]
+fn it_leaves_an_instance_that_has_fallen_silent() {
+    let it = Move::new(false, SMALL);
+    let running = it.follow();
+    it.cluster.pause(Process::Instance(1));
+    it.there("INSERT INTO t VALUES (3)");
+    it.await_here("count(*) = 3 FROM t");
+    assert!(running.output().contains("does not answer"));
+}
+
+#[test]
+fn keyless_rows_that_differ_only_in_blanks_or_sign_are_told_apart() {
+    let it = Move::new(
+        false,
+        "CREATE TABLE t (a bpchar, f float8); ALTER TABLE t REPLICA IDENTITY FULL;
+        INSERT INTO t VALUES ('a', 1), ('a  ', 1), (NULL, 1), ('', 1), ('b', 0), ('b', '-0')",
+    );
+    drop(it.follow());
+    it.there("DELETE FROM t WHERE octet_length(a) IN (0, 3) OR f::text = '-0'");
+    it.switch();
+    it.assert_equal();
+}
+
 /// Kills the command when it has committed a part of one large transaction.
 fn interrupt_a_transaction(bug: Option<Bug>) -> Move {
     let keyless = "CREATE TABLE many (n int); ALTER TABLE many REPLICA IDENTITY FULL";
