@@ -65,6 +65,15 @@ Wrong guesses: holes and discards, of which the slow spells had next to none; fi
 
 The first row has a price: a fifth fewer commits. The guess is that a thin, steady stream pads more of its log's blocks than bursts do.
 
+Real processes, in turn, on 8 cores of a busy machine and its device: 3 instances, logs of 96 MiB, 3 million even accounts, 1,000 connections, flat out for 12 s. The books verified in all.
+The new program also has the packed ring below, and a few unrelated changes. Its third run met the machine's highest load.
+
+| | 2ce8a417 | after |
+|---|---|---|
+| longest gap, ms | 213; 535; 217 | **42; 11; 48** |
+| thousands a second | 83; 86; 86 | 89; 92; 62 |
+| p99, ms | 24; 22; 31 | 23; 21; 44 |
+
 A checkpoint that is far behind, with half of the log in use, also writes in the class of evictions, and so no longer queues behind merges. That was not measured by itself.
 
 **A log keeps more, but only when that pays.** Room in a ring was counted as if nothing were packed, and payments pack to 61%. What packing saves now comes back once the frame is durable, up to twice the ring.
