@@ -93,6 +93,45 @@ Now each layer beyond what the size needs adds a fifth. The policy's model, at 2
 
 **Evenness costs one or two layers,** since a merge's inputs lie there for longer. The first guess, a low pace with steep haste, was worst: it only moved the waves to a greater depth.
 
+## Measured at 200,000 a second
+
+**The target is missed.** The same machine and shape, in turn, with **only 20 million of history, for 70 s,** and again without link-time optimisation or a profile. No run was disturbed by the host's processors.
+9e536c73 has other changes of the same day too, so only the bytes are this one's by itself. Its books verified in all three runs; the old program's were not checked.
+
+| | 2ce8a417 | 9e536c73 |
+|---|---|---|
+| thousands a second | 196; 191; 196 | 200; 181; 191 |
+| p50, ms | 963; 518; 255 | 75; 2,163; 11 |
+| p99, ms | 2,089; 3,392; 1,761 | 1,155; 6,914; 3,260 |
+| part of the time with p99 within 25 ms | 0; 9; 20% | 20; 28; 51% |
+| longest gap, ms | 104; 351; 77 | 59; 127; 101 |
+| bytes a payment | 2,836; 2,818; 2,797 | 2,357; 2,466; 2,465 |
+| of those, pages | 783; 771; 774 | 352; 400; 369 |
+| of those, runs | 402; 378; 376 | 454; 430; 505 |
+| bytes a payment in the last 30 s, after the ring's first lap | 2,430; 2,540; 2,690 | 2,010; 2,290; 2,260 |
+| then the hub is killed at 40,000 a second, once: redo; gap; longest wait | 1,020 MB; 213 ms; 610 ms | 1,141 MB; 199 ms; 565 ms |
+| or all instances are, once | 917 MB; 2.8 s; 6.7 s | 979 MB; 1.6 s; 4.8 s |
+
+The rate and p99 follow the device's slow spells, which lasted from 10 to 30 s, and not the program. Nothing was throttled, and the old program had no stop of seconds here either, so these runs do not test the throttle.
+The log reached 2.3 GB, but both kills fell soon after a cut. **So the longest recovery was not timed,** and would have up to 2.3 times as much to read.
+One or two timed requests in each run still stood still for `other`. Which wait that is was not traced.
+
+### Where the time goes
+
+Of the three runs of 9e536c73.
+
+| | |
+|---|---|
+| the limit | The device: 590 to 750 MB/s, or 260,000 to 330,000 payments a second at 2,260 bytes. The processors: 32 at 124 µs, or 258,000. A payment needs about 1 ms: half an interval of the log, and a durable write. |
+| took | 181,000 to 200,000 a second, and 8.0 to 10.5 ms in the instances. |
+| typical; slowest 1% | 11 to 2,163 ms; 1.2 to 6.9 s. Nearly all of that is the clients' queue for one of the 3,000 connections. |
+| the machine | It computed for 72 to 78% of the time, with the clients. The device had 12 to 17 requests under way. |
+| a payment | Waiting for the log's write 61 to 65%, in the hub's queue 13 to 14%, sending 12 to 14%, waiting for a processor 7 to 8%, computing 1%, and reading a disk under 1%. |
+| why the last were last | They came during or after a slow spell of the device, when a request took 0.9 to 1.9 ms and not 0.3. The log's wait then rose to 76%, and 3,000 connections carried only 142,000 to 193,000 a second. |
+
+**What stands in the way** is that device's slow spells, and then the processors: with only a quarter of them idle, the backlog of a spell takes longer to clear than the next takes to come.
+The five logs are now the largest part of the bytes, at 950, and of the device's requests. The rate of the new program with disks in memory was not measured.
+
 ## Not built
 
 - **A budget in the disk servers.** In a slow spell without any checkpoint the device's queue was still 22 to 32 long, and merges are few requests. Only fewer bytes and requests help there.
