@@ -49,7 +49,7 @@ impl Window {
 
     /// Waits until `count` more units may be in flight. Each is finished when its permit is dropped.
     pub async fn admit(&mut self, count: usize) -> OwnedSemaphorePermit {
-        let withheld = *self.sizes.end() - self.size().max(count);
+        let withheld = *self.sizes.end() - self.size(count).max(count);
         let permits = self.permits.clone().acquire_many_owned((count + withheld) as u32).await;
         self.admitted.push_back((self.runtime.now(), self.begun));
         self.begun += count;
@@ -60,7 +60,8 @@ impl Window {
         drop(self.permits.acquire_many(*self.sizes.end() as u32).await);
     }
 
-    fn size(&mut self) -> usize {
+    /// Admissions are of about `count` units.
+    fn size(&mut self, count: usize) -> usize {
         let (now, (least, most)) = (self.runtime.now(), self.sizes.clone().into_inner());
         let finished = self.begun + self.permits.available_permits() - most;
         if finished == 0 {
@@ -74,8 +75,12 @@ impl Window {
         while now - self.finished[1].0 > span {
             self.finished.pop_front();
         }
-        let least = if self.finished[0].1 == 0 { self.first_size } else { least };
-        (finished - self.finished[0].1).clamp(least, most)
+        // The span begins between two admissions. If those lie far apart, as after a stall, much was finished before it.
+        let ((earlier, before), (later, after)) = (self.finished[0], self.finished[1]);
+        let part = (span - (now - later)).div_duration_f64(later - earlier).min(1.0);
+        let within = (((after - before) as f64 * part) as usize).max(count).min(after - before);
+        let least = if before == 0 { self.first_size } else { least };
+        (finished - after + within).clamp(least, most)
     }
 }
 
