@@ -106,6 +106,9 @@ impl Policy {
     fn progress(&self, at_start: &[Usage], logs: &[Usage], elapsed: Duration) -> Progress {
         let of_log = |(before, log): (&Usage, &Usage)| {
             let room = Self::END_AT * before.capacity.saturating_sub(before.used) as f64;
+            // One that has begun late, to keep rounds apart, may grow in proportion.
+            let target = self.log_target_bytes.max(before.used as f64 / Self::BEGIN_AT);
+            let room = room.min((1.0 - Self::BEGIN_AT) * target);
             let growth = log.used.saturating_sub(before.used) as f64;
             if log.is_urgent { 1.0 } else { growth / room.max(1.0) }
         };
@@ -256,8 +259,11 @@ mod tests {
         let is_due =
             |used, last_round| policy.is_due(&[log(used, 9000)], SECOND, last_round * SECOND);
         assert_eq!([is_due(610, 8), is_due(610, 9), is_due(590, 9)], [false, true, false]);
-        let progress = policy.progress(&[log(1800, 9000)], &[log(3001, 9000)], Duration::ZERO);
-        assert_eq!(progress, Progress::ALL);
+        let progress = |before, after| {
+            policy.progress(&[log(before, 9000)], &[log(after, 9000)], Duration::ZERO)
+        };
+        assert_eq!([progress(600, 1000), progress(1800, 3001)], [Progress::ALL; 2]);
+        assert!(progress(1800, 2900) < Progress::ALL);
     }
 
     #[test]
