@@ -18,9 +18,6 @@ const LEAVES_OF_ACCOUNTS: f64 = CACHE_PAGES * 0.4;
 
 /// What a payment adds to the leaves of its two tables.
 const PAYMENT_BYTES: [f64; 2] = [90.0, 160.0];
-/// What it takes of the log, and what that writes with all copies.
-const REDO_BYTES: f64 = 310.0;
-const LOGGED_BYTES: f64 = 950.0;
 const LOG_CAPACITY: f64 = 2500e6;
 /// A checkpoint begins when this much is used, and is to end when so much is.
 const CHECKPOINT_SPAN: [f64; 2] = [0.6 * LOG_CAPACITY, 0.88 * LOG_CAPACITY];
@@ -29,9 +26,6 @@ const CHECKPOINT_PAGES: f64 = 200e3;
 const PAGE_BYTES: f64 = 12e3;
 const RUN_BYTES_PER_LEAF_BYTE: f64 = 0.35;
 const COPIES: f64 = 2.0;
-
-/// A second, by the hub's processors.
-const PAYMENTS_MAX: f64 = 600e3;
 
 const MERGING_MEMBERS: usize = 6;
 /// A larger merge is done in columns, which the members share.
@@ -47,9 +41,26 @@ struct Machine {
     merge: f64,
     /// Of pages with their copies, for a checkpoint.
     checkpoint: f64,
+    /// What a payment takes of the log, and what that writes with all copies.
+    redo_bytes: f64,
+    logged_bytes: f64,
+    /// A second, by the hub's processors.
+    payments_max: f64,
 }
 
-const FAST: Machine = Machine { disks: 1400e6, flush: 160e6, merge: 75e6, checkpoint: 400e6 };
+const FAST: Machine = Machine {
+    disks: 1400e6,
+    flush: 160e6,
+    merge: 75e6,
+    checkpoint: 400e6,
+    redo_bytes: 310.0,
+    logged_bytes: 950.0,
+    payments_max: 600e3,
+};
+
+/// Each payment pays its part of a checkpoint at once, so the log never fills. Only the disks limit the rate.
+const EVEN: Machine =
+    Machine { redo_bytes: 0.0, logged_bytes: 2400.0, payments_max: f64::INFINITY, ..FAST };
 
 #[derive(Default)]
 struct Log {
@@ -267,10 +278,10 @@ impl Model {
         let admitted =
             plan.throttle.map_or(self.offered, |it| it.calls_per_second.min(self.offered));
         let admitted = admitted
-            .min(PAYMENTS_MAX)
-            .min((LOG_CAPACITY - self.log.used_bytes) / REDO_BYTES / tick);
+            .min(machine.payments_max)
+            .min((LOG_CAPACITY - self.log.used_bytes) / machine.redo_bytes / tick);
         let checkpoint_rate = (self.log.pages_due() * PAGE_BYTES / tick).min(machine.checkpoint);
-        let mut wants = vec![admitted * LOGGED_BYTES, checkpoint_rate];
+        let mut wants = vec![admitted * machine.logged_bytes, checkpoint_rate];
         wants.extend(
             self.trees.iter().flat_map(|it| &it.flush).map(|it| flush_rate(it) * flush_cost),
         );
@@ -301,7 +312,7 @@ impl Model {
             }
         }
         self.log.write(checkpoint_rate.min(share) * tick / PAGE_BYTES);
-        self.pay(admitted.min(share / LOGGED_BYTES) * tick);
+        self.pay(admitted.min(share / machine.logged_bytes) * tick);
         merging
     }
 
@@ -309,7 +320,7 @@ impl Model {
         let lookups = vec![(tree_id(100), Lookups { all: 2 * payments as u64, cold: 0 })];
         let mut activity = Activity { lookups, ..Activity::default() };
         self.done.commits += payments;
-        self.log.used_bytes += payments * REDO_BYTES;
+        self.log.used_bytes += payments * self.machine.redo_bytes;
         for (tree, bytes) in self.trees.iter_mut().zip(PAYMENT_BYTES.map(|it| it * payments)) {
             tree.leaf_bytes += bytes;
             self.done.added_bytes += bytes;
@@ -368,10 +379,13 @@ impl Record {
 fn depth_and_leaves_stay_bounded_at_any_offered_rate() {
     for history_bytes in [0.0, TERABYTE] {
         for offered in [20e3, 100e3, 200e3, 1000e3] {
-            let record = run_for_an_hour(FAST, offered, history_bytes);
-            record.assert_bounded();
-            assert!(record.payments_per_second > offered.min(170e3) * 0.98, "{record:?}");
-            assert!(offered > 200e3 || record.throttled == 0.0, "the background keeps up");
+            let [fast, even] = [FAST, EVEN].map(|it| run_for_an_hour(it, offered, history_bytes));
+            for record in [&fast, &even] {
+                record.assert_bounded();
+                assert!(record.payments_per_second > offered.min(170e3) * 0.98, "{record:?}");
+            }
+            assert!(offered > 200e3 || fast.throttled == 0.0, "the background keeps up");
+            assert_eq!(even.throttled, 0.0, "the flushes keep up with the log");
         }
     }
 }
@@ -379,9 +393,11 @@ fn depth_and_leaves_stay_bounded_at_any_offered_rate() {
 #[test]
 fn depth_and_leaves_stay_bounded_on_slow_disks() {
     for disks in [100e6, 400e6] {
-        let record = run_for_an_hour(Machine { disks, ..FAST }, 200e3, TERABYTE);
-        record.assert_bounded();
-        assert!(record.payments_per_second * 2400.0 > disks / 3.0, "{record:?}");
+        for machine in [FAST, EVEN] {
+            let record = run_for_an_hour(Machine { disks, ..machine }, 200e3, TERABYTE);
+            record.assert_bounded();
+            assert!(record.payments_per_second * EVEN.logged_bytes > disks / 3.0, "{record:?}");
+        }
     }
 }
 
@@ -389,10 +405,20 @@ fn depth_and_leaves_stay_bounded_on_slow_disks() {
 #[test]
 fn the_throttle_holds_payments_to_the_pace_of_slow_flushes() {
     for offered in [100e3, 200e3, 1000e3] {
-        let record = run_for_an_hour(Machine { flush: 15e6, ..FAST }, offered, TERABYTE);
-        record.assert_bounded();
-        assert!((90e3..94e3).contains(&record.payments_per_second), "{record:?}");
+        for machine in [FAST, EVEN] {
+            let record = run_for_an_hour(Machine { flush: 15e6, ..machine }, offered, TERABYTE);
+            record.assert_bounded();
+            assert!((90e3..94e3).contains(&record.payments_per_second), "{record:?}");
+        }
     }
+}
+
+/// The leaves are counted twice a second, and a flush is taken to keep up until it shows otherwise.
+#[test]
+#[should_panic(expected = "the leaves have outgrown the cache")]
+fn known_issue_the_throttle_catches_a_million_payments_a_second_beside_slow_flushes() {
+    let machine = Machine { flush: 15e6, payments_max: f64::INFINITY, ..FAST };
+    run_for_an_hour(machine, 1000e3, TERABYTE).assert_bounded();
 }
 
 /// A checkpoint takes 24 s, in which the log has room for 135,000 payments a second.
@@ -408,6 +434,7 @@ fn the_throttle_holds_payments_to_the_pace_of_slow_checkpoints_and_never_stops_t
 
 #[test]
 fn the_throttle_holds_payments_to_the_pace_of_slow_merges() {
-    let record = run_for_an_hour(Machine { merge: 10e6, ..FAST }, 200e3, TERABYTE);
-    record.assert_bounded();
+    for machine in [FAST, EVEN] {
+        run_for_an_hour(Machine { merge: 10e6, ..machine }, 200e3, TERABYTE).assert_bounded();
+    }
 }

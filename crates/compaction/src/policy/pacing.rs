@@ -134,6 +134,16 @@ mod tests {
             budget(Pressure { owed_bytes: 40_000_000_000, are_clients_waiting, ..BUSY })
         };
         assert_eq!([false, true].map(owing), [2026, 87]);
+        // Growth hides what is granted while clients wait.
+        let pressure =
+            Pressure { growth: 0.0, owed_bytes: 40_000_000_000, are_clients_waiting: true, ..BUSY };
+        assert_eq!(budget(pressure) - budget(Pressure { owed_bytes: 0, ..pressure }), 54);
+    }
+
+    #[test]
+    fn a_small_merge_of_an_idle_tree_keeps_the_least_pace() {
+        let idle = Pressure { growth: 0.0, all_growth: 0.0, depth: 5, merges: 2, ..BUSY };
+        assert_eq!(idle.pace((0, false), &Settings::default()) / 1_000_000, 12);
     }
 
     #[test]
