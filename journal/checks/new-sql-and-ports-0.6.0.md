@@ -8,6 +8,7 @@ Real processes on one busy machine, beside PostgreSQL 15. Under load, the hub wa
 |---|---|---|
 | **A wrong answer:** `RETURN NEXT r` in a `SETOF text` gave `(a)`, where PostgreSQL gives `a`. The manual said that PostgreSQL rejects it. | It does so only if the row has not just one field, of that type. | 0A000 |
 | `ALTER ROLE … SET defer_inserts` was stored at level 5. Release 0.5.0 refuses every login that has a default which it does not know (read in its code). | Settings had no gate. It is the only new one. | 55000 |
+| A hub that had handed its role on still took logins at the hub's port, which cost only speed. Seed 509 of that port's test showed it. | The role was looked up once in a beat. | At each login |
 | A field of a record that was assigned a null row was null. | | 55000, as in PostgreSQL |
 | `0 = xmax` and `xmax::text = 0` were answered, and a routine's variable `xmax` was passed over. | The test was matched by its shape alone. | 0A000; the variable counts, as before |
 
@@ -30,7 +31,7 @@ of `ALTER FUNCTION`, and `RETURN NEXT` of a record with a null row; we do what t
 | The certificate has just the given names. | Also after `secrets renew`. |
 | The tighter bound on steps refuses no moment of right clocks. | 40 s with three pauses: no step was reported, and three restores were exact. |
 
-**Not tried:** the program of 0.5.0 itself, a slew of real clocks, and the feed's position for large work, which was only read.
+**Not tried:** the program of 0.5.0 itself, and a slew of real clocks. Slews, and the feed's position for large work, passed their simulated tests with ten new seeds.
 
 ## Changed tests
 

@@ -1,6 +1,7 @@
 //! An instance's life: join, open, serve until evicted, and start over.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -205,10 +206,9 @@ impl Instance {
         self.enter(Phase::Serving(stack.clone()));
         let (membership, mut had_contact) = (&stack.membership, true);
         let period = self.settings.cluster.beat_period;
-        let is_hub = || stack.router.owners().first() == Some(&membership.me());
-        self.sql.set_hub(is_hub());
+        let (router, me) = (stack.router.clone(), membership.me());
+        self.sql.set_hub_test(Some(Arc::new(move || router.owners().first() == Some(&me))));
         while self.runtime.timeout(period, membership.evicted()).await.is_err() {
-            self.sql.set_hub(is_hub());
             if membership.view().has_passed_over(membership.me()) {
                 tracing::info!("joining anew, as a member of a standby");
                 return membership.leave().await;
@@ -223,7 +223,7 @@ impl Instance {
     }
 
     fn enter(&self, phase: Phase) {
-        self.sql.set_hub(false);
+        self.sql.set_hub_test(None);
         self.sql.set_engine(match &phase {
             Phase::Serving(stack) | Phase::Draining(stack) => Some(stack.engine.clone()),
             _ => None,

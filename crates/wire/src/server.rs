@@ -52,6 +52,9 @@ pub(crate) enum Port {
     Hub,
 }
 
+/// Says whether this instance is the hub now.
+type HubTest = Arc<dyn Fn() -> bool + Send + Sync>;
+
 pub struct Config {
     /// `host:port`.
     pub listen: String,
@@ -142,7 +145,7 @@ impl Failure {
 struct State {
     engine: Option<Engine>,
     welcome: Welcome,
-    is_hub: bool,
+    is_hub: Option<HubTest>,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
     /// How many sessions each role, or the administrator, has, and the throttle that they share.
     shares: BTreeMap<Option<u32>, (usize, Arc<Throttle>)>,
@@ -190,8 +193,8 @@ impl Server {
         Ok(())
     }
 
-    /// Those who are logged in stay so.
-    pub fn set_hub(&self, is_hub: bool) {
+    /// It is asked at each login at the hub's port. Those who are logged in stay so.
+    pub fn set_hub_test(&self, is_hub: Option<HubTest>) {
         self.shared.state.lock().is_hub = is_hub;
     }
 
@@ -322,7 +325,8 @@ impl Shared {
     }
 
     pub fn is_hub(&self) -> bool {
-        self.state.lock().is_hub
+        let is_hub = self.state.lock().is_hub.clone();
+        is_hub.is_some_and(|it| it())
     }
 
     /// A load balancer may have sent the request to another instance than its session.

@@ -55,7 +55,8 @@ async fn cancel_sleep(
 
 #[test]
 fn the_hubs_port_follows_the_hub_and_old_connections_go_on() {
-    simulate(0..6, async |world: World| {
+    // In the last, the hub hands its role on just before a login.
+    simulate([0, 1, 2, 3, 4, 5, 509], async |world: World| {
         let cluster = &start_with(&world, 3, |it| it.routing.forwarding = true).await;
         let (first, mut old) = connect_to_hub(cluster, &[1, 2, 3]).await;
         pay_in_steps(&mut old).await;
