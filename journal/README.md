@@ -301,6 +301,7 @@ Entries stay as they were written, and many use words that the code has since gi
 ## Checks of 0.2.0
 
 - [Where the time goes](checks/where-the-time-goes.md)
+- [An independent review of crowds, and of masters that move](checks/review-of-crowds-and-moving-masters.md)
 - [Exceptions in the documents that contradict the customer](checks/exceptions-to-the-promises.md)
 - [An independent review of the SQL layer](checks/review-of-sql.md)
 - [A review of the quorum of vote disks](checks/review-of-the-vote-disks.md)
