@@ -21,7 +21,7 @@ use crate::Error;
 use crate::block::{Format, Label, Testimony};
 use crate::directory::Directory;
 use crate::quorum::{Quorum, VoteLayout, VoteSlotSet, vote_slot_set};
-use crate::register::CutMark;
+use crate::register::{CutMark, Register};
 
 const NAME_PREFIX: &str = "db/redo-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -90,13 +90,16 @@ impl Ring {
         }?;
         let unfinished = Self::over(group, node, file.clone());
         let (mut directory, mut cut_mark) = (Directory::default(), CutMark::default());
-        tokio::try_join!(
-            biased;
-            unfinished.write_register(&mut directory),
-            unfinished.write_register(&mut cut_mark),
-            unfinished.on_all_vote_slots(|vote_slot| unfinished.write_reach(vote_slot, Incarnation(0), 0)),
-        )?;
-        group.raise_stamp().await?;
+        // A vote slot that returns meanwhile must have them too, since nobody renews them before the ring is first used.
+        while unfinished.quorum()?.has_changed_since(directory.version().vote_layout) {
+            tokio::try_join!(
+                biased;
+                unfinished.write_register(&mut directory),
+                unfinished.write_register(&mut cut_mark),
+                unfinished.on_all_vote_slots(|vote_slot| unfinished.write_reach(vote_slot, Incarnation(0), 0)),
+            )?;
+            group.raise_stamp().await?;
+        }
         group.extend(&name, file.size() + BLOCK_BYTES).await?;
         Ok(Self::over(group, node, file))
     }
