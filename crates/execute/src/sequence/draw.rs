@@ -149,6 +149,8 @@ impl Drawing<'_, '_> {
         let value = self.take_value(sequence).await?;
         // The sequence must not have been replaced, nor this instance evicted, by the time of the draw.
         self.executor.work.transaction.rely_on_reads();
+        // Another run may draw anew and leave a gap, which saving one leaf is not worth.
+        self.executor.work.transaction.stop_at_hot_leaves(None);
         Ok(value)
     }
 
