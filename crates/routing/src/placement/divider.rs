@@ -32,7 +32,8 @@ const HINDERED_MAX: f64 = 0.05;
 /// A division in use is allowed so many times as much.
 const LEEWAY: f64 = 1.6;
 /// After any lock, all at the other homes ask for passes for a second or so. So in use that is judged by this much of a long average.
-const LOCKING_MAX: f64 = 0.4;
+/// The keeper of the locks asks for none, and may have a third of the work. Constant locking then shows as little more than this.
+const LOCKING_MAX: f64 = 0.35;
 const LOCKING_FADING: f64 = 0.95;
 
 /// A group is surveyed from so many times a member's even share of all work.
