@@ -885,6 +885,9 @@ mod tests {
         ("client_min_messages", "debug1", |it| it.is_verbose_for(Severity::Debug)),
         ("datestyle", "dmy", |it| it.date_order == DateOrder::Dmy),
         ("default_transaction_read_only", "on", |it| it.is_read_only),
+        ("defer_inserts", "on", |it| {
+            Configuration { defers_updates: true, ..it.clone() }.defers_inserts()
+        }),
         ("defer_updates", "on", |it| it.defers_updates),
         ("idle_in_transaction_session_timeout", "1s", |it| it.idle_timeout.is_some()),
         ("intervalstyle", "iso_8601", |it| it.interval_style == IntervalStyle::Iso8601),

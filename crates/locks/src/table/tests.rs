@@ -148,6 +148,13 @@ proptest! {
             check_exclusion(table);
         }
         table.review_passes(Instant::default());
+        // Nobody fails for a cycle through an intent. The service ends those after a while, as here.
+        let is_intent = |(owner, lock): &(Owner, Lock)| table.has_only_intent(*owner, lock);
+        let held = table.holdings.iter().flat_map(|(&owner, locks)| locks.iter().map(move |it| (owner, it.clone())));
+        for (owner, lock) in Vec::from_iter(held.filter(is_intent)) {
+            table.remove(owner, &lock, Some(Modes::real(INTENT)));
+            check_exclusion(table);
+        }
         while let Some(&free) = table.holdings.keys().find(|&&it| table.wait_of(it).is_none()) {
             table.release_all(free, None);
             check_exclusion(table);
