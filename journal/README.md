@@ -1094,6 +1094,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of spills, repair, checks and loads](checks/independent-review-of-scale-0.6.0.md)
 - [An independent review of open transactions: early proofs and intents](checks/review-of-open-transactions.md)
 - [Changed tests of 0.6.0: sustained writes](checks/changed-tests-0.6.0-writes.md)
+- [An independent review: the record, and the roll from 0.5.0](checks/record-and-roll-of-0.6.0.md)
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)
 - [An independent review of off-loading, the shorter failover and longer logs](checks/review-of-off-loading-and-long-logs.md)
