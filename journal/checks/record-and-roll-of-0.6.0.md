@@ -40,3 +40,5 @@ Two replays remain, so a report whose earlier statements took long still waits t
 - **Kept as far as judged, which is in part:** P3 to P5, P15, P20, P24, P36, P41, P44, P50, P55, P56, P74, P90, P120, P133, P141, P194, P197, P199 and P226.
 - **Broken:** P29 and P32, for the reports above, until the fix. No other request took over 15 s.
 - **Not judged:** all others. Among them are the bounds of stalls, speed, torn and dropped writes, power loss, slow pairs, moves of disks, wrong clocks, rights, standby clusters, sites, S3 and `conclave import`.
+
+The fix for the reports is not in the product yet, since it has had no review and no run of the whole suite. It is [a patch](../patches/a-report-stops-at-dead-rows.patch).

@@ -30,3 +30,26 @@ The books verified afterwards, with all 322,217,434 acknowledged transfers. `scr
 - Above it the hub's link fills first, and then its cores. So each byte that the hub sends counts more than a byte on a disk, and checkpoints are half of them.
 - One needless read in fifty payments is a quarter of a pipeline's time.
 - A load does not outlast an eviction, and uses a tenth of what the machines can do.
+
+## After the first changes (964033a5)
+
+The question was the same, and so were the layout, the kind of build and the history. **The machines were others, some of an older kind, so the rates cannot be compared.** Shares, bytes and counts can.
+Each figure is one run of 10 to 40 s, and all took 43 core-hours. The books verified, with all 315,110,869 acknowledged transfers.
+
+| | took | the limit | half, 90% and all; or p50, p99 | what the machines did | why the last were last |
+|---|---|---|---|---|---|
+| loading | 251 s | 21 s | 234, 251, 251 s | not measured again | It is no quicker, and was not traced. |
+| **40,000 a second** | | 7 ms | **14.3, 37 ms** | **They waited.** The hub computed 47%, and the others 20%. Of 10.8 ms, 5.6 went to the log, 3.9 to the way to the hub, and 1.1 to queues. | In the worst seconds the log and the way both grew by a third. |
+| 100,000 a second | | the same | 23, 410 ms | The hub computed 77%, and sent 179 MB/s. The log took 8.4 ms. | The hub was nearly full, and a backlog formed. |
+| flat out | 87,000 a second | 107,000, at 65 µs, less the 13% that the hub's host withheld | 32, 76 ms | **The hub was busy:** 71%. The log took 12.4 ms, and the hub's queue 6.8. | They queued at the hub. |
+| 66 pipelines of 128 | 160,000 a second | 186,000: the hub's cores, at 43 µs | 54, 88 ms | **The hub was busy:** 86%. It sent 1,590 bytes a payment, not 2,050. Reads of runs took 0.7 ms, not 5.9. | They queued at the hub: 10.5 ms. |
+| statement by statement | 443 a second | 640 | 45, 1,240 ms | They waited for the busiest row. | They were in its queue. |
+| the hub loses power | 3.1 s, the longest wait | 0.7 s | pages open: 0.10 to 0.23 s after the suspicion, not 0.9 to 1.0. Rebuilt: 0.1 to 5.6 s | Nothing was settled for 0.79 s. | **Not traced:** the backlog took seconds to clear while pages were rebuilt. A verification was started by mistake some seconds after the cut, and may have added to it. |
+| verifying | 80 s | 11 s | 80, 80, 80 s | not measured | The shares are now even. |
+
+**What stands in the way.**
+
+- **The hub's processor time.** It took 65 µs for a single call and 43 in pipelines, against 46 and 31 before. Older processors may explain all of that, or none. Only runs in turn can tell.
+- **The log takes two to five round trips,** where one would do, and grows with the hub's load. It is the largest wait in every row of single calls.
+- After a power cut everything is open in under a second, but payments then crawl for two more.
+- Loading still takes twelve times the limit.

@@ -34,3 +34,6 @@ Two instances that are both busy on cold rows of one table, and draw under locks
 
 `DELETE … WHERE (a, b) IN (SELECT … LIMIT n)` scanned the whole table, since only a subquery of one column gave a scan its keys. It took 175 ms for 5,000 rows, and the table's leaves from their home.
 Now the subquery's later columns are paired with its first, as those of a written list of rows are.
+
+**Taken back** by 105251bf. With it, a writer beside a migration got 40P01 in seeds 11 and 167 of 200 (`neither_writers_nor_other_migrations_starve_a_migration_or_fail_it`), each just after a change of a master.
+The migration should have given way. Why it did not was not traced, so this change may only have exposed the fault. Its code is 5607140c.

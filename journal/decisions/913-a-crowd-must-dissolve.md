@@ -46,3 +46,6 @@ With 3 instances of 16 threads, the bench's own ledger settled 94, 101 and 106 s
 
 - **The first half second.** An instance that has just had the tables to itself, as the bench's loader has, keeps its clients' payments until the hub's next verdict. Those take real locks, and hold busy rows while pages move.
 - **The cost of a payment.** `audited` and `journal` take the hub 100 to 125 µs, and settle 29,000 to 47,000 on these 8 cores. The profile of `audited` is flat: waits for latches have 8%, and no other function over 5%.
+
+**The early move of a sequence was taken back** by 105251bf, on a wrong guess. Serial keys had a gap with no fault in 8 of 24 seeds, but they still did without it.
+The cause was a transaction that drew, stopped at a hot leaf, and drew anew at the home. The move's code is in 964033a5, and may return with a run of the whole suite.
