@@ -10,6 +10,8 @@ Each change had passed the tests of its own area. Together they failed these. No
 | `…only_constant_locking_gathers_the_tenants` | The keeper of the locks had a third of the work, so constant locking showed as about 0.43 of all transactions, too near the threshold of 0.4. | The threshold is 0.35. |
 | `neither_writers_nor_other_migrations…`, seed 11 | Not traced. | [901](../decisions/901-locks-follow-their-sole-user.md) was taken back. |
 
+**Still open.** In seeds 24 to 399 of that last test, a whole writer gets 40001 in three: 202, 229 and 374. At 2ce8a417 none did, so one of the changes since has caused it. It was not traced.
+
 **Tests that were changed.** None of these, and none of the remedies above, has had a second reader.
 
 - `holders_never_oppose_and_nobody_is_left_waiting` now ends all intents before it drains the table, as the service does after half a second. The table no longer fails anybody for a cycle through one.
