@@ -41,4 +41,5 @@ Two replays remain, so a report whose earlier statements took long still waits t
 - **Broken:** P29 and P32, for the reports above, until the fix. No other request took over 15 s.
 - **Not judged:** all others. Among them are the bounds of stalls, speed, torn and dropped writes, power loss, slow pairs, moves of disks, wrong clocks, rights, standby clusters, sites, S3 and `conclave import`.
 
-The fix for the reports is not in the product yet, since it has had no review and no run of the whole suite. It is [a patch](../patches/a-report-stops-at-dead-rows.patch).
+A second reader found the fix sound, and it is in the product. It only ends the attempts on an anchor sooner, after which a replay must still give the answers that were seen.
+A failure while the latest rows are compared with the anchor does not count, so a replay that reads less still gets its attempt.

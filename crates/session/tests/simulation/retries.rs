@@ -1,7 +1,10 @@
 //! Attempts that end early are counted by their cause, and a hub's declines by their reason.
 
+use std::time::Duration;
+
+use conclave_runtime::Bug;
 use conclave_session::Engine;
-use conclave_simulator::simulate;
+use conclave_simulator::{World, catch_bug, simulate};
 
 use crate::pair;
 use crate::remote_sessions::hot_table;
@@ -56,4 +59,28 @@ fn declines_are_counted_on_the_hub_by_their_reason() {
         assert!(counted >= 3, "{counted}");
         assert!(counted <= world.probe_count("sql: a hub declined a transaction"));
     });
+}
+
+async fn a_report_comes_to_rows_of_the_dead(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, mut report, mut other) = pair(&world).await;
+    other
+        .run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
+        .await;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t WHERE id = 1").await;
+    other.run("UPDATE t SET n = 1 WHERE id = 2").await;
+    cluster.node(2).kill();
+    world.sleep(Duration::from_secs(5)).await;
+    assert_eq!(report.run("SELECT n FROM t WHERE id = 1").await, "0");
+    let engine = report.engine.clone().unwrap();
+    let before = ended(&engine, "Conflict");
+    assert_eq!(report.refusal("SELECT n FROM t WHERE id = 2").await, "40001");
+    let conflicts = ended(&engine, "Conflict") - before;
+    assert!(conflicts <= 2, "it has come to those rows {conflicts} times");
+}
+
+#[test]
+fn a_report_does_not_keep_coming_back_to_rows_that_have_died() {
+    simulate(0..4, a_report_comes_to_rows_of_the_dead);
+    catch_bug(Bug("LostAnchorIsTriedAgain"), 0..2, a_report_comes_to_rows_of_the_dead);
 }

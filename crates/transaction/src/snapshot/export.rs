@@ -182,6 +182,7 @@ impl Snapshot {
             cut: Era::default(),
             quiet_trees: QuietTrees::default(),
             is_too_old: AtomicBool::new(false),
+            has_met_lost_rows: AtomicBool::new(false),
             blocked_limit: shared.settings.blocked_limit,
             original: None,
             inquests: shared.snapshots.inquests.clone(),

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -130,11 +131,18 @@ impl Snapshot {
             coverage: self.coverage.clone(),
             quiet_trees: Default::default(),
             is_too_old: false.into(),
+            has_met_lost_rows: false.into(),
             original: Some(self.clone()),
             inquests: self.inquests.clone(),
             verdicts: Verdicts::default(),
             ..**self
         })
+    }
+
+    /// Whether a read has failed, since the last call, for before-images that have died. It would fail again.
+    /// Only one that outlasts deaths can tell, since any other is shared among readers.
+    pub fn take_meeting_with_lost_rows(&self) -> bool {
+        self.original.is_some() && self.has_met_lost_rows.swap(false, Ordering::SeqCst)
     }
 
     /// True only if none of these evicted members can have had a before-image that the question asks for.

@@ -318,6 +318,7 @@ impl Opener {
                 cut: Era::default(),
                 quiet_trees: QuietTrees::default(),
                 is_too_old: AtomicBool::new(false),
+                has_met_lost_rows: AtomicBool::new(false),
                 blocked_limit: self.settings.blocked_limit,
                 original: None,
                 inquests: self.inquests.clone(),
@@ -348,6 +349,8 @@ pub(crate) struct Snapshot {
     cut: Era,
     quiet_trees: QuietTrees,
     is_too_old: AtomicBool,
+    /// See [`Self::take_meeting_with_lost_rows`].
+    has_met_lost_rows: AtomicBool,
     blocked_limit: Duration,
     /// Present if this is another's [`Self::outlasting_deaths`].
     original: Option<Arc<Snapshot>>,
@@ -487,6 +490,7 @@ impl Snapshot {
         mut excused: Option<Vec<Member>>,
     ) -> Result<Round> {
         assert!(self.covers(question.tree), "invariant 3: the tree's before-images are being kept");
+        let mut are_dead = false;
         for _ in 0..ROUNDS_MAX + usize::from(excused.is_some()) {
             let (view, mut spoken_for) =
                 (self.membership.view(), excused.take().unwrap_or_default());
@@ -507,7 +511,7 @@ impl Snapshot {
             }
             let silent =
                 Vec::from_iter(self.members_until(&view).filter(|it| !spoken_for.contains(it)));
-            let are_dead = silent.iter().all(|&it| view.has_evicted(it));
+            are_dead = silent.iter().all(|&it| view.has_evicted(it));
             if silent.is_empty()
                 || (are_dead && Box::pin(self.can_do_without(&silent, question)).await)
             {
@@ -515,6 +519,8 @@ impl Snapshot {
                 return Ok(Round { images: Images::earliest_of(parts), end, sole_source });
             }
         }
+        // A paged question may be about more than its asker needs.
+        self.has_met_lost_rows.fetch_or(are_dead && !question.is_paged, Ordering::SeqCst);
         Err(Error::Conflict)
     }
 

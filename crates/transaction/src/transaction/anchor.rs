@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use conclave_runtime::{Bug, Runtime};
 use conclave_tree::{Fetch, TreeId};
 use futures::future::try_join_all;
 
@@ -31,7 +32,14 @@ pub(crate) struct Anchor {
 }
 
 impl Anchor {
-    pub fn snapshot_for_attempt(&mut self) -> Result<Option<Arc<Snapshot>>> {
+    pub fn snapshot_for_attempt(&mut self, runtime: &Runtime) -> Result<Option<Arc<Snapshot>>> {
+        // Each further attempt would replay all earlier statements, only to come to the same rows.
+        if self.snapshot.take_meeting_with_lost_rows()
+            && self.attempts > 0
+            && !runtime.planted(Bug("LostAnchorIsTriedAgain"))
+        {
+            self.attempts = self.attempts.max(ATTEMPTS_MAX);
+        }
         self.attempts += 1;
         match self.attempts <= ATTEMPTS_MAX {
             false if self.is_imported => Err(Error::Starved),

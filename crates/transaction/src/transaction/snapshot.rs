@@ -6,7 +6,6 @@ use conclave_profile::Wait;
 use conclave_tree::TreeId;
 use parking_lot::Mutex;
 
-use super::Anchor;
 use crate::bulk_transaction::Footprint;
 use crate::snapshot::{Coverage, Departure, Snapshot};
 use crate::{KEY_LENGTH_MAX, Result, Transaction};
@@ -74,7 +73,9 @@ impl Transaction {
 
     /// Moves a transaction that has read nothing yet onto a snapshot: its anchor, if it has one.
     pub async fn use_snapshot(&mut self) -> Result<()> {
-        let anchor = self.anchor.as_mut().map_or(Ok(None), Anchor::snapshot_for_attempt)?;
+        let runtime = &self.database.0.runtime;
+        let anchor =
+            self.anchor.as_mut().map_or(Ok(None), |it| it.snapshot_for_attempt(runtime))?;
         self.move_onto(anchor).await
     }
 
