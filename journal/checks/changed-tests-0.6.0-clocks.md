@@ -28,3 +28,12 @@
 |---|---|---|
 | `known_issue_a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins` | It is a plain test. | Its body is the same. |
 | `only_the_first_tick_of_a_fast_slew_is_a_step` | Now `only_the_first_two_ticks_of_a_fast_slew_are_steps`: the second tick is refused too. | It demanded a wrong answer: its first three ticks look just like a slew that lasts from the middle of one tick to the middle of the next (`a_short_slew_does_not_pass_for_a_steady_one`). It still fixes each period exactly. **One more tick is refused.** |
+
+## `a_clock_that_is_back_at_the_start_of_a_copy_is_told_from_a_right_one`
+
+It went in 7299d2c0, among the "six unit tests of bands and ages" above, which did not name it. A second reader has judged that.
+
+- It was a known issue, and so expected to fail: it showed that no rule can tell a copy whose clocks are back by just its age from one whose clocks are right. It guarded nothing that worked.
+- **Nothing as strict replaces it, and nothing can.** It called `copy_at` and `given_by`, pure functions of the bands and ages, which [are gone](../decisions/822-identifiers-of-one-history.md). P199 was amended on purpose, and needs right clocks across a restore.
+- But the limit that it recorded still exists, wider than before, and had no test any more. `a_restore_with_clocks_that_are_back_can_repeat_identifiers` in `feed/src/identifiers.rs` now pins it on today's rule:
+  a later restore is above an earlier one with right clocks, and can be below it otherwise. So the manual's caveat cannot outlive its cause unnoticed.

@@ -84,7 +84,11 @@ async fn least(transaction: &mut Transaction, now: Time) -> Flow<u64> {
         Some(counter) => counter.limit,
         None => read(transaction, CEILING_KEY).await?.map_or(0, |it: Ceiling| (it.time.0 + 1) << 8),
     };
-    Ok(limit.max(least_at(now)))
+    Ok(first_above(limit, now))
+}
+
+fn first_above(limit: u64, now: Time) -> u64 {
+    limit.max(least_at(now))
 }
 
 async fn reserve(transaction: &mut Transaction, timeline: u64, now: Time) -> Flow<Reserve> {
@@ -224,6 +228,17 @@ mod tests {
     #[test]
     fn golden_bytes_of_the_ceiling() {
         assert_eq!(encode(&Ceiling { time: Time(5), timeline: 8, epoch: Epoch(3) }), [1, 5, 8, 3]);
+    }
+
+    /// It is why the promise needs right clocks across a restore.
+    #[test]
+    fn a_restore_with_clocks_that_are_back_can_repeat_identifiers() {
+        let at = |second: u64| Time(1_800_000_000_000_000 + second * 1_000_000);
+        let backed_up = first_above(0, at(0)) + RESERVED_AT_ONCE;
+        let given_by_first = first_above(backed_up, at(10)) + RESERVED_AT_ONCE;
+        assert!(first_above(backed_up, at(11)) > given_by_first);
+        assert!((backed_up..given_by_first).contains(&first_above(backed_up, at(10))));
+        assert_eq!(first_above(given_by_first, at(0)), given_by_first, "within one history");
     }
 
     #[test]

@@ -265,6 +265,12 @@ fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
     }
 }
 
+fn is_identifier(part: &str) -> bool {
+    let may_begin = |it: u8| it.is_ascii_alphabetic() || it == b'_' || !it.is_ascii();
+    part.bytes().next().is_some_and(may_begin)
+        && part.bytes().all(|it| may_begin(it) || it.is_ascii_digit() || it == b'$')
+}
+
 fn unrecognized(name: &str) -> conclave_value::SqlError {
     if include_str!("postgresql_parameters.txt").split_ascii_whitespace().any(|it| it == name) {
         return conclave_value::SqlError::unsupported(format_args!("the parameter {name}"));
@@ -651,6 +657,12 @@ impl Configuration {
 
     pub fn set(&mut self, name: &str, value: &str, user: &User) -> Result<()> {
         let (name, default, kind) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        if !name.split('.').all(is_identifier) {
+            return Err(error!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")
+                .with_detail(
+                    "Custom parameter names must be two or more simple identifiers separated by dots.",
+                ));
+        }
         let invalid = || {
             error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
         };

@@ -7,6 +7,7 @@ use conclave_execute::Engine;
 use conclave_execute::executor::Interrupts;
 use conclave_execute::statement::{Statement, Template};
 use conclave_plan::memory::Charge;
+use conclave_plan::plan::Plan;
 use conclave_plan::protocol::{Bind, Formats, Request, Target};
 use conclave_plan::stop::{Stop, error, fail, unsupported};
 use conclave_syntax::{Lifter, ast};
@@ -338,9 +339,13 @@ impl Names {
         Some((self.shapes.get(lifted.shape)?, lifted.literals))
     }
 
-    pub fn set_unnamed(&mut self, statement: Option<&Arc<Statement>>) {
+    pub fn set_unnamed(&mut self, statement: Option<&Arc<Statement>>, plan: Option<&Arc<Plan>>) {
         match statement {
-            Some(it) => self.statements.insert(Name::default(), Prepared::new(it.clone())),
+            Some(statement) => {
+                let prepared = Prepared::new(statement.clone());
+                plan.inspect(|it| prepared.keep_spellings(it));
+                self.statements.insert(Name::default(), prepared)
+            }
             None => self.statements.remove(&[][..]),
         };
     }

@@ -608,6 +608,8 @@ impl Responder<'_, '_> {
     }
 
     async fn read_on_in_held(&mut self, name: &str, limit: u64, mut sink: Sink<'_>) -> Flow<u64> {
+        let plan = self.held()?[name].plan.clone();
+        plan.require_same_labels(self.executor.catalog())?;
         for count in 0..limit {
             let cursor = self.held()?.get_mut(name).expect("it was found");
             let (plan, rows) = (cursor.plan.clone(), cursor.rows.clone());

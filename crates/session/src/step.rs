@@ -68,6 +68,8 @@ pub(super) struct Prepared {
     /// A named statement keeps the columns that it had when it was prepared.
     is_named: bool,
     reading: Mutex<Option<Box<Reading>>>,
+    /// The plan that it was prepared with, if it spells labels of an enum.
+    spelt: OnceLock<Arc<Plan>>,
     /// After `DISCARD PLANS`, its next run reads its literals.
     is_unread: AtomicBool,
     /// That whose [`Reading::fixed`] this is.
@@ -375,6 +377,7 @@ impl Step {
         }
         if let (Self::Parse(prepared), Some(plan)) = (self, &plan) {
             *prepared.reading.lock() = Reading::of(plan, catalog, context);
+            prepared.keep_spellings(plan);
         }
         let answers = match self {
             Self::Parse(_) => [Some(Response::ParseComplete), None],
@@ -458,8 +461,15 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 
 impl Prepared {
     fn of(statement: Arc<Statement>, is_named: bool) -> Self {
-        let (announced, pinned, reading, is_unread, original, trials) = Default::default();
-        Self { statement, announced, pinned, is_named, reading, is_unread, original, trials }
+        let (announced, pinned, reading, spelt, is_unread, original, trials) = Default::default();
+        Self { statement, announced, pinned, is_named, reading, spelt, is_unread, original, trials }
+    }
+
+    #[inline]
+    pub fn keep_spellings(&self, plan: &Arc<Plan>) {
+        if !plan.spellings().is_empty() {
+            self.spelt.get_or_init(|| plan.clone());
+        }
     }
 
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
@@ -546,11 +556,18 @@ impl Prepared {
 
     fn with_statement(&self, statement: Arc<Statement>) -> Self {
         let announced = Arc::new(OnceLock::clone(&self.announced));
-        Self { announced, ..Self::of(statement, self.is_named) }
+        Self { announced, spelt: self.spelt.clone(), ..Self::of(statement, self.is_named) }
     }
 
     fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
+        if let Some(spelt) = self.spelt.get().filter(|it| !it.is_for(catalog)) {
+            spelt.require_same_spellings(catalog)?;
+        }
         let plan = self.statement.plan(catalog)?;
+        // After `DISCARD PLANS` it has been read anew.
+        if self.is_named {
+            self.keep_spellings(&plan);
+        }
         if self.announced.get().is_some_and(|told| !Arc::ptr_eq(told, &plan))
             && let Some(pinned) = self.stand_in(catalog)
         {

@@ -592,19 +592,93 @@ fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
 }
 
 #[test]
-#[should_panic(expected = "it differs")]
-fn known_issue_an_oid_is_a_string_in_json() {
-    let (mut comparison, sql) = (Comparison::start(), "SELECT to_jsonb(12::oid)");
-    comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
-    assert!(std::mem::take(&mut comparison.differences).is_empty(), "it differs");
+fn an_oid_is_a_string_in_json() {
+    compare(include_str!("cases/oids_in_json.sql"));
 }
 
 #[test]
-#[should_panic(expected = "it differs")]
-fn known_issue_a_parameter_with_a_malformed_name_is_refused() {
-    let (mut comparison, sql) = (Comparison::start(), "SELECT set_config('a..b', '1', true)");
-    comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
-    assert!(std::mem::take(&mut comparison.differences).is_empty(), "it differs");
+fn a_parameter_with_a_malformed_name_is_refused() {
+    let names = ["a..b", ".a", "a.", "a.1b", "a.$b", "a b.c", "a-b.c", "a.b$1", "é._b.c"];
+    let uses = names.map(|name| {
+        format!(
+            "SELECT set_config('{name}', '1', true)\nSET \"{name}\" = 1\nRESET \"{name}\"
+            SELECT current_setting('{name}', true)\nALTER ROLE clerk SET \"{name}\" = 1"
+        )
+    });
+    compare(&format!("CREATE ROLE clerk\n{}", uses.join("\n")));
+}
+
+#[test]
+fn a_types_name_is_a_cast_only_where_postgresql_has_such_a_function() {
+    let values = [
+        ("bool", "true"),
+        ("int2", "1"),
+        ("int4", "1"),
+        ("int8", "1"),
+        ("numeric", "1"),
+        ("float8", "1"),
+        ("text", "1"),
+        ("varchar", "1"),
+        ("bpchar", "1"),
+        ("name", "1"),
+        ("inet", "1.1.1.1"),
+        ("bit", "1"),
+        ("varbit", "1"),
+        ("jsonb", "1"),
+    ];
+    let mut comparison = Comparison::start();
+    for (to, _) in values {
+        for (from, value) in values.into_iter().chain([("char", "1"), ("xid8", "1")]) {
+            let sql = format!("SELECT \"{to}\"('{value}'::\"{from}\")");
+            // PostgreSQL has functions of many of these names, and a call that fits none of ours is refused.
+            if !comparison.ours.query(&sql).is_refusal() {
+                comparison.statement(&sql);
+            }
+        }
+    }
+    assert!(comparison.same > 140, "too much was refused");
+}
+
+#[test]
+fn a_null_record_is_no_next_row() {
+    compare(
+        "CREATE TYPE pair AS (a int, b int)
+        CREATE FUNCTION gap() RETURNS SETOF pair LANGUAGE plpgsql AS 'DECLARE r record := null::pair; BEGIN RETURN NEXT r; END'
+        SELECT * FROM gap()
+        CREATE FUNCTION gaps() RETURNS SETOF pair LANGUAGE plpgsql AS '<<own>> DECLARE r record := (null, null)::pair; BEGIN RETURN NEXT r; r := null::pair; RETURN NEXT own.r; EXCEPTION WHEN object_not_in_prerequisite_state THEN RETURN NEXT (1, 2); END'
+        SELECT * FROM gaps()
+        CREATE FUNCTION single() RETURNS pair LANGUAGE plpgsql AS 'DECLARE r record := null::pair; BEGIN RETURN r; END'
+        SELECT single()",
+    );
+}
+
+#[test]
+fn a_routine_that_commits_does_not_show_a_label_that_another_session_has_renamed() {
+    let cluster = start_cluster(false);
+    let [mut caller, mut renamer] = [1, 2].map(|instance| Peer::log_in(&cluster, instance));
+    renamer.query(
+        "CREATE TYPE side AS ENUM ('debit', 'credit'); CREATE TABLE steps (n int PRIMARY KEY);
+        CREATE PROCEDURE show() LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+            EXECUTE 'SELECT ''debit''::side' INTO r; INSERT INTO steps VALUES (1);
+            WHILE NOT EXISTS (SELECT FROM steps WHERE n = 2) LOOP COMMIT; PERFORM pg_sleep(0.01); END LOOP;
+            RAISE NOTICE '%', r;
+        END $$",
+    );
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| caller.query("CALL show()"));
+        cluster.await_until("it has the value", || {
+            renamer.query("TABLE steps").has("row '1'").then_some(())
+        });
+        renamer
+            .query("ALTER TYPE side RENAME VALUE 'debit' TO 'due'; INSERT INTO steps VALUES (2)");
+        let answer = call.join().unwrap();
+        assert!(answer.is_refusal(), "{answer}");
+    });
+}
+
+#[test]
+fn no_renamed_label_changes_a_statement_or_a_cursor() {
+    compare(include_str!("cases/renamed_labels.sql"));
 }
 
 #[test]

@@ -71,3 +71,21 @@ fn definitions_of_0_5_keep_their_meanings_and_the_upgrade_waits_for_their_owner(
     assert_eq!(run_script(&cluster, passed), "8\n");
     cluster.succeed(["check"]);
 }
+
+#[test]
+fn an_oid_stays_a_number_in_the_json_of_a_stored_definition_which_the_upgrade_names() {
+    let fixture = Fixture::unpack("0.5.0", "oids");
+    let cluster = Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+    cluster.succeed(["restore".as_ref(), fixture.path("backup").as_os_str()]);
+    launch_all(&cluster);
+    assert_eq!(run_script(&cluster, &Fixture::script_of("oids")), fixture.answers("oids"));
+    assert_eq!(run_script(&cluster, "SELECT to_json(body) FROM files"), "\"8\"\n");
+    let told = String::from_utf8(cluster.run(["upgrade", "finalize"], b"").stderr).unwrap();
+    for name in ["check is_number", "default of column shown", "view listed", "trigger noted"] {
+        assert!(told.contains(name), "{name} in {told}");
+    }
+    let remedies = "DROP VIEW listed; DROP TRIGGER noted ON files;
+        ALTER TABLE files DROP CONSTRAINT is_number, ALTER shown SET DEFAULT to_jsonb(7::oid::bigint)";
+    assert_eq!(run_script(&cluster, remedies), "");
+    cluster.succeed(["upgrade", "finalize"]);
+}

@@ -29,6 +29,7 @@ impl TypeDefiner<'_, '_> {
                         "\"{from}\" is not an existing enum label, or \"{to}\" is one"
                     );
                 };
+                self.executor.in_use.former_labels.push(labels[at].clone());
                 labels[at] = labeled(labels[at].number, to)?;
                 let new = UserType::new(old.oid(), name, Shape::Enum(labels)).intern();
                 return Box::pin(self.rename_label(new, [from, to])).await;

@@ -17,6 +17,8 @@ pub struct TablesInUse {
     pub rewritten: Option<Oid>,
     /// Loops have yet to read the rest of these queries, whose tables must therefore keep their trees.
     looped: Vec<Weak<Uses>>,
+    /// The values of enums that have been renamed, as they were.
+    pub(crate) former_labels: Vec<Arc<conclave_value::Labeled>>,
 }
 
 impl TablesInUse {

@@ -77,6 +77,9 @@ impl Portal {
         {
             unsupported!("reading on in this cursor under another time zone or style of times");
         }
+        if self.catalog.version != executor.catalog().version || self.catalog.is_private {
+            self.plan.require_same_labels(executor.catalog())?;
+        }
         match self.stored {
             Some(_) => Ok(()),
             None if self.frame.snapshot.is_some() => Ok(()),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_plan::catalog::Catalog;
 use conclave_plan::plan::Slot;
 use conclave_plan::routine::{Findings, Program, Source};
 use conclave_plan::stop::{Flow, unsupported};
@@ -10,6 +11,7 @@ use conclave_value::{DeclaredType, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 
 use super::cursors::OpenCursor;
+use super::labels;
 use super::loops::Loop;
 use super::reshape::recompile;
 use super::run::{Activation, Interpreter};
@@ -21,6 +23,8 @@ pub struct Continuation {
     pub commits: bool,
     source: Arc<Source>,
     borrowed_types: Vec<(usize, DeclaredType)>,
+    /// That in which its values were made.
+    catalog: Arc<Catalog>,
     findings: Findings,
     position: usize,
     slots: Vec<Value>,
@@ -65,6 +69,7 @@ impl Interpreter<'_, '_> {
             commits,
             source: program.source.clone(),
             borrowed_types: program.borrowed_types.clone(),
+            catalog: executor.work.attempt.catalog.clone(),
             findings: rare.reshaping.findings,
             position,
             slots: frame.slots.clone(),
@@ -94,6 +99,14 @@ impl Continuation {
         activation.rare().reshaping.findings = self.findings.clone();
         activation.loops = self.loops.lock().0.iter().map(Loop::duplicate).collect();
         activation.rare().cursors = self.loops.lock().1.iter().map(OpenCursor::duplicate).collect();
+        let variables =
+            &self.slots[..program.variable_counts[self.position - 1].min(self.slots.len())];
+        let held = labels::labels_of(activation, variables);
+        if !held.is_empty() {
+            let is_held = |it: &_| labels::has(&held, it);
+            let former = executor.catalog().labels_renamed_since(&self.catalog, is_held);
+            labels::require_none_of(&held, &former)?;
+        }
         executor.work.context.is_called_with_name = self.is_called_with_name;
         let outcome =
             Interpreter { executor, activation }.interpret(&program, 0, &mut frame, rows).await;

@@ -5,6 +5,7 @@ mod continuation;
 mod cursors;
 mod dispatch;
 mod dynamic;
+mod labels;
 mod loops;
 mod path;
 mod reshape;

@@ -14,6 +14,7 @@ use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_value::{Record, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 
 use super::dispatch;
+use super::labels::{labels_of, require_none_of};
 use super::loops::Loop;
 use super::reshape::{Reshaping, has_expected_records, recompile};
 use crate::Engine;
@@ -251,9 +252,15 @@ impl Interpreter<'_, '_> {
                 self.catch(error, program, position, frame)?;
             }
             if replace(&mut catalog_changes, self.executor.work.attempt.catalog_changes)
-                != catalog_changes
-                && !program.is_for(self.executor.catalog())
+                == catalog_changes
             {
+                continue;
+            }
+            if let former @ [_, ..] = &self.executor.in_use.former_labels[..] {
+                let variables = &frame.slots[..program.variable_counts[position]];
+                require_none_of(&labels_of(self.activation, variables), former)?;
+            }
+            if !program.is_for(self.executor.catalog()) {
                 let (position, rare) = (self.activation.position, self.activation.rare());
                 let new = recompile(
                     (&program.source, &program.borrowed_types),

@@ -55,6 +55,7 @@ mod one_bad_disk;
 mod paths;
 mod pegs;
 mod pipelines;
+mod renamed_labels;
 mod repairs;
 mod reports;
 mod retention;

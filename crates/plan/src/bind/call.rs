@@ -270,7 +270,11 @@ impl Binder<'_> {
                 [given, target.base].iter().any(|it| it.is_string() || *it == Type::Unknown);
             target.domain().is_none() || it.is_noop() || is_by_text
         });
-        (is_cast && !given.is_row() && !target.base.is_row()).then_some(target)
+        (is_cast
+            && has_function_for_cast(given, target.base)
+            && !given.is_row()
+            && !target.base.is_row())
+        .then_some(target)
     }
 
     /// Whether a call that both fit means the user's routine, and not the built-in function.
@@ -516,7 +520,9 @@ impl Binder<'_> {
                 (Some(argument), _) if parameter.is_input && declared.domain().is_some() => {
                     self.convert(argument, declared, Coercion::Assignment)
                 }
-                (Some(argument), _) if parameter.is_input => self.widen(argument, parameter.base),
+                (Some(argument), _) if parameter.is_input => {
+                    self.widen(argument, parameter.base).map(|it| self.label_oids_of_record(it))
+                }
                 (None, Some(text)) => {
                     let default = self.stored_expression(text, parameter.base)?;
                     self.convert(default, declared, Coercion::Assignment)
@@ -690,4 +696,14 @@ pub(super) fn refuse_named_arguments(call: &FunctionCall) -> Result<()> {
         unsupported!("naming the arguments of {}", call.name);
     }
     Ok(())
+}
+
+/// A cast that needs a function can be written as a call only if PostgreSQL has named that after the type.
+fn has_function_for_cast(from: Type, to: Type) -> bool {
+    use Type::*;
+    match (from, to) {
+        (Int4 | Int8, Bit) | (Bool | Inet, Varchar | Char) => false,
+        (Xid8, _) => to.is_string(),
+        _ => to != Varchar || from.internal_name() != "char",
+    }
 }

@@ -125,7 +125,7 @@ impl Binder<'_> {
         values.into_iter().fold(Shape::Null, |all, it| all.merged(self.own_shape(it)))
     }
 
-    fn own_shape(&self, value: &Expression) -> Shape {
+    pub(super) fn own_shape(&self, value: &Expression) -> Shape {
         // Formulas have been stored with nulls of other types.
         let fits_any = value.base() == Type::Unknown || self.is_in_formula && self.is_lenient();
         let is_row = |it: &&Expression| kind_of(it.base()).is_row();
@@ -187,7 +187,11 @@ impl Binder<'_> {
         if values.clone().into_iter().any(|it| self.hides_domain(it)) {
             self.hidden_domains.insert(slot);
         }
-        match self.shape_of(values) {
+        let shape = self.shape_of(values.clone());
+        if matches!(shape, Shape::Mixed) && values.into_iter().any(|it| self.has_row_with_oid(it)) {
+            self.mixed_with_oids.insert(slot);
+        }
+        match shape {
             Shape::Plain(base) if !base.is_row() => {}
             shape => _ = self.shapes.insert(slot, shape),
         }

@@ -129,7 +129,12 @@ impl Binder<'_> {
         let is_literal = value.base() == Type::Unknown;
         let converted = Expression::new(Operation::Cast(cast), vec![value], target);
         // A bad literal is an error now, even if its value has to wait for the session's time zone.
-        Ok(Some(match self.fold(&converted) {
+        let folded = self.fold(&converted);
+        // Stored text follows a new spelling.
+        if let (Some(Ok(folded)), true) = (&folded, is_literal && !self.is_in_view) {
+            folded.as_constant().inspect(|it| self.uses.note_spellings(it, target.base));
+        }
+        Ok(Some(match folded {
             Some(Ok(folded)) if cast.is_immutable() => folded,
             Some(Ok(folded)) if is_literal && self.is_in_view => {
                 self.stored.moments.push(converted);

@@ -19,6 +19,7 @@ pub(super) enum Construct {
     StringBesideDomain,
     WholeRowsInFrom,
     TransactionId,
+    OidInJson,
 }
 
 impl Construct {
@@ -42,6 +43,10 @@ impl Construct {
             Self::TransactionId => (
                 "an xid8 that is read from a text, made into JSON or told from a bigint",
                 "Use bigint and txid_current().",
+            ),
+            Self::OidInJson => (
+                "an oid that is made into JSON",
+                "Cast it to text for a string, or to bigint for a number.",
             ),
         };
         SqlError::unsupported(format_args!("{what}, in a stored definition,")).with_hint(hint)

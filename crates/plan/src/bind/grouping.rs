@@ -107,7 +107,11 @@ impl Binder<'_> {
         if call.distinct || matches!(&*call.name, "min" | "max") {
             arguments.iter().try_for_each(|it| self.require_comparable([it]))?;
         }
-        Ok((resolved.function, self.convert_all(arguments, &resolved.arguments)?, resolved.result))
+        let mut arguments = self.convert_all(arguments, &resolved.arguments)?;
+        if resolved.result.is_json() {
+            arguments = self.label_oids_for_json(arguments)?;
+        }
+        Ok((resolved.function, arguments, resolved.result))
     }
 
     fn sort_keys(&mut self, items: &[ast::OrderItem]) -> Result<Vec<SortKey>> {

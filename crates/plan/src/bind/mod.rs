@@ -15,6 +15,7 @@ mod grouping_sets;
 mod inline;
 mod locks;
 mod modify;
+mod oids;
 mod operands;
 mod overloads;
 mod parts;
@@ -84,6 +85,8 @@ pub struct Binder<'a> {
     references: Vec<Slot>,
     /// Of the slots that hold rows, or a `ctid`.
     shapes: BTreeMap<Slot, comparison::Shape>,
+    /// Those of them whose rows are not alike, and may have an oid.
+    mixed_with_oids: BTreeSet<Slot>,
     /// How many rows have been compared on the word of their shapes.
     compared_row_count: std::cell::Cell<usize>,
     /// Of the slots that hold a domain's values, or an array of them.
@@ -274,6 +277,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             references: Vec::new(),
             shapes: BTreeMap::new(),
+            mixed_with_oids: BTreeSet::new(),
             compared_row_count: 0.into(),
             domains: BTreeMap::new(),
             hidden_domains: BTreeSet::new(),
@@ -331,7 +335,18 @@ impl<'a> Binder<'a> {
         if let Statement::Explain { analyze: true, statement, .. } = statement {
             return self.plan(statement).and_then(analyzed);
         }
-        let (body, mut fields) = self.body(statement)?;
+        let (mut body, mut fields) = self.body(statement)?;
+        // The result of a routine is given the type that it declares.
+        if let Body::Query(query) = &mut body
+            && !self.is_returned
+            && self.variables.is_none_or(|it| !it.yield_to_columns)
+        {
+            let label = |it: Expression| match self.named_type(&it) {
+                Some(_) if self.variables.is_none() => it,
+                _ => self.label_oids_of_record(it),
+            };
+            query.outputs = std::mem::take(&mut query.outputs).into_iter().map(label).collect();
+        }
         let memory_bytes = self.memory_bytes();
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));

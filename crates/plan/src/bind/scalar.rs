@@ -268,6 +268,9 @@ impl Binder<'_> {
             self.require_comparable([&*left, right])?;
             [*left, *right] = self.compared([take(left), take(right)])?;
         }
+        if resolved.result.is_json() {
+            arguments = self.label_oids_for_json(arguments)?;
+        }
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
         self.uses.reads_context |= !resolved.function.is_immutable();

@@ -258,6 +258,7 @@ impl Evaluator<'_> {
             | Operation::CheckElements(_)
             | Operation::CheckFields(_)
             | Operation::ToVersion
+            | Operation::LabelOids(_)
             | Operation::Quantified(..) => self.compute_with_parts(expression)?,
             Operation::Fail(error) => return Err(error.clone().into()),
             Operation::Task(task) => {
@@ -299,6 +300,7 @@ impl Evaluator<'_> {
             (Operation::ToVersion, [value]) => {
                 to_version(value, expression.operands[0].base(), expression.base())?
             }
+            (Operation::LabelOids(places), [value]) => label_oids(value, places)?,
             (Operation::Field(position), [row]) => field_of(row, *position),
             (Operation::Quantified(test, all), [left, array])
                 if let Some(items) = array.items() =>
@@ -366,6 +368,23 @@ impl Evaluator<'_> {
 
 fn field_of(row: &Value, position: usize) -> Value {
     row.items().and_then(|fields| fields.get(position)).cloned().unwrap_or_default()
+}
+
+fn label_oids(value: &Value, places: &super::OidPlaces) -> Result<Value, SqlError> {
+    use super::OidPlaces::{Fields, Whole};
+    fuel::burn(1)?;
+    match (value, places) {
+        (Value::Array(_), _) => value.map_items(|_, item| label_oids(item, places)),
+        (&Value::Int(number), Whole) => {
+            let label = number.to_string().into();
+            Ok(Value::Labeled(conclave_value::Labeled { number, label }.into()))
+        }
+        (_, Fields(fields)) => value.map_items(|at, field| {
+            let own = fields.iter().find(|it| it.0 == at);
+            own.map_or_else(|| Ok(field.clone()), |it| label_oids(field, &it.1))
+        }),
+        _ => Ok(value.clone()),
+    }
 }
 
 fn to_version(value: &Value, from: Type, to: Type) -> Result<Value, SqlError> {

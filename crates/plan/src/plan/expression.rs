@@ -56,12 +56,21 @@ pub enum Operation {
     CheckFields(Vec<(usize, Arc<Domain>)>),
     /// Its operand, as a value of a later version of its type that has fewer fields, or other labels, at some depth.
     ToVersion,
+    /// Its operand, in which each oid has its digits as a label.
+    LabelOids(OidPlaces),
     /// Whether the first operand compares so with any element of the second, or with all.
     Quantified(#[serde(serialize_with = "super::by_name")] &'static Function, bool),
     /// An error that counts only if evaluation gets here.
     Fail(SqlError),
     /// Clones share the task, and within one evaluation they share its result.
     Task(Arc<Task>),
+}
+
+/// Where a value, or each element of an array, has oids.
+#[derive(Clone, PartialEq, Serialize)]
+pub enum OidPlaces {
+    Whole,
+    Fields(Vec<(usize, Self)>),
 }
 
 #[derive(Serialize)]

@@ -11,6 +11,7 @@ mod alternatives;
 mod common;
 mod decorrelate;
 pub mod effort;
+mod enums;
 mod estimate;
 mod evaluate;
 mod explain;
@@ -38,6 +39,7 @@ use conclave_syntax::ast;
 use conclave_types::Level;
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Collation, Type};
+pub use enums::has_enum;
 pub use estimate::Sizes;
 pub use evaluate::{Evaluator, Halt};
 pub use explain::{Actuals, address};
@@ -138,6 +140,8 @@ pub struct Uses {
     pub reads_context: bool,
     /// Its literals that depend on the time or the time zone.
     pub moments: Vec<Expression>,
+    /// Its literals of enums.
+    pub spellings: Vec<enums::Spelling>,
     /// It calls `clock_timestamp`.
     pub reads_clock: bool,
     pub sequences: UsedSequences,
@@ -228,6 +232,7 @@ impl Uses {
         self.sequences.recalled.extend(other.sequences.recalled);
         self.acts |= other.acts;
         self.moments.extend(other.moments);
+        self.spellings.extend(other.spellings);
         self.reads_clock |= other.reads_clock;
         self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;

@@ -78,6 +78,7 @@ pub(super) fn compile(
         involves_session: false,
         minds_order: false,
         reads_clock: false,
+        variable_counts: Vec::new(),
         moments: Default::default(),
         acts: false,
         heeds_others: false,
@@ -159,6 +160,7 @@ impl Compiler<'_> {
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
         let reads_records = !self.variables.reads.get_mut().is_empty();
+        program.variable_counts.push(self.variables.types().len());
         program.is_bare.push(moments.is_empty() && uses.is_empty() && !reads_records);
         if !moments.is_empty() {
             program.moments.insert(program.instructions.len(), moments);

@@ -467,6 +467,7 @@ impl Compiler<'_> {
         let needs_value = self.returns_values() && is_next == self.routine.returns_set;
         match (value, self.routine.returns) {
             (Some(value), Some(base)) if needs_value => {
+                let null_record = is_next.then(|| self.error_if_null(value)).flatten();
                 let value = match !is_next && self.enclosures.iter().any(|it| it.has_handlers) {
                     _ if is_next && let Some(error) = self.refusal_of_next(value, base) => {
                         Expression::failure(error, base)
@@ -477,10 +478,11 @@ impl Compiler<'_> {
                     true => self.result_beyond_handlers(value, base),
                     false => self.value(value, base),
                 };
-                self.push(Instruction::Emit(vec![if is_next {
-                    as_next_row(value)
-                } else {
-                    value
+                let value = self.bind(|binder| Ok(binder.label_oids_of_record(value)));
+                self.push(Instruction::Emit(vec![match null_record {
+                    Some(error) => super::compile::or_fail(value, error),
+                    None if is_next => as_next_row(value),
+                    None => value,
                 }]));
             }
             (Some(_), _) if self.routine.is_procedure => {

@@ -64,6 +64,8 @@ pub struct Program {
     pub moments: BTreeMap<usize, Vec<Expression>>,
     /// For each instruction, whether it has none of those three.
     pub is_bare: Vec<bool>,
+    /// For each instruction, how many of the first slots are those of variables.
+    pub variable_counts: Vec<usize>,
     pub slot_count: usize,
     /// A guess.
     pub memory_bytes: usize,

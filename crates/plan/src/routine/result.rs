@@ -5,6 +5,7 @@ use conclave_value::{DeclaredType, SqlError, Type, Value};
 
 use super::Instruction;
 use super::compile::Compiler;
+use super::variables::{Kind, unassigned};
 use crate::bind::Binder;
 use crate::plan::{Expression, Operation};
 use crate::stop::error;
@@ -97,6 +98,13 @@ impl Compiler<'_> {
             SqlError::unsupported(format_args!("RETURN NEXT of a row in a set of {result}"))
                 .with_hint("Name its field, or cast the whole row.")
         })
+    }
+
+    /// `RETURN NEXT` takes a null for a row of nulls. But a `record` that is null has no fields to give.
+    pub(super) fn error_if_null(&self, expr: &Expr) -> Option<SqlError> {
+        let ExprKind::Column { table: label, name, .. } = &expr.kind else { return None };
+        matches!(self.variables.find(label.as_deref(), name)?, Kind::Record(_))
+            .then(|| unassigned(name))
     }
 
     /// A null passes for any row. The blocks of a `RETURN` have been left by the time that it fails.

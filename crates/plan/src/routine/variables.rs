@@ -114,7 +114,7 @@ impl Scalar {
     }
 }
 
-fn unassigned(record: &str) -> SqlError {
+pub(super) fn unassigned(record: &str) -> SqlError {
     error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
 }
 

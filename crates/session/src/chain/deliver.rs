@@ -227,9 +227,9 @@ impl Session {
     fn frame(&mut self, chain: &Chain, step: &Pending, client: &mut dyn Client) {
         let Used { prepared, plan, formats, sent } = chain.statement_of(step);
         if *sent != Sent::AsPortal {
-            return self.names.set_unnamed(None);
+            return self.names.set_unnamed(None, None);
         } else if step.is_parsed {
-            self.names.set_unnamed(Some(&prepared.statement));
+            self.names.set_unnamed(Some(&prepared.statement), plan.as_ref());
             client.send(Response::ParseComplete);
         }
         client.send(Response::BindComplete);

@@ -155,7 +155,8 @@ static OTHERS: &[Function] = &[
     Function::variadic(&["field as defined"], &[], Type::Text, |values, context| {
         let [row, Value::Int(position), read] = values else { return Ok(Value::Null) };
         let is_same = |it: &Value| {
-            std::mem::discriminant(it) == std::mem::discriminant(read)
+            let is_oid = matches!((it, read), (Value::Labeled(own), Value::Int(read)) if own.number == *read);
+            (is_oid || std::mem::discriminant(it) == std::mem::discriminant(read))
                 && it.to_text(context) == read.to_text(context)
         };
         match row.items().and_then(|it| it.get(*position as usize)) {
